@@ -25,3 +25,21 @@ func TestAppendsBehindAGapFailTogether(t *testing.T) {
 	c.RunFor(3 * farRTT)
 	require.Equal(t, appendCount, failureCount)
 }
+
+func TestDeferredAppendKeepsItsDeadline(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	editor := c.openSession(5, service.OpenOptions{Editor: true})
+	heal := c.Isolate(c.Nodes()[:sitesPerArea*nodesPerSite]...).Heal
+	var response *wire.Response
+	editor.node.Do(func() {
+		editor.Append(newAppend(2, ""), func(first *wire.Response) {
+			require.Nil(t, first.Error)
+			c.AfterFunc(3*nearRTT, func() { c.Isolate(c.Nodes()[:sitesPerArea*nodesPerSite]...) })
+		})
+		editor.Append(newAppend(4, ""), func(second *wire.Response) { response = second })
+	})
+	c.AfterFunc(2*farRTT, heal)
+	require.True(t, c.RunUntil(service.RequestTimeout+nearRTT, func() bool { return response != nil }))
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_UNAVAILABLE, response.Error.GetCode())
+}

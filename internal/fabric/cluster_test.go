@@ -31,6 +31,8 @@ const (
 type cluster struct {
 	*world.World
 	t testing.TB
+	// extraRTT lengthens the path between the two areas.
+	extraRTT time.Duration
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -39,16 +41,17 @@ func newCluster(t *testing.T) *cluster {
 }
 
 func startCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, World: world.New(world.Config{Seed: 1, RTT: func(from, to *world.Node) time.Duration {
+	c := &cluster{t: t}
+	c.World = world.New(world.Config{Seed: 1, RTT: func(from, to *world.Node) time.Duration {
 		switch {
 		case from.Self.Site == to.Self.Site:
 			return 100 * time.Microsecond
 		case from.Index/(sitesPerArea*nodesPerSite) == to.Index/(sitesPerArea*nodesPerSite):
 			return nearRTT
 		default:
-			return farRTT
+			return farRTT + c.extraRTT
 		}
-	}})}
+	}})
 	for index := range 2 * sitesPerArea * nodesPerSite {
 		site := getSiteName(index / nodesPerSite)
 		c.AddNode(&wire.Node{Name: fmt.Sprintf("%s-%d", site, index%nodesPerSite), Site: site, FailureDomain: site}, func(env *host.Environment) world.Program {

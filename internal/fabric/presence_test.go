@@ -143,3 +143,31 @@ func TestPresenceConvergesAfterMessageFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestDistantSiteReattachesWhileEditsArrive(t *testing.T) {
+	c := newCluster(t)
+	c.extraRTT = 2 * farRTT
+	near, distant := c.openWithPresence(0, "near", "1"), c.openWithPresence(5, "distant", "2")
+	for index := range uint64(400) {
+		c.AfterFunc(time.Duration(index)*20*time.Millisecond, func() {
+			near.node.Do(func() { near.Append(newAppend(index+1, ""), func(*wire.Response) {}) })
+		})
+	}
+	readCount := 0
+	c.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if response := message.GetResponse(); response.GetSubscribed() && from.Self.Site != to.Self.Site {
+				readCount++
+			}
+		}
+		return true
+	}
+	for _, node := range c.getSiteNodes(5) {
+		node.ResetConnections(c.listHolders()[0])
+	}
+	c.RunFor(5 * time.Second)
+	near.setPresence("3")
+	c.RunFor(time.Second)
+	require.Equal(t, 1, readCount)
+	require.Equal(t, map[string]string{"near": "3"}, distant.states)
+}

@@ -2,8 +2,11 @@ package session
 
 import (
 	"slices"
+	"time"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
+	"github.com/bivane/fabric/internal/routing"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -24,13 +27,17 @@ type queuedAppend struct {
 	done  func(*wire.Response)
 	// isDeferred is set while the append waits until every earlier one has finished.
 	isDeferred bool
+	addedAt    time.Duration
+	// expiryTimer runs from the first deferral, because the router times each submission anew.
+	expiryTimer *host.Timer
 }
 
 func (q *appendQueue) add(edits *wire.Append, done func(*wire.Response)) {
-	added := &queuedAppend{edits: edits, done: done}
-	added.isDeferred = slices.ContainsFunc(q.unfinished, func(earlier *queuedAppend) bool { return earlier.isDeferred })
+	added := &queuedAppend{edits: edits, done: done, addedAt: q.manager.env.Clock.Now()}
 	q.unfinished = append(q.unfinished, added)
-	if !added.isDeferred {
+	if slices.ContainsFunc(q.unfinished, func(earlier *queuedAppend) bool { return earlier.isDeferred }) {
+		q.deferAppend(added)
+	} else {
 		q.send(added)
 	}
 }
@@ -40,19 +47,40 @@ func (q *appendQueue) send(queued *queuedAppend) {
 	wasFirst := q.unfinished[0] == queued
 	request := &wire.Request{Operation: &wire.Request_Append{Append: queued.edits}}
 	q.manager.submitToSite(q.key, request, func(response *wire.Response, _ *link.Peer) {
-		if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && !wasFirst {
-			queued.isDeferred = true
-		} else {
-			q.finish(queued, response)
-			q.failDeferred(queued.edits.FirstClientSeq+uint64(len(queued.edits.Edits)), response.Error)
-		}
-		for _, next := range q.unfinished {
-			if !next.isDeferred {
-				break
-			}
-			q.send(next)
+		switch {
+		case !slices.Contains(q.unfinished, queued): // It has expired.
+		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && !wasFirst:
+			q.deferAppend(queued)
+			q.sendDeferred()
+		default:
+			q.handleResult(queued, response)
 		}
 	})
+}
+
+func (q *appendQueue) deferAppend(queued *queuedAppend) {
+	if queued.isDeferred = true; queued.expiryTimer == nil {
+		clock := q.manager.env.Clock
+		queued.expiryTimer = clock.AfterFunc(queued.addedAt+routing.GetTimeout(queued.edits.SizeVT())-clock.Now(), func() {
+			q.handleResult(queued, wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the append timed out behind an earlier one"))
+		})
+	}
+}
+
+func (q *appendQueue) handleResult(queued *queuedAppend, response *wire.Response) {
+	q.finish(queued, response)
+	q.failDeferred(queued.edits.FirstClientSeq+uint64(len(queued.edits.Edits)), response.Error)
+	q.sendDeferred()
+}
+
+// sendDeferred sends the deferred appends that no earlier one precedes.
+func (q *appendQueue) sendDeferred() {
+	for _, next := range q.unfinished {
+		if !next.isDeferred {
+			break
+		}
+		q.send(next)
+	}
 }
 
 // failDeferred finishes the deferred appends that continue a failed one at nextClientSeq. Sending them
@@ -68,6 +96,7 @@ func (q *appendQueue) failDeferred(nextClientSeq uint64, failure *wire.Error) {
 }
 
 func (q *appendQueue) finish(queued *queuedAppend, response *wire.Response) {
+	queued.expiryTimer.Stop()
 	index := slices.Index(q.unfinished, queued)
 	q.unfinished = slices.Delete(q.unfinished, index, index+1)
 	if failure := response.Error; failure.IsRetryable() {

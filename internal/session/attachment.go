@@ -23,11 +23,12 @@ type attachment struct {
 	upstreamEpoch uint64
 	// readCount is the number of subscribing reads in flight.
 	readCount int
-	// releasers holds the peers that released the feed while one was. Their answers may be outdated.
-	releasers           []*link.Peer
-	reportedEditorCount uint32
-	failureCount        int
-	retryTimer          *host.Timer
+	// attachedVersion is the Interest version of the read that subscribed at upstream. releasedVersion is
+	// the highest that a peer has released, because a release may overtake the answer to its read.
+	attachedVersion, releasedVersion uint64
+	reportedEditorCount              uint32
+	failureCount                     int
+	retryTimer                       *host.Timer
 }
 
 func (f *feed) newInterest() *wire.Interest {
@@ -56,17 +57,15 @@ func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire
 	}
 	f.readCount++
 	f.reportedEditorCount = f.editorCount
-	releaserCount := len(f.releasers)
 	submit(f.key, request, func(response *wire.Response, responder *link.Peer) {
-		isAttached := response.Subscribed && !slices.Contains(f.releasers[releaserCount:], responder)
-		if f.readCount--; f.readCount == 0 {
-			f.releasers = nil
-		}
+		isAttached := response.Subscribed && interest.Version > f.releasedVersion
+		f.readCount--
 		switch {
 		case f.isClosed() && isAttached:
 			f.sendInterest(responder, true)
 		case isAttached:
 			f.setUpstream(responder)
+			f.attachedVersion = interest.Version
 			f.verifyUpstreamPresence()
 			f.upstreamEpoch, f.failureCount = max(f.upstreamEpoch, response.Page.GetEpoch()), 0
 			if f.editorCount != f.reportedEditorCount {
@@ -98,28 +97,30 @@ func (f *feed) setUpstream(peer *link.Peer) {
 	}
 	if f.upstream != nil {
 		f.sendInterest(f.upstream, true)
-		f.resetUpstreamPresence()
-		f.manager.linkCounts.Add(f.upstream, -1)
+		f.clearUpstream()
 	}
 	if f.upstream = peer; peer != nil {
 		f.manager.linkCounts.Add(peer, 1)
 	}
 }
 
-func (f *feed) handleRelease(from *link.Peer) {
-	if f.readCount > 0 {
-		f.releasers = append(f.releasers, from)
-	}
-	if f.upstream == from {
+func (f *feed) clearUpstream() {
+	f.manager.linkCounts.Add(f.upstream, -1)
+	f.upstream = nil
+	f.resetUpstreamPresence()
+}
+
+// handleRelease ends the subscriptions up to version. A later read has subscribed anew.
+func (f *feed) handleRelease(from *link.Peer, version uint64) {
+	f.releasedVersion = max(f.releasedVersion, version)
+	if f.upstream == from && version >= f.attachedVersion {
 		f.detach()
 	}
 }
 
 // detach gives up the upstream without telling it. If it pushes again, it is told then.
 func (f *feed) detach() {
-	f.manager.linkCounts.Add(f.upstream, -1)
-	f.upstream = nil
-	f.resetUpstreamPresence()
+	f.clearUpstream()
 	f.scheduleAttach()
 }
 

@@ -106,7 +106,7 @@ func (m *Manager) HandleInterest(from *link.Peer, key string, interest *wire.Int
 
 // releaseSubscriber ends a subscription and says so, because a newer feed at the same node may count on it.
 func (f *feed) releaseSubscriber(released *subscriber) {
-	released.peer.Send(f.newDelivery(&wire.Delivery{Released: true}))
+	released.peer.Send(f.newDelivery(&wire.Delivery{ReleasedVersion: released.version}))
 	f.subscribers = slices.DeleteFunc(f.subscribers, func(other *subscriber) bool { return other == released })
 	f.editorCount -= released.editorCount
 	f.manager.linkCounts.Add(released.peer, -1)
@@ -148,9 +148,9 @@ func (f *feed) newDelivery(delivery *wire.Delivery) *wire.Message {
 func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Delivery) {
 	id := feedID{key, delivery.Tier}
 	target := m.feeds[id]
-	if delivery.Released {
+	if delivery.ReleasedVersion != 0 {
 		if target != nil {
-			target.handleRelease(from)
+			target.handleRelease(from, delivery.ReleasedVersion)
 		}
 		return
 	}

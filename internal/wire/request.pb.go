@@ -1917,10 +1917,10 @@ type Delivery struct {
 	// Tier of the receiving feed.
 	Tier Tier  `protobuf:"varint,1,opt,name=tier,proto3,enum=bivane.wire.v1.Tier" json:"tier,omitempty"`
 	Page *Page `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
-	// The sender has dropped the subscription.
-	Released      bool `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender has dropped the subscription, whose last Interest had this version. 0 in a push.
+	ReleasedVersion uint64 `protobuf:"varint,4,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -1967,11 +1967,11 @@ func (x *Delivery) GetPage() *Page {
 	return nil
 }
 
-func (x *Delivery) GetReleased() bool {
+func (x *Delivery) GetReleasedVersion() uint64 {
 	if x != nil {
-		return x.Released
+		return x.ReleasedVersion
 	}
-	return false
+	return 0
 }
 
 var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
@@ -2113,11 +2113,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\feditor_count\x18\x03 \x01(\rR\veditorCount\x12\x16\n" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12%\n" +
-	"\x0esuspected_site\x18\x05 \x01(\tR\rsuspectedSite\"z\n" +
+	"\x0esuspected_site\x18\x05 \x01(\tR\rsuspectedSite\"\x89\x01\n" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
-	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12\x1a\n" +
-	"\breleased\x18\x04 \x01(\bR\breleased*\xb2\x04\n" +
+	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +
+	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*\xb2\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +

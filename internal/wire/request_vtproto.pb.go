@@ -673,7 +673,7 @@ func (m *Delivery) CloneVT() *Delivery {
 	r := new(Delivery)
 	r.Tier = m.Tier
 	r.Page = m.Page.CloneVT()
-	r.Released = m.Released
+	r.ReleasedVersion = m.ReleasedVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2351,13 +2351,8 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Released {
-		i--
-		if m.Released {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.ReleasedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedVersion))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -3072,8 +3067,8 @@ func (m *Delivery) SizeVT() (n int) {
 		l = m.Page.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Released {
-		n += 2
+	if m.ReleasedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7013,9 +7008,9 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Released", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedVersion", wireType)
 			}
-			var v int
+			m.ReleasedVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7025,12 +7020,11 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ReleasedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Released = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
