@@ -89,24 +89,34 @@ func IsMoving(configuration *wire.Configuration) bool { return configuration.Tar
 
 // HasQuorum reports whether the voters that satisfy counts are a majority of each half of configuration.
 func HasQuorum(configuration *wire.Configuration, counts func(*wire.Member) bool) bool {
-	var oldMargin, newMargin int
+	var tally Tally
 	for _, member := range configuration.Members {
-		if !IsVoter(member) {
-			continue
-		}
-		weight := -1
-		if counts(member) {
-			weight = 1
-		}
-		if member.Role != wire.Role_ROLE_INCOMING {
-			oldMargin += weight
-		}
-		if member.Role != wire.Role_ROLE_OUTGOING {
-			newMargin += weight
+		if IsVoter(member) {
+			tally.AddVoter(member.Role, counts(member))
 		}
 	}
-	return oldMargin > 0 && newMargin > 0
+	return tally.HasQuorum()
 }
+
+// Tally counts the voters of both halves of a configuration.
+type Tally struct{ oldMargin, newMargin int }
+
+// AddVoter counts one voter for or against the quorum.
+func (t *Tally) AddVoter(role wire.Role, isInFavor bool) {
+	weight := -1
+	if isInFavor {
+		weight = 1
+	}
+	if role != wire.Role_ROLE_INCOMING {
+		t.oldMargin += weight
+	}
+	if role != wire.Role_ROLE_OUTGOING {
+		t.newMargin += weight
+	}
+}
+
+// HasQuorum reports whether a majority of each half is in favor.
+func (t *Tally) HasQuorum() bool { return t.oldMargin > 0 && t.newMargin > 0 }
 
 // RankMembers returns the record's owner and then its other voters in election rank order.
 func RankMembers(record *wire.Record) []*wire.Member {

@@ -2,9 +2,9 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/internal/disk"
 	"github.com/bivane/fabric/internal/location"
@@ -24,17 +24,14 @@ func (r *Replica) ProposeConfiguration(edit func(*wire.Configuration), done func
 	edit(next)
 	next.Term, next.Index = r.state.Term, r.log.last.Index+1
 	assertSeparateDomains(r.key, next)
-	change := buildConfChange(r.Configuration(), next)
-	change.Context = disk.Encode(&wire.Record{Epoch: r.state.Term, OwnerId: r.ID(), Configuration: next})
-	if !r.CanReconfigure() || r.isProcessing || r.raft.ProposeConfChange(change) != nil {
+	if !r.CanReconfigure() || r.isProcessing || !isSafeTransition(r.Configuration(), next) {
 		panic(fmt.Sprintf("replica %q cannot propose configuration %d", r.key, next.Index))
 	}
 	if done == nil {
 		done = func(bool) {}
 	}
 	r.leadership.configurationDone, r.leadership.announcedIndex = done, next.Index
-	r.monitor()
-	r.processReady()
+	r.appendEntry(&wire.Entry{IsConfiguration: true, Data: disk.Encode(&wire.Record{Epoch: r.state.Term, OwnerId: r.ID(), Configuration: next})})
 }
 
 // assertSeparateDomains checks I2 for both halves of configuration.
@@ -49,34 +46,20 @@ func assertSeparateDomains(key string, configuration *wire.Configuration) {
 	}
 }
 
-func buildConfChange(current, next *wire.Configuration) *raftpb.ConfChangeV2 {
-	change := &raftpb.ConfChangeV2{}
-	if location.IsJoint(current) {
-		return change
-	}
-	addChange := func(changeType raftpb.ConfChangeType, replicaID uint64) {
-		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &changeType, NodeId: &replicaID})
-	}
-	if location.IsJoint(next) {
-		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-	}
-	for _, member := range next.Members {
-		if member.Role == wire.Role_ROLE_INCOMING {
-			addChange(raftpb.ConfChangeAddNode, member.ReplicaId)
-		} else if member.Role == wire.Role_ROLE_OUTGOING || member.ReplicaId >= current.NextReplicaId {
-			addChange(raftpb.ConfChangeAddLearnerNode, member.ReplicaId)
+// isSafeTransition reports whether the old half of next is the new half of current, so that their
+// quorums intersect. The halves of a configuration that is not joint are equal.
+func isSafeTransition(current, next *wire.Configuration) bool {
+	return slices.Equal(listVoterIDs(current, wire.Role_ROLE_OUTGOING), listVoterIDs(next, wire.Role_ROLE_INCOMING))
+}
+
+func listVoterIDs(configuration *wire.Configuration, excludedRole wire.Role) (replicaIDs []uint64) {
+	for _, member := range configuration.Members {
+		if location.IsVoter(member) && member.Role != excludedRole {
+			replicaIDs = append(replicaIDs, member.ReplicaId)
 		}
 	}
-	for _, member := range current.Members {
-		if location.IsRemoved(next, member.ReplicaId) {
-			addChange(raftpb.ConfChangeRemoveNode, member.ReplicaId)
-		}
-	}
-	if len(change.Changes) == 0 {
-		// Raft reads an empty change as leaving a joint configuration, and ignores replica 0.
-		addChange(raftpb.ConfChangeUpdateNode, 0)
-	}
-	return change
+	slices.Sort(replicaIDs)
+	return replicaIDs
 }
 
 func buildConfState(configuration *wire.Configuration) *raftpb.ConfState {
@@ -98,31 +81,13 @@ func buildConfState(configuration *wire.Configuration) *raftpb.ConfState {
 	return state
 }
 
-func decodeConfigurationEntry(entry *wire.Entry) (*raftpb.ConfChangeV2, *wire.Record) {
-	change := &raftpb.ConfChangeV2{}
-	if err := proto.Unmarshal(entry.Data, change); err != nil {
-		panic(fmt.Sprintf("decode configuration entry %d: %v", entry.Index, err))
-	}
-	return change, disk.Decode[wire.Record](change.Context)
-}
-
 // DecodeConfiguration returns the configuration that a configuration entry holds.
 func DecodeConfiguration(entry *wire.Entry) *wire.Configuration {
-	_, record := decodeConfigurationEntry(entry)
-	return record.Configuration
+	return disk.Decode[wire.Record](entry.Data).Configuration
 }
 
 func (r *Replica) applyConfiguration(entry *wire.Entry) {
-	change, record := decodeConfigurationEntry(entry)
-	previous := r.Configuration()
-	if location.IsJoint(previous) || location.IsJoint(record.Configuration) {
-		r.raft.ApplyConfChange(change)
-	} else {
-		// Raft would pass through a joint configuration for several learners in one change.
-		for index := range change.Changes {
-			r.raft.ApplyConfChange(&raftpb.ConfChangeV2{Changes: change.Changes[index : index+1]})
-		}
-	}
+	record, previous := disk.Decode[wire.Record](entry.Data), r.Configuration()
 	r.setRecord(record)
 	r.engine.countMembers(record.Configuration, 1)
 	r.engine.countMembers(previous, -1)

@@ -96,8 +96,7 @@ func (r *Replica) campaign() {
 		r.campaignWithoutPreVote()
 		return
 	}
-	_ = r.raft.Campaign() // It reports no error for MsgHup.
-	r.processReady()
+	r.startPreVote()
 }
 
 func (r *Replica) campaignWithoutPreVote() {

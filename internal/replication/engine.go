@@ -3,6 +3,9 @@
 // A group costs nothing while it is idle. Raft is never ticked to a timeout: elections start when a
 // request needs an owner, link health replaces heartbeats, and an unused group is unloaded. The log
 // is also the document's storage, so the bytes of an edit are written once for each replica.
+//
+// The Raft library decides elections and supplies the flow control. Appends, commits and read
+// confirmations run on the replica's own state (leader.go, follower.go, progress.go).
 package replication
 
 import (
@@ -76,6 +79,8 @@ type Engine struct {
 	tails *simplelru.LRU[uint64, tailSummary]
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
+	// responses holds those of this turn, and spareResponses an array for reuse.
+	responses, spareResponses []appendResponse
 	// monitored holds the leaders that wait for a member.
 	monitored       []*Replica
 	retransmitTimer *host.Timer
@@ -138,6 +143,7 @@ func (e *Engine) Statistics() Statistics {
 
 // Flush runs the work that replicas batched during this turn, and reports whether there was any.
 func (e *Engine) Flush() bool {
+	defer e.syncResponses()
 	if len(e.flushQueue) == 0 {
 		return false
 	}

@@ -3,8 +3,6 @@ package replication
 import (
 	"bytes"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -61,7 +59,7 @@ func (e *Export) Close() { e.snapshot.Close() }
 func (r *Replica) EndTransfer(replicaID uint64) {
 	if contact := r.findContact(replicaID); r.IsLeader() && contact != nil && contact.needsState {
 		contact.needsState = false
-		r.raft.ReportSnapshot(replicaID, raft.SnapshotFailure)
+		contact.probeAfterTransfer()
 		r.monitor()
 	}
 }

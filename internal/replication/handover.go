@@ -22,7 +22,7 @@ func (r *Replica) HandOver(successorID uint64) {
 
 func (r *Replica) offerOwnership(successorID uint64) {
 	r.yield()
-	r.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: &successorID, Term: &r.state.Term})
+	r.sendElectionMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: &successorID, Term: &r.state.Term})
 }
 
 // chooseSuccessor returns the target of the move if it is available, or else the first such voter.
@@ -50,7 +50,7 @@ func (r *Replica) handleHealthChange(changed *contact) {
 	case r.leadership != nil:
 		r.checkQuorum()
 		if !changed.isReachable() {
-			r.raft.ReportUnreachable(changed.replicaID)
+			changed.stopPipelining()
 		} else if !changed.peer.IsSelf() {
 			r.sendHeartbeatTo(changed)
 		}

@@ -33,7 +33,6 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	}
 	replica.updateContacts()
 	replica.machine = e.handler.NewStateMachine(replica)
-	replica.raft = newRawNode(replica)
 	replica.processReady()
 	return replica
 }
@@ -116,7 +115,7 @@ func (r *Replica) unload() {
 	engine.loaded[lastIndex] = nil
 	engine.loaded = engine.loaded[:lastIndex]
 	delete(engine.replicas, r.key)
-	r.raft = nil
+	r.raft, r.isUnloaded = nil, true
 	if r.election.timer.IsPending() {
 		// The waiters may load the key again, so they run after the caller has finished with it.
 		r.election.timer.Reset(0)

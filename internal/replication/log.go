@@ -73,17 +73,32 @@ func (l *replicaLog) truncate(index uint64) {
 	l.truncated = position
 }
 
-// scan visits the entries in [start, end) until visit returns false.
-func (l *replicaLog) scan(start, end uint64, visit func(*wire.Entry) bool) {
+// readEntries appends the entries in [start, end) to entries until their data has maxBytes, which only
+// a single entry exceeds. It also returns the size of their data.
+func (l *replicaLog) readEntries(entries []*wire.Entry, start, end, maxBytes uint64) (_ []*wire.Entry, sizeBytes uint64) {
+	var candidates []*wire.Entry
 	if start <= l.applied.Index {
-		l.scanStored(start, end, visit)
-		return
+		candidates = l.readStored(start, end, maxBytes)
+	} else {
+		candidates = l.unapplied[start-l.applied.Index-1 : end-l.applied.Index-1]
 	}
-	for _, entry := range l.unapplied[start-l.applied.Index-1 : end-l.applied.Index-1] {
-		if !visit(entry) {
-			return
+	for offset, entry := range candidates {
+		if offset > 0 && sizeBytes+uint64(len(entry.Data)) > maxBytes {
+			break
 		}
+		entries, sizeBytes = append(entries, entry), sizeBytes+uint64(len(entry.Data))
 	}
+	return entries, sizeBytes
+}
+
+// readStored returns the entries in [start, end), up to the one with which their data reaches minBytes.
+func (l *replicaLog) readStored(start, end, minBytes uint64) (entries []*wire.Entry) {
+	var sizeBytes uint64
+	l.scanStored(start, end, func(entry *wire.Entry) bool {
+		entries, sizeBytes = append(entries, entry), sizeBytes+uint64(len(entry.Data))
+		return sizeBytes < minBytes
+	})
+	return entries
 }
 
 func (l *replicaLog) scanStored(start, end uint64, visit func(*wire.Entry) bool) {
@@ -109,9 +124,26 @@ func (l *replicaLog) getTerm(index uint64) uint64 {
 	return disk.Decode[wire.Entry](value).Term
 }
 
+// hasEntry reports whether the log holds position, whose index is at least truncated.
+func (l *replicaLog) hasEntry(position Position) bool {
+	return position.Index <= l.last.Index && l.getTerm(position.Index) == position.Term
+}
+
 // hasUnapplied reports whether position is that of an unapplied entry.
 func (l *replicaLog) hasUnapplied(position Position) bool {
-	return position.Index > l.applied.Index && position.Index <= l.last.Index && l.getTerm(position.Index) == position.Term
+	return position.Index > l.applied.Index && l.hasEntry(position)
+}
+
+// findPossibleMatch returns the last position at which this log may match one that holds other. Its
+// term is 0 if its index is before truncated.
+func (l *replicaLog) findPossibleMatch(other Position) Position {
+	index := min(other.Index, l.last.Index)
+	for ; index >= max(l.truncated.Index, 1); index-- {
+		if term := l.getTerm(index); term <= other.Term {
+			return Position{term, index}
+		}
+	}
+	return Position{Index: index}
 }
 
 func (l *replicaLog) listPendingConfigurations() []*wire.Configuration {

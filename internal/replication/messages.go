@@ -45,12 +45,14 @@ func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *R
 // HandleRaftMessage steps a message from another replica.
 func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.RaftMessage) {
 	isResponse := raft.IsResponseMsg(raftpb.MessageType(message.Type))
-	if isResponse && e.replicas[key] == nil {
+	replica := e.replicas[key]
+	if isResponse && replica == nil {
 		return
 	}
-	replica := e.findRecipient(from, key, message)
-	if replica == nil {
-		return
+	if replica == nil || replica.groupID != message.GroupId || replica.ID() != message.To || replica.findContact(message.From) == nil {
+		if replica = e.findRecipient(from, key, message); replica == nil {
+			return
+		}
 	}
 	if replica.IsRecovering() {
 		if message.Urgent {
@@ -69,9 +71,9 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 func (r *Replica) handleRaftMessage(message *wire.RaftMessage) {
 	switch messageType := raftpb.MessageType(message.Type); messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		r.handleLeaderMessage(toRaftMessage(message))
+		r.handleLeaderMessage(r.findContact(message.From), message)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		r.handleFollowerMessage(toRaftMessage(message))
+		r.handleFollowerMessage(r.findContact(message.From), message)
 	default:
 		if isElectionMessage(messageType) {
 			r.handleElectionMessage(message)
@@ -79,80 +81,38 @@ func (r *Replica) handleRaftMessage(message *wire.RaftMessage) {
 	}
 }
 
-func (r *Replica) handleLeaderMessage(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgHeartbeat {
-		// The commit index relies on what an earlier boot may have acknowledged. Only a last entry of
-		// the leader's term proves that this log is a prefix of the leader's.
-		commit := min(message.GetCommit(), r.log.last.Index)
-		if r.log.last.Term != message.GetTerm() {
-			commit = 0
-		}
-		message.Commit = &commit
-	}
-	r.step(message)
-	if r.isLoaded() && message.GetTerm() == r.state.Term && r.election.leaderID != message.GetFrom() {
-		r.election.leaderID = message.GetFrom()
-		r.reportProgress(nil)
-	}
+// outgoingMessage holds a Raft message, its envelope and room for one entry in a single allocation.
+type outgoingMessage struct {
+	wire.RaftMessage
+	envelope   wire.Message
+	body       wire.Message_Raft
+	firstEntry [1]*wire.Entry
 }
 
-func (r *Replica) handleFollowerMessage(message *raftpb.Message) {
-	leadership := r.leadership
-	if leadership == nil {
-		r.step(message)
-		return
-	}
-	isAck := message.GetType() == raftpb.MsgAppResp && !message.GetReject()
-	if isAck && message.GetTerm() == r.state.Term && message.GetIndex() >= r.log.truncated.Index {
-		r.findContact(message.GetFrom()).needsState = false
-	}
-	if location.IsMoving(r.Configuration()) {
-		r.noteChange()
-	}
-	// An empty append that answers such a message is a probe, or carries a commit index that matters.
-	leadership.sendsEmptyAppends = !isAck || message.GetIndex() <= leadership.announcedIndex
-	r.step(message)
-	leadership.sendsEmptyAppends = false
+func newOutgoingMessage(messageType raftpb.MessageType, term uint64) *outgoingMessage {
+	message := &outgoingMessage{}
+	message.Type, message.Term, message.Entries = int32(messageType), term, message.firstEntry[:0]
+	message.envelope.Body, message.body.Raft = &message.body, &message.RaftMessage
+	return message
 }
 
-// isCommitNotice reports whether message only tells a follower that edits have committed. It is not
-// sent: the next append carries the commit index, which halves the messages of an edit. The
-// followers of a home shard need it, because they answer lookups.
-func (r *Replica) isCommitNotice(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && r.leadership != nil &&
-		!r.leadership.sendsEmptyAppends && r.log.applied.Index >= r.leadership.announcedIndex &&
-		!location.IsMoving(r.Configuration()) && !location.IsShardKey(r.key)
-}
-
-func (r *Replica) sendRaftMessage(message *raftpb.Message) {
-	recipient := r.findContact(message.GetTo())
-	if recipient == nil {
+// sendRaftMessage addresses and sends message. recipient is nil if it has left the group.
+func (r *Replica) sendRaftMessage(recipient *contact, message *outgoingMessage) {
+	isResponse := raft.IsResponseMsg(raftpb.MessageType(message.Type))
+	if recipient == nil || !isResponse && (recipient.needsState || !recipient.isReachable()) {
 		return
 	}
-	if message.GetType() == raftpb.MsgSnap {
-		recipient.needsState = true
-		r.noteChange()
-	}
-	isResponse := raft.IsResponseMsg(message.GetType())
-	if !isResponse && (recipient.needsState || !recipient.isReachable()) {
-		return
-	}
-	converted := fromRaftMessage(message)
-	converted.GroupId, converted.From = r.Configuration().GroupId, r.ID()
-	if isElectionMessage(message.GetType()) {
-		converted.CommitTerm, converted.Commit = r.Configuration().Term, r.Configuration().Index
-	}
-	converted.Urgent = isElectionMessage(message.GetType()) || r.isWaitingFor(recipient)
-	outgoing := &wire.Message{Key: r.key, Body: &wire.Message_Raft{Raft: converted}}
-	if r.isSpareAppend(message, recipient) {
-		r.delayAppend(recipient, outgoing)
+	message.envelope.Key, message.GroupId, message.From, message.To = r.key, r.groupID, r.ID(), recipient.replicaID
+	message.Urgent = message.Urgent || r.isWaitingFor(recipient)
+	if r.isSpareAppend(&message.RaftMessage, recipient) {
+		r.delayAppend(recipient, &message.envelope)
 		return
 	}
 	recipient.flushSpareAppends()
 	if isResponse {
-		recipient.peer.Send(outgoing)
+		recipient.peer.Send(&message.envelope)
 	} else {
-		recipient.peer.SendAwaited(outgoing)
+		recipient.peer.SendAwaited(&message.envelope)
 	}
 }
 

@@ -5,10 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -21,17 +17,15 @@ type leadership struct {
 	earlyWaiterCount int
 	isConfirmed      bool
 
-	// queuedReads are sent as one batch at the end of the turn. Raft confirms batches in order.
+	// queuedReads are sent as one batch at the end of the turn. A heartbeat carries the number of
+	// batches sent in the term, and its answer confirms them all.
 	queuedReads        []func(isOwner bool)
 	sentReads          [][]func(isOwner bool)
-	confirmedReadCount int
+	completedReadCount uint64
 
 	// announcedIndex is the last entry whose commit followers must learn at once: the first of the
 	// term, or a configuration.
-	announcedIndex    uint64
-	sendsEmptyAppends bool
-	// heartbeatRecipient, if set, is the only member that receives a heartbeat.
-	heartbeatRecipient *contact
+	announcedIndex uint64
 	// configurationDone is not nil while a configuration is proposed and not applied.
 	configurationDone func(isApplied bool)
 	hasChanged        bool
@@ -55,11 +49,10 @@ func (r *Replica) IsLeader() bool { return r.leadership != nil }
 
 // Propose appends a command to the owner's log and returns its index.
 func (r *Replica) Propose(command []byte) uint64 {
-	if err := r.raft.Propose(command); err != nil {
-		panic(fmt.Sprintf("replica %q: Propose in role %s: %v", r.key, r.role, err))
+	if r.leadership == nil {
+		panic(fmt.Sprintf("replica %q: Propose in role %s", r.key, r.role))
 	}
-	r.monitor()
-	r.processReady()
+	r.appendEntry(&wire.Entry{Data: command})
 	return r.log.last.Index
 }
 
@@ -113,9 +106,8 @@ func (r *Replica) flush() {
 	if len(leadership.queuedReads) > 0 {
 		leadership.sentReads = append(leadership.sentReads, leadership.queuedReads)
 		leadership.queuedReads = nil
-		r.raft.ReadIndex(nil)
-		r.monitor()
-		r.processReady()
+		r.sendHeartbeat()
+		r.completeReads()
 	}
 	if !leadership.hasChanged {
 		return
@@ -129,21 +121,30 @@ func (r *Replica) flush() {
 }
 
 func (r *Replica) completeReads() {
-	for r.leadership != nil && r.leadership.confirmedReadCount > 0 {
+	for r.leadership != nil && len(r.leadership.sentReads) > 0 && r.hasQuorum(r.hasConfirmedNextRead) {
 		batch := r.leadership.sentReads[0]
 		r.leadership.sentReads = slices.Delete(r.leadership.sentReads, 0, 1)
-		r.leadership.confirmedReadCount--
+		r.leadership.completedReadCount++
 		for _, done := range batch {
 			done(r.IsOwner())
 		}
 	}
 }
 
+func (r *Replica) hasConfirmedNextRead(voter *contact) bool {
+	return voter.replicaID == r.ID() || voter.progress.confirmedReadCount > r.leadership.completedReadCount
+}
+
 func (r *Replica) startLeading() {
-	r.leadership = &leadership{earlyWaiterCount: len(r.election.waiters), announcedIndex: r.log.last.Index}
+	r.leadership = &leadership{earlyWaiterCount: len(r.election.waiters), announcedIndex: r.log.last.Index + 1}
 	r.election.leaderID, r.election.deferredPreVote = r.ID(), nil
 	r.engine.statistics.Elections++
-	r.monitor()
+	for _, contact := range r.contacts {
+		if contact.isMember {
+			contact.progress = newProgress(r.log.last.Index + 1)
+		}
+	}
+	r.appendEntry(&wire.Entry{})
 	r.engine.handler.HandleElected(r)
 }
 
@@ -172,7 +173,7 @@ func (r *Replica) stopLeading() {
 	r.leadership, r.election.leaderID = nil, 0
 	r.lastUsedAt = r.engine.now()
 	for _, contact := range r.contacts {
-		contact.needsState, contact.isDraining = false, false
+		contact.progress, contact.needsState, contact.isDraining = nil, false, false
 		if contact.isLost() {
 			r.engine.handler.HandleUnrepairedLoss(contact.peer)
 		}
@@ -193,23 +194,20 @@ func (r *Replica) stopLeading() {
 
 // updateStoredAt finds the voters that have synced the log up to the committed index.
 func (r *Replica) updateStoredAt(index uint64) {
-	members := r.Configuration().Members
 	isLate := r.leadership.commitDeadline != 0 && r.engine.now() > r.leadership.commitDeadline
 	r.leadership.commitDeadline = 0
 	var mask uint64
-	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		r.findContact(replicaID).isPrompt = progress.Match >= index && !isLate
-		for memberIndex, member := range members {
-			if member.ReplicaId == replicaID && progress.Match >= index && location.IsVoter(member) {
-				mask |= 1 << memberIndex
-			}
+	for memberIndex, contact := range r.contacts {
+		isStored := contact.isVoter && contact.progress.Match >= index
+		if contact.isPrompt = isStored && !isLate; isStored {
+			mask |= 1 << memberIndex
 		}
-	})
+	}
 	if mask == r.leadership.storedAtMask {
 		return
 	}
 	var sites []string
-	for memberIndex, member := range members {
+	for memberIndex, member := range r.Configuration().Members {
 		if mask&(1<<memberIndex) != 0 && !slices.Contains(sites, member.Node.Site) {
 			sites = append(sites, member.Node.Site)
 		}

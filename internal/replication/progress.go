@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -12,6 +11,37 @@ import (
 )
 
 const retransmitInterval = 200 * time.Millisecond
+
+// progress is the leader's view of one member's log, with the library's flow control.
+type progress struct {
+	tracker.Progress
+	inflights tracker.Inflights
+	// confirmedReadCount is the number of the term's read batches that the member has confirmed.
+	confirmedReadCount uint64
+}
+
+// newProgress returns the progress of a member that is probed with the entry at nextIndex.
+func newProgress(nextIndex uint64) *progress {
+	created := &progress{inflights: *tracker.NewInflights(maxInflightMessages, maxInflightBytes)}
+	created.Next, created.Inflights = nextIndex, &created.inflights
+	return created
+}
+
+// stopPipelining makes the leader wait for the answer to each append.
+func (c *contact) stopPipelining() {
+	if c.progress != nil && c.progress.State == tracker.StateReplicate {
+		c.progress.BecomeProbe()
+	}
+}
+
+// probeAfterTransfer makes the leader probe the member when that answers the next heartbeat.
+func (c *contact) probeAfterTransfer() {
+	if c.progress != nil && c.progress.State == tracker.StateSnapshot {
+		c.progress.PendingSnapshot = 0
+		c.progress.BecomeProbe()
+		c.progress.MsgAppFlowPaused = true
+	}
+}
 
 // MemberStatus is the owner's view of one member.
 type MemberStatus struct {
@@ -34,36 +64,40 @@ func (r *Replica) MemberStatus(replicaID uint64) MemberStatus {
 	}
 }
 
-func (r *Replica) getProgress(replicaID uint64) (found tracker.Progress) {
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == replicaID {
-			found = progress
-		}
-	})
-	return found
+func (r *Replica) getProgress(replicaID uint64) tracker.Progress {
+	if contact := r.findContact(replicaID); contact != nil && contact.progress != nil {
+		return contact.progress.Progress
+	}
+	return tracker.Progress{}
 }
 
-// sendHeartbeat makes every member answer, which restarts replication after a lost message.
+// sendHeartbeat makes every member answer, which restarts replication after a lost message and
+// confirms the reads that were sent.
 func (r *Replica) sendHeartbeat() {
-	if r.leadership != nil {
-		r.monitor()
-		r.raft.Tick()
-		r.processReady()
+	for _, recipient := range r.contacts {
+		r.sendHeartbeatTo(recipient)
 	}
 }
 
 // sendHeartbeatTo is sendHeartbeat for one member, so that trouble on one link loads no other.
 func (r *Replica) sendHeartbeatTo(recipient *contact) {
-	if leadership := r.leadership; leadership != nil {
-		leadership.heartbeatRecipient = recipient
-		r.sendHeartbeat()
-		leadership.heartbeatRecipient = nil
+	if r.leadership == nil || recipient.progress == nil || recipient.replicaID == r.ID() {
+		return
 	}
+	r.monitor()
+	heartbeat := newOutgoingMessage(raftpb.MsgHeartbeat, r.state.Term)
+	heartbeat.Commit = min(recipient.progress.Match, r.state.Commit)
+	heartbeat.Index = r.leadership.completedReadCount + uint64(len(r.leadership.sentReads))
+	recipient.progress.SentCommit(heartbeat.Commit)
+	r.sendRaftMessage(recipient, heartbeat)
 }
 
-func (r *Replica) isNeedlessHeartbeat(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgHeartbeat && r.leadership != nil &&
-		r.leadership.heartbeatRecipient != nil && r.leadership.heartbeatRecipient.replicaID != message.GetTo()
+func (r *Replica) handleHeartbeatResponse(sender *contact, readCount uint64) {
+	progress := sender.progress
+	progress.MsgAppFlowPaused, progress.confirmedReadCount = false, max(progress.confirmedReadCount, readCount)
+	if progress.Match < r.log.last.Index || progress.State == tracker.StateProbe {
+		r.sendAppend(sender, true)
+	}
 }
 
 // monitor checks the leader's progress periodically until it waits for no reachable member.
@@ -94,11 +128,11 @@ func (e *Engine) retransmit() {
 func (r *Replica) checkProgress() bool {
 	leadership := r.leadership
 	slowestMatch := uint64(math.MaxUint64)
-	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if r.findContact(replicaID).isReachable() {
-			slowestMatch = min(slowestMatch, progress.Match)
+	for _, member := range r.contacts {
+		if member.isMember && member.isReachable() {
+			slowestMatch = min(slowestMatch, member.progress.Match)
 		}
-	})
+	}
 	if slowestMatch >= r.log.last.Index && len(leadership.sentReads) == 0 {
 		return false
 	}

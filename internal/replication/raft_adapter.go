@@ -11,11 +11,79 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
-const (
-	maxMessageBytes     = 512 << 10
-	maxInflightMessages = 4096
-	maxInflightBytes    = 16 << 20
-)
+// step gives the library one election message and processes the result.
+func (r *Replica) step(message *raftpb.Message) {
+	if r.raft == nil && raft.IsResponseMsg(message.GetType()) && message.GetTerm() <= r.state.Term {
+		return // The campaign has ended.
+	}
+	// Step fails only for a response from a replica that is not a member, which is safe to drop.
+	_ = r.getRawNode().Step(message)
+	r.processReady()
+}
+
+// startPreVote starts a campaign with its pre-vote.
+func (r *Replica) startPreVote() {
+	_ = r.getRawNode().Campaign() // It reports no error for MsgHup.
+	r.processReady()
+}
+
+func (r *Replica) getRawNode() *raft.RawNode {
+	if r.raft == nil {
+		r.raft = newRawNode(r)
+	}
+	return r.raft
+}
+
+// processElection takes the term, the vote, the role and the election messages from the RawNode. It keeps
+// the RawNode only while that campaigns. The log does not change meanwhile, as any append ends the campaign.
+func (r *Replica) processElection() {
+	node, previousTerm := r.raft, r.state.Term
+	ready := node.Ready()
+	if ready.HardState != nil {
+		r.saveVote(ready.GetTerm(), ready.GetVote())
+	}
+	for _, message := range ready.Messages {
+		if message.GetType() == raftpb.MsgStorageAppend {
+			r.voteAfterSync(node, message.Responses)
+		} else if isElectionMessage(message.GetType()) {
+			r.sendElectionMessage(message)
+		}
+	}
+	if ready.SoftState != nil {
+		r.role = ready.RaftState
+	}
+	if r.role == raft.StateFollower || r.role == raft.StateLeader {
+		r.raft = nil
+	}
+	if r.leadership != nil && r.state.Term > previousTerm {
+		r.becomeFollower()
+	} else if r.leadership == nil && r.role == raft.StateLeader {
+		r.startLeading()
+	}
+}
+
+// voteAfterSync holds the votes among responses, that for this replica included, until they are durable.
+func (r *Replica) voteAfterSync(node *raft.RawNode, responses []*raftpb.Message) {
+	for _, response := range responses {
+		if !isElectionMessage(response.GetType()) {
+			continue
+		}
+		r.engine.env.Disk.AfterSync(func() {
+			if response.GetTo() != r.ID() {
+				r.sendElectionMessage(response)
+			} else if r.raft == node {
+				r.step(response)
+			}
+		})
+	}
+}
+
+func (r *Replica) sendElectionMessage(message *raftpb.Message) {
+	converted := newOutgoingMessage(message.GetType(), message.GetTerm())
+	converted.LogTerm, converted.Index, converted.Reject = message.GetLogTerm(), message.GetIndex(), message.GetReject()
+	converted.CommitTerm, converted.Commit, converted.Urgent = r.Configuration().Term, r.Configuration().Index, true
+	r.sendRaftMessage(r.findContact(message.GetTo()), converted)
+}
 
 // newRawNode builds a follower from the replica's state and log.
 //
@@ -23,20 +91,16 @@ const (
 // without a reachable quorum steps down, and a follower withholds its pre-vote while its leader lives.
 func newRawNode(replica *Replica) *raft.RawNode {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        replica.state.ReplicaId,
-		HeartbeatTick:             1,
-		ElectionTick:              math.MaxInt32,
-		Storage:                   raftStorage{replica},
-		Applied:                   replica.log.applied.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
-		MaxCommittedSizePerReady:  math.MaxUint64,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger,
+		ID:                 replica.state.ReplicaId,
+		HeartbeatTick:      1,
+		ElectionTick:       math.MaxInt32,
+		Storage:            raftStorage{replica},
+		Applied:            replica.log.applied.Index,
+		AsyncStorageWrites: true,
+		MaxSizePerMsg:      maxMessageBytes,
+		MaxInflightMsgs:    maxInflightMessages,
+		PreVote:            true,
+		Logger:             raftLogger,
 	})
 	if err != nil {
 		panic(err)
@@ -57,16 +121,15 @@ func (s raftStorage) Entries(start, end, maxBytes uint64) ([]*raftpb.Entry, erro
 	if start <= s.replica.log.truncated.Index {
 		return nil, raft.ErrCompacted
 	}
-	var entries []*raftpb.Entry
-	var totalBytes uint64
-	s.replica.log.scan(start, end, func(entry *wire.Entry) bool {
-		if totalBytes += uint64(entry.SizeVT()); totalBytes > maxBytes && len(entries) > 0 {
-			return false
+	entries, _ := s.replica.log.readEntries(nil, start, end, maxBytes)
+	converted := make([]*raftpb.Entry, len(entries))
+	for index, entry := range entries {
+		converted[index] = &raftpb.Entry{Term: &entry.Term, Index: &entry.Index}
+		if entry.IsConfiguration {
+			converted[index].Type = raftpb.EntryConfChangeV2.Enum()
 		}
-		entries = append(entries, toRaftEntry(entry))
-		return true
-	})
-	return entries, nil
+	}
+	return converted, nil
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
@@ -83,50 +146,14 @@ func (s raftStorage) FirstIndex() (uint64, error) { return s.replica.log.truncat
 
 func (s raftStorage) LastIndex() (uint64, error) { return s.replica.log.last.Index, nil }
 
-// Snapshot returns only a position: the resulting MsgSnap is replaced by a state transfer.
-func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	applied := s.replica.log.applied
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &applied.Index, Term: &applied.Term}}, nil
-}
-
-func toRaftEntry(entry *wire.Entry) *raftpb.Entry {
-	converted := &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Data: entry.Data}
-	if entry.IsConfiguration {
-		converted.Type = raftpb.EntryConfChangeV2.Enum()
-	}
-	return converted
-}
-
-func fromRaftEntries(entries []*raftpb.Entry) []*wire.Entry {
-	converted := make([]*wire.Entry, len(entries))
-	for index, entry := range entries {
-		converted[index] = &wire.Entry{
-			Term: entry.GetTerm(), Index: entry.GetIndex(), Data: entry.Data,
-			IsConfiguration: entry.GetType() == raftpb.EntryConfChangeV2,
-		}
-	}
-	return converted
+func (raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
 
 func toRaftMessage(message *wire.RaftMessage) *raftpb.Message {
-	converted := &raftpb.Message{
+	return &raftpb.Message{
 		Type: (*raftpb.MessageType)(&message.Type), From: &message.From, To: &message.To, Term: &message.Term,
-		LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,
-		Reject: &message.Reject, RejectHint: &message.RejectHint, Context: message.Context,
-		Entries: make([]*raftpb.Entry, len(message.Entries)),
-	}
-	for index, entry := range message.Entries {
-		converted.Entries[index] = toRaftEntry(entry)
-	}
-	return converted
-}
-
-func fromRaftMessage(message *raftpb.Message) *wire.RaftMessage {
-	return &wire.RaftMessage{
-		Type: int32(message.GetType()), To: message.GetTo(), Term: message.GetTerm(),
-		LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
-		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
-		Entries: fromRaftEntries(message.Entries),
+		LogTerm: &message.LogTerm, Index: &message.Index, Reject: &message.Reject,
 	}
 }
 

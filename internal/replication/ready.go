@@ -2,9 +2,9 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -15,111 +15,58 @@ const (
 	checkpointBytes      = 1 << 20
 )
 
-// step gives Raft one message and processes the result.
-func (r *Replica) step(message *raftpb.Message) {
-	// Step fails only for a response from a replica that is not a member, which is safe to drop.
-	_ = r.raft.Step(message)
-	r.processReady()
-}
-
-// processReady carries out what Raft has decided. Afterwards state, log and role agree with Raft.
+// processReady applies the committed entries, carries out what an election has decided, and then runs
+// the callbacks that are due.
 func (r *Replica) processReady() {
 	if r.isProcessing {
 		return
 	}
 	r.isProcessing = true
 	previous := r.state.Record
-	for r.raft.HasReady() {
-		ready := r.raft.Ready()
-		r.persist(&ready)
-		r.updateRole(ready.SoftState)
-		if r.leadership != nil {
-			r.leadership.confirmedReadCount += len(ready.ReadStates)
-		}
-		for _, message := range ready.Messages {
-			switch message.GetType() {
-			case raftpb.MsgStorageAppend:
-				r.respondAfterSync(message.Responses)
-			case raftpb.MsgStorageApply:
-				r.applyEntries(len(message.Entries))
-				_ = r.raft.Step(message.Responses[0])
-			default:
-				if !r.isCommitNotice(message) && !r.isNeedlessHeartbeat(message) {
-					r.sendRaftMessage(message)
-				}
-			}
-		}
+	for r.log.applied.Index < r.state.Commit {
+		r.applyEntries()
+	}
+	// A callback of a leader that steps down may start another campaign.
+	for processed := (*raft.RawNode)(nil); r.raft != nil && r.raft != processed; {
+		processed = r.raft
+		r.processElection()
 	}
 	r.isProcessing = false
 	r.reportProgress(previous)
 }
 
-func (r *Replica) persist(ready *raft.Ready) {
-	mustSave := false
-	if hardState := ready.HardState; hardState != nil {
-		mustSave = hardState.GetTerm() != r.state.Term || hardState.GetVote() != r.state.Vote
-		if hardState.GetTerm() != r.state.Term {
-			r.election.leaderID = 0
-		}
-		r.state.Term, r.state.Vote, r.state.Commit = hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()
+// saveVote stores the term and the vote in it.
+func (r *Replica) saveVote(term, vote uint64) {
+	if term != r.state.Term {
+		r.election.leaderID = 0
 	}
-	if len(ready.Entries) > 0 {
-		entries := fromRaftEntries(ready.Entries)
-		r.log.append(entries)
-		mustSave = mustSave || !r.state.HasTail
-		r.state.HasTail = true
-		for _, entry := range entries {
-			// A log with two configurations must be stored with the first one committed.
-			mustSave = mustSave || entry.IsConfiguration
-		}
-	}
-	if mustSave {
+	mustSave := term != r.state.Term || vote != r.state.Vote
+	if r.state.Term, r.state.Vote = term, vote; mustSave {
 		r.saveState()
 	}
 }
 
-// respondAfterSync holds votes and acknowledgements, those to this replica included, until the
-// writes that they promise are durable. Raft learns at once that the entries are readable.
-func (r *Replica) respondAfterSync(responses []*raftpb.Message) {
-	if last := len(responses) - 1; last >= 0 && responses[last].GetType() == raftpb.MsgStorageAppendResp {
-		_ = r.raft.Step(responses[last])
-		responses = responses[:last]
-	}
-	if len(responses) == 0 {
-		return
-	}
-	node := r.raft
-	r.engine.env.Disk.AfterSync(func() {
-		for _, response := range responses {
-			if response.GetTo() != r.ID() {
-				r.sendRaftMessage(response)
-			} else if r.raft == node {
-				r.step(response)
-			}
-		}
-	})
-}
-
-func (r *Replica) updateRole(softState *raft.SoftState) {
-	if softState == nil || softState.RaftState == r.role {
-		return
-	}
-	r.stopLeading()
-	r.role = softState.RaftState
-	if r.role == raft.StateLeader {
-		r.startLeading()
+// writeEntries writes entries to the log, and the metadata only if a load needs it to read them.
+func (r *Replica) writeEntries(entries []*wire.Entry) {
+	r.log.append(entries)
+	// A log with two configurations must be stored with the first one committed.
+	if !r.state.HasTail || slices.ContainsFunc(entries, (*wire.Entry).GetIsConfiguration) {
+		r.state.HasTail = true
+		r.saveState()
 	}
 }
 
-func (r *Replica) applyEntries(count int) {
+func (r *Replica) applyEntries() {
 	if r.leadership != nil {
-		r.updateStoredAt(r.log.applied.Index + uint64(count))
+		r.updateStoredAt(r.state.Commit)
 	}
-	for range count {
+	hasReconfigured := false
+	for r.log.applied.Index < r.state.Commit {
 		entry := r.log.takeNextUnapplied()
 		r.engine.handler.HandleApply(r, entry)
 		if entry.IsConfiguration {
 			r.applyConfiguration(entry)
+			hasReconfigured = true
 		} else if isCommand(entry) {
 			r.uncheckpointedBytes += len(entry.Data)
 			r.machine.Apply(entry)
@@ -127,6 +74,15 @@ func (r *Replica) applyEntries(count int) {
 	}
 	if r.log.applied.Index-r.state.CheckpointIndex >= checkpointEntryCount || r.uncheckpointedBytes >= checkpointBytes {
 		r.writeCheckpoint()
+	}
+	switch {
+	case r.leadership == nil || !hasReconfigured:
+	case r.election.isDemoted:
+		r.becomeFollower()
+	default:
+		// The quorum has changed, and new members wait for their first append.
+		r.commitAcknowledged()
+		r.broadcastAppend(false)
 	}
 }
 
@@ -160,13 +116,17 @@ func (r *Replica) setRecord(record *wire.Record) {
 	r.state.Record = record
 }
 
-// resetRaft rebuilds Raft as a follower from state and log. It is how the replica steps down, spends
-// a vote or advances its commit index, for which Raft has no call.
+// resetRaft makes the replica a follower, and applies what state says is committed.
 func (r *Replica) resetRaft() {
 	if r.isProcessing {
 		panic(fmt.Sprintf("replica %q: resetRaft during processReady", r.key))
 	}
-	r.raft, r.role = newRawNode(r), raft.StateFollower
-	r.stopLeading()
+	r.becomeFollower()
 	r.processReady()
+}
+
+// becomeFollower ends the replica's campaign or leadership, if it has one.
+func (r *Replica) becomeFollower() {
+	r.raft, r.role = nil, raft.StateFollower
+	r.stopLeading()
 }

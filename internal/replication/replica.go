@@ -18,22 +18,29 @@ type Replica struct {
 	state   *wire.ReplicaState
 	log     replicaLog
 	machine StateMachine
-	// raft is nil once the replica is unloaded.
-	raft     *raft.RawNode
-	role     raft.StateType
+	// raft is nil unless the replica campaigns or is answering a candidate.
+	raft *raft.RawNode
+	role raft.StateType
+	// contacts starts with the members, in the order of the applied configuration.
 	contacts []*contact
+	// groupID and isMoving are copied from the applied configuration, so that an edit does not read that.
+	groupID  uint64
+	isMoving bool
 
 	election election
 	// leadership is nil unless role is raft.StateLeader.
 	leadership *leadership
 
-	loadedIndex  int
-	pinCount     int
-	lastUsedAt   time.Duration
-	hasServed    bool
-	isProcessing bool
-	isFlushDue   bool
-	isMonitored  bool
+	// responseIndex is the index of the last response that the replica added to Engine.responses.
+	responseIndex int
+	loadedIndex   int
+	pinCount      int
+	lastUsedAt    time.Duration
+	hasServed     bool
+	isProcessing  bool
+	isFlushDue    bool
+	isMonitored   bool
+	isUnloaded    bool
 	// uncheckpointedBytes is the size of the commands applied since the last checkpoint.
 	uncheckpointedBytes int
 }
@@ -42,6 +49,10 @@ type Replica struct {
 type contact struct {
 	replicaID uint64
 	peer      *link.Peer
+	// progress is set on a leader, for each member.
+	progress          *progress
+	role              wire.Role
+	isMember, isVoter bool
 	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
 	absentBootID uint64
 	isDraining   bool
@@ -119,7 +130,7 @@ func (r *Replica) TruncateLog(index uint64) {
 
 func isCommand(entry *wire.Entry) bool { return !entry.IsConfiguration && len(entry.Data) > 0 }
 
-func (r *Replica) isLoaded() bool { return r.raft != nil }
+func (r *Replica) isLoaded() bool { return !r.isUnloaded }
 
 func (r *Replica) isVoter() bool {
 	return location.IsVoter(location.FindMember(r.Configuration(), r.ID()))
@@ -156,6 +167,10 @@ func (r *Replica) updateContacts() {
 		}
 		// A node repeats its request while it drains, so one that is no longer draining is kept.
 		known.isDraining = known.isDraining && location.IsMoving(configuration)
+		known.role, known.isMember, known.isVoter = member.Role, true, location.IsVoter(member)
+		if r.leadership != nil && known.progress == nil {
+			known.progress = newProgress(r.log.last.Index)
+		}
 		contacts = append(contacts, known)
 	}
 	for _, known := range r.contacts {
@@ -163,13 +178,17 @@ func (r *Replica) updateContacts() {
 			contacts = append(contacts, known)
 		}
 	}
-	r.contacts = contacts
+	r.contacts, r.groupID, r.isMoving = contacts, configuration.GroupId, location.IsMoving(configuration)
 }
 
 func (r *Replica) hasQuorum(counts func(*contact) bool) bool {
-	return location.HasQuorum(r.Configuration(), func(member *wire.Member) bool {
-		return counts(r.findContact(member.ReplicaId))
-	})
+	var tally location.Tally
+	for _, contact := range r.contacts {
+		if contact.isVoter {
+			tally.AddVoter(contact.role, counts(contact))
+		}
+	}
+	return tally.HasQuorum()
 }
 
 // isLost holds for one boot only, because the next may have the old disk again.

@@ -3,11 +3,8 @@ package replication
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -66,9 +63,9 @@ func (c *contact) flushSpareAppends() {
 
 // isSpareAppend reports whether message carries one small entry that nearer voters, healthy and up
 // to date, will commit without recipient.
-func (r *Replica) isSpareAppend(message *raftpb.Message, recipient *contact) bool {
+func (r *Replica) isSpareAppend(message *wire.RaftMessage, recipient *contact) bool {
 	if len(message.Entries) != 1 || len(message.Entries[0].Data) > maxSpareEntryBytes || !r.IsOwner() ||
-		r.log.applied.Index < r.leadership.announcedIndex || location.IsMoving(r.Configuration()) {
+		r.log.applied.Index < r.leadership.announcedIndex || r.isMoving {
 		return false
 	}
 	recipientRTT, _ := recipient.peer.RTT()

@@ -66,8 +66,7 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 		case isCurrent && r.role == raft.StatePreCandidate && !candidateLast.IsBefore(r.log.last):
 			if candidateLast == r.log.last && r.election.timer.IsPending() && r.outranks(request.From) {
 				// The rival may have missed this replica's request, for example while it recovered.
-				_ = r.raft.Campaign()
-				r.processReady()
+				r.startPreVote()
 				return
 			}
 			r.resetRaft()

@@ -218,14 +218,14 @@ type RaftMessage struct {
 	To      uint64 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	Term    uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	LogTerm uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index   uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Commit  uint64 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	// On a heartbeat and its answer, the number of read batches that the leader has sent in term.
+	Index  uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Commit uint64 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	// On election messages, commit and commit_term are the position of the applied configuration.
 	CommitTerm uint64   `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	Entries    []*Entry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
 	Reject     bool     `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint uint64   `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context    []byte   `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// An election or a request cannot finish without the receiver, so its recovery goes first (I8).
 	Urgent        bool `protobuf:"varint,14,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -344,13 +344,6 @@ func (x *RaftMessage) GetRejectHint() uint64 {
 		return x.RejectHint
 	}
 	return 0
-}
-
-func (x *RaftMessage) GetContext() []byte {
-	if x != nil {
-		return x.Context
-	}
-	return nil
 }
 
 func (x *RaftMessage) GetUrgent() bool {
@@ -893,7 +886,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
 	"\x10is_configuration\x18\x03 \x01(\bR\x0fisConfiguration\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xfa\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xe0\x02\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -909,8 +902,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	" \x03(\v2\x15.bivane.wire.v1.EntryR\aentries\x12\x16\n" +
 	"\x06reject\x18\v \x01(\bR\x06reject\x12\x1f\n" +
 	"\vreject_hint\x18\f \x01(\x04R\n" +
-	"rejectHint\x12\x18\n" +
-	"\acontext\x18\r \x01(\fR\acontext\x12\x16\n" +
+	"rejectHint\x12\x16\n" +
 	"\x06urgent\x18\x0e \x01(\bR\x06urgent\"\x8b\x01\n" +
 	"\x06Signal\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.SignalKindR\x04kind\x12\x19\n" +

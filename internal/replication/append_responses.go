@@ -1,0 +1,54 @@
+package replication
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// appendResponse is an acknowledgement or a rejection that waits until the writes that it promises
+// are durable (I2). A leader acknowledges its own appends in the same way.
+type appendResponse struct {
+	replica         *Replica
+	to, term, index uint64
+	isRejection     bool
+	// hint is the last position at which a log that rejects may match the leader's.
+	hint Position
+}
+
+// respondAfterSync queues response in the current term. The acknowledgements of one turn are merged.
+func (r *Replica) respondAfterSync(response appendResponse) {
+	e := r.engine
+	response.replica, response.term = r, r.state.Term
+	if r.responseIndex < len(e.responses) && !response.isRejection {
+		if last := &e.responses[r.responseIndex]; last.replica == r && last.to == response.to && last.term == response.term && !last.isRejection {
+			last.index = max(last.index, response.index)
+			return
+		}
+	}
+	r.responseIndex, e.responses = len(e.responses), append(e.responses, response)
+}
+
+// syncResponses requests one sync for the queued responses of all replicas.
+func (e *Engine) syncResponses() {
+	if len(e.responses) == 0 {
+		return
+	}
+	responses := e.responses
+	e.responses, e.spareResponses = e.spareResponses, nil
+	e.env.Disk.AfterSync(func() {
+		for index := range responses {
+			responses[index].deliver()
+		}
+		clear(responses)
+		e.spareResponses = responses[:0]
+	})
+}
+
+func (a *appendResponse) deliver() {
+	r := a.replica
+	if a.to != r.ID() {
+		message := newOutgoingMessage(raftpb.MsgAppResp, a.term)
+		message.Index, message.Reject, message.LogTerm, message.RejectHint = a.index, a.isRejection, a.hint.Term, a.hint.Index
+		r.sendRaftMessage(r.findContact(a.to), message)
+	} else if r.leadership != nil && r.state.Term == a.term {
+		r.handleAcknowledgement(r.findContact(a.to), a.index)
+		r.processReady()
+	}
+}

@@ -1,0 +1,150 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/bivane/fabric/internal/location"
+	"github.com/bivane/fabric/internal/wire"
+)
+
+// Limits on one append, and on the unacknowledged appends to one member.
+const (
+	maxMessageBytes     = 512 << 10
+	maxInflightMessages = 4096
+	maxInflightBytes    = 16 << 20
+)
+
+// appendEntry adds entry to the leader's log, and sends it while the leader syncs its own copy.
+func (r *Replica) appendEntry(entry *wire.Entry) {
+	entry.Term, entry.Index = r.state.Term, r.log.last.Index+1
+	r.writeEntries([]*wire.Entry{entry})
+	r.respondAfterSync(appendResponse{to: r.ID(), index: entry.Index})
+	r.monitor()
+	r.broadcastAppend(false)
+}
+
+func (r *Replica) broadcastAppend(allowsEmpty bool) {
+	for _, recipient := range r.contacts {
+		r.sendAppend(recipient, allowsEmpty)
+	}
+}
+
+// sendAppend sends the next entries that flow control allows, and reports whether it sent any.
+func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
+	progress := recipient.progress
+	if progress == nil || recipient.replicaID == r.ID() || progress.IsPaused() {
+		return false
+	}
+	if progress.Next <= r.log.truncated.Index {
+		if progress.RecentActive {
+			progress.BecomeSnapshot(r.log.applied.Index)
+			recipient.needsState = true
+			r.noteChange()
+		}
+		return false
+	}
+	hasEntries := progress.Next <= r.log.last.Index && !progress.Inflights.Full()
+	if !hasEntries && !allowsEmpty {
+		return false
+	}
+	message := newOutgoingMessage(raftpb.MsgApp, r.state.Term)
+	message.Index, message.LogTerm, message.Commit = progress.Next-1, r.log.getTerm(progress.Next-1), r.state.Commit
+	var sizeBytes uint64
+	if hasEntries {
+		message.Entries, sizeBytes = r.log.readEntries(message.Entries, progress.Next, r.log.last.Index+1, maxMessageBytes)
+	}
+	progress.SentEntries(len(message.Entries), sizeBytes)
+	progress.SentCommit(message.Commit)
+	r.sendRaftMessage(recipient, message)
+	return hasEntries
+}
+
+// handleFollowerMessage processes a member's answer to an append or a heartbeat.
+func (r *Replica) handleFollowerMessage(sender *contact, message *wire.RaftMessage) {
+	switch {
+	case !sender.isMember:
+		return
+	case message.Term > r.state.Term:
+		r.saveVote(message.Term, 0)
+		r.becomeFollower()
+	case message.Term < r.state.Term || r.leadership == nil:
+		return
+	default:
+		sender.progress.RecentActive = true
+		switch {
+		case raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp:
+			r.handleHeartbeatResponse(sender, message.Index)
+		case message.Reject:
+			r.handleRejection(sender, message)
+		default:
+			r.handleAcknowledgement(sender, message.Index)
+		}
+		if r.isMoving {
+			r.noteChange()
+		}
+	}
+	r.processReady()
+}
+
+// handleRejection probes for the last entry that the sender's log shares with the leader's.
+func (r *Replica) handleRejection(sender *contact, rejection *wire.RaftMessage) {
+	probeIndex := rejection.RejectHint
+	if rejection.LogTerm > 0 {
+		probeIndex = r.log.findPossibleMatch(Position{rejection.LogTerm, rejection.RejectHint}).Index
+	}
+	if progress := sender.progress; progress.MaybeDecrTo(rejection.Index, probeIndex) {
+		if progress.State == tracker.StateReplicate {
+			progress.BecomeProbe()
+		}
+		r.sendAppend(sender, true)
+	}
+}
+
+// handleAcknowledgement records that sender, which may be the leader, has synced the log up to index.
+func (r *Replica) handleAcknowledgement(sender *contact, index uint64) {
+	progress, hasState := sender.progress, index >= r.log.truncated.Index
+	if hasState {
+		sender.needsState = false
+	}
+	if !progress.MaybeUpdate(index) && (progress.Match != index || progress.State != tracker.StateProbe) {
+		return
+	}
+	if progress.State == tracker.StateReplicate {
+		progress.Inflights.FreeLE(index)
+	} else if progress.State == tracker.StateProbe || hasState {
+		progress.BecomeReplicate()
+	}
+	if !r.commitAcknowledged() && progress.CanBumpCommit(r.state.Commit) && (index <= r.leadership.announcedIndex || r.announcesCommits()) {
+		r.sendAppend(sender, true)
+	}
+	for hasSent := true; hasSent; {
+		hasSent = r.sendAppend(sender, false)
+	}
+}
+
+// commitAcknowledged raises the commit index to the last entry of the leader's term that a quorum has
+// synced, and reports whether it rose.
+func (r *Replica) commitAcknowledged() bool {
+	previous := r.state.Commit
+	for _, candidate := range r.contacts {
+		if !candidate.isVoter {
+			continue
+		}
+		if index := candidate.progress.Match; index > r.state.Commit && r.log.getTerm(index) == r.state.Term &&
+			r.hasQuorum(func(voter *contact) bool { return voter.progress.Match >= index }) {
+			r.state.Commit = index
+		}
+	}
+	if r.state.Commit > previous && r.announcesCommits() {
+		r.broadcastAppend(true)
+	}
+	return r.state.Commit > previous
+}
+
+// announcesCommits reports whether followers must learn of a commit at once. Otherwise the next append
+// carries the commit index, which halves the messages of an edit. The followers of a home shard need
+// it, because they answer lookups.
+func (r *Replica) announcesCommits() bool {
+	return r.log.applied.Index < r.leadership.announcedIndex || r.isMoving || location.IsShardKey(r.key)
+}
