@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/bench/faults"
 	"github.com/bivane/fabric/internal/bench/workload"
 	"github.com/bivane/fabric/internal/emulation"
@@ -20,11 +21,21 @@ import (
 // maxSharedConnections bounds the connections of all sites' shared clients.
 const maxSharedConnections = 1000
 
+// anyNode is the destination.nodeIndex of a connection that prefers no node.
+const anyNode = -1
+
+// destination is the node that a member's own client would prefer. Only members with the same
+// destination share a connection, so that sharing does not change the path of their edits.
+type destination struct{ site, nodeIndex int }
+
 // connection is one client.Client, which one or more members use.
 type connection struct {
 	pool *connectionPool
 	// user is the first of its users. The others have the same delays.
 	user workload.User
+	// siteRTT is the RTT from user to its own site.
+	siteRTT     time.Duration
+	destination destination
 	// memberCount is guarded by the pool's mutex.
 	memberCount int
 	// getClient connects on first use, so that a generator does not dial everything at once.
@@ -40,8 +51,8 @@ type connectionPool struct {
 	nodesByAddress map[string]faults.Node
 
 	mutex sync.Mutex
-	// available[site] holds the connections that have room for a member.
-	available [][]*connection
+	// available holds the connections that have room for a member.
+	available map[destination][]*connection
 	// shared[site] holds the connections of clients without a lasting session, which take turns.
 	shared     [][]*connection
 	sharedUses []int
@@ -52,7 +63,7 @@ func newConnectionPool(g *generator) *connectionPool {
 	siteCount := len(g.world.Sites)
 	pool := &connectionPool{
 		generator: g, nodesByAddress: map[string]faults.Node{}, random: g.world.NewRandom("shared connections", g.job.Index),
-		available: make([][]*connection, siteCount), shared: make([][]*connection, siteCount), sharedUses: make([]int, siteCount),
+		available: map[destination][]*connection{}, shared: make([][]*connection, siteCount), sharedUses: make([]int, siteCount),
 	}
 	for site, urls := range g.job.ClientURLs {
 		for index, url := range urls {
@@ -81,7 +92,7 @@ func (p *connectionPool) listSites(origin int) []client.Site {
 }
 
 func (p *connectionPool) newConnection(user workload.User, documentID string) *connection {
-	c := &connection{pool: p, user: user}
+	c := &connection{pool: p, user: user, siteRTT: p.generator.world.GetUserRTT(user, user.Site)}
 	c.getClient = sync.OnceValue(func() *client.Client {
 		config := client.Config{Sites: p.siteLists[user.Site](), DocumentID: documentID, Dial: c.dialNode}
 		if token := p.generator.job.Token; token != "" {
@@ -99,35 +110,40 @@ func (p *connectionPool) newConnection(user workload.User, documentID string) *c
 // acquireConnection returns a connection to the user's site for one member.
 func (p *connectionPool) acquireConnection(m *member) *connection {
 	user, documentID := m.plan.User, ""
-	if p.generator.job.Scenario.Topology.SessionsPerConnection == 1 && m.writer != nil {
+	target := destination{user.Site, anyNode}
+	if m.plan.IsEditor {
 		documentID = m.document.plan.ID
+		target.nodeIndex = protocol.SelectNodeIndex(documentID, len(p.sortedURLs[user.Site]))
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	available := &p.available[user.Site]
-	if len(*available) == 0 {
-		*available = append(*available, p.newConnection(user, documentID))
+	available := p.available[target]
+	if len(available) == 0 {
+		available = append(available, p.newConnection(user, documentID))
+		available[0].destination = target
 		p.generator.recorder.addConnections(1)
 	}
-	c := (*available)[len(*available)-1]
+	c := available[len(available)-1]
 	if c.memberCount++; c.isFull() {
-		*available = (*available)[:len(*available)-1]
+		available = available[:len(available)-1]
 	}
+	p.available[target] = available
 	return c
 }
 
 func (p *connectionPool) releaseConnection(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	available := &p.available[c.user.Site]
+	available := p.available[c.destination]
 	if c.isFull() {
-		*available = append(*available, c)
+		available = append(available, c)
 	}
 	if c.memberCount--; c.memberCount == 0 {
-		*available = slices.DeleteFunc(*available, func(other *connection) bool { return other == c })
+		available = slices.DeleteFunc(available, func(other *connection) bool { return other == c })
 		c.getClient().Close()
 		p.generator.recorder.addConnections(-1)
 	}
+	p.available[c.destination] = available
 }
 
 // getSharedClient returns a connection to site. It holds no state about any document.
@@ -148,6 +164,9 @@ func (c *connection) isFull() bool {
 }
 
 func (c *connection) getRTT(site int) time.Duration {
+	if site == c.user.Site {
+		return c.siteRTT
+	}
 	return c.pool.generator.world.GetUserRTT(c.user, site)
 }
 

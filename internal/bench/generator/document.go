@@ -16,6 +16,9 @@ import (
 	"github.com/bivane/fabric/internal/checker"
 )
 
+// maxDialsPerDocument is how many of a document's initial members connect at once.
+const maxDialsPerDocument = 256
+
 // document is one document and all of its clients. Its mutex guards its members too.
 type document struct {
 	generator *generator
@@ -99,9 +102,12 @@ func (d *document) openSessions(requested time.Duration) {
 // first edit creates the document, their sessions open with that edit instead.
 func (d *document) openBeforeWarmup(ctx context.Context) error {
 	defer d.generator.recorder.updateProgress(func(p *Progress) { p.OpenedDocuments++ })
-	for _, member := range d.members {
+	for index, member := range d.members {
 		if ctx.Err() != nil {
 			return ctx.Err()
+		}
+		for _, next := range d.members[index:min(index+maxDialsPerDocument, len(d.members))] {
+			next.connection.getClient()
 		}
 		if err := member.connection.getClient().WaitConnected(ctx); err != nil {
 			return fmt.Errorf("connect to %s: %w", d.generator.world.Sites[member.plan.Site].Name, err)

@@ -130,6 +130,7 @@ func (g *generator) assignConnections() {
 
 // runLoad offers the load, and returns when every fault has healed and every request has ended.
 func (g *generator) runLoad(ctx context.Context) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.job.Processors))
 	var group sync.WaitGroup
 	group.Go(func() { g.faults.trackFaults(ctx) })
 	group.Go(func() { g.measureOwnCPU(ctx) })

@@ -158,8 +158,14 @@ func (m *member) handlePage(page *client.Page, now time.Duration) {
 			continue
 		}
 		// An edit from before the session is part of its open, and not a delivery.
-		if start := d.authors[writer.Index()].starts[edit.ClientSeq-1]; start >= max(m.openTime, 0) {
-			d.updateGroup(func(group *result.Group) { group.Delivery.Record(toMilliseconds(now - start)) })
+		author := d.authors[writer.Index()]
+		if start := author.starts[edit.ClientSeq-1]; start >= max(m.openTime, 0) {
+			// Each floor is a round trip to the best owner site and one from there to a replica.
+			path := (author.getFloor() + m.getFloor()) / 2
+			d.updateGroup(func(group *result.Group) {
+				group.Delivery.Record(toMilliseconds(now - start))
+				group.DeliveryExcess.Record(toMilliseconds(now - start - path))
+			})
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Job struct {
 	Index, Count int
 	// Concurrency is how many documents are preloaded, opened or verified at once.
 	Concurrency int
+	// Processors is GOMAXPROCS while the load runs. A second one that is mostly idle doubles the CPU time.
+	Processors int
 }
 
 // Command is a message from the bench. One field is set.

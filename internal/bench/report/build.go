@@ -68,7 +68,8 @@ func buildGroup(group *result.Group, duration time.Duration) Group {
 		},
 		AckMs: newDistribution(&group.Ack), FloorMs: newDistribution(&group.Floor), ExcessMs: newDistribution(&group.Excess),
 		OverheadMs: newDistribution(&group.Overhead), DeliveryMs: newDistribution(&group.Delivery),
-		OpenMs: newDistribution(&group.Open), ReadMs: newDistribution(&group.Read), Moves: moves,
+		DeliveryExcessMs: newDistribution(&group.DeliveryExcess),
+		OpenMs:           newDistribution(&group.Open), ReadMs: newDistribution(&group.Read), Moves: moves,
 	}
 }
 

@@ -98,9 +98,11 @@ type Group struct {
 	ExcessMs   Distribution `json:"excess_ms"`
 	OverheadMs Distribution `json:"overhead_ms"`
 	DeliveryMs Distribution `json:"delivery_ms"`
-	OpenMs     Distribution `json:"open_ms"`
-	ReadMs     Distribution `json:"read_ms"`
-	Moves      Moves        `json:"moves"`
+	// DeliveryExcessMs is DeliveryMs above the mean of the floors of the author and the subscriber.
+	DeliveryExcessMs Distribution `json:"delivery_excess_ms"`
+	OpenMs           Distribution `json:"open_ms"`
+	ReadMs           Distribution `json:"read_ms"`
+	Moves            Moves        `json:"moves"`
 }
 
 // Edits counts the edits that were scheduled after warmup.

@@ -23,7 +23,7 @@ type NamedDistribution struct {
 func (g Group) ListDistributions() []NamedDistribution {
 	return []NamedDistribution{
 		{"ack_ms", g.AckMs}, {"floor_ms", g.FloorMs}, {"excess_ms", g.ExcessMs}, {"overhead_ms", g.OverheadMs},
-		{"delivery_ms", g.DeliveryMs}, {"open_ms", g.OpenMs}, {"read_ms", g.ReadMs},
+		{"delivery_ms", g.DeliveryMs}, {"delivery_excess_ms", g.DeliveryExcessMs}, {"open_ms", g.OpenMs}, {"read_ms", g.ReadMs},
 		{"moves.follow_ms", g.Moves.FollowMs}, {"moves.ack_ms", g.Moves.AckMs},
 	}
 }

@@ -39,7 +39,7 @@ type Measurements struct {
 type Group struct {
 	Offered, Acknowledged, Retried, Under50ms uint64
 
-	Ack, Floor, Excess, Overhead, Delivery, Open, Read, Follow, HandoverAck histogram.Histogram
+	Ack, Floor, Excess, Overhead, Delivery, DeliveryExcess, Open, Read, Follow, HandoverAck histogram.Histogram
 	// MoveCounts counts moves by document ID.
 	MoveCounts map[string]int
 }
@@ -155,6 +155,7 @@ func (g *Group) Merge(other *Group) {
 	g.Excess.Merge(&other.Excess)
 	g.Overhead.Merge(&other.Overhead)
 	g.Delivery.Merge(&other.Delivery)
+	g.DeliveryExcess.Merge(&other.DeliveryExcess)
 	g.Open.Merge(&other.Open)
 	g.Read.Merge(&other.Read)
 	g.Follow.Merge(&other.Follow)

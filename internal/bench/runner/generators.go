@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 
 	"github.com/bivane/fabric/internal/bench/generator"
@@ -62,7 +63,7 @@ func (r *runner) startGenerators() error {
 	for _, node := range r.cluster.Nodes() {
 		job.ClientURLs[node.SiteIndex] = append(job.ClientURLs[node.SiteIndex], node.ClientURL)
 	}
-	job.Count, r.generators.documentCount = r.countGenerators()
+	job.Count, job.Processors, r.generators.documentCount = r.countGenerators()
 	job.Concurrency = 1 + min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, maxClusterConcurrency/max(1, len(r.Hosts)))/job.Count
 	for job.Index = range job.Count {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
@@ -74,18 +75,22 @@ func (r *runner) startGenerators() error {
 	return nil
 }
 
-// countGenerators returns how many generators this host's documents need.
-func (r *runner) countGenerators() (generatorCount, documentCount int) {
-	var sessionCount, messageRate float64
+// countGenerators returns how many generators this host's documents need, and the processors of each.
+// A generator has several only if its documents are too few to be divided further.
+func (r *runner) countGenerators() (generatorCount, processorCount, documentCount int) {
+	var sessionCount, messageRate, highestRate float64
 	for document := range r.plan.ListDocuments(func(_, centre int) bool { return r.siteHosts[centre] == r.HostIndex }) {
 		memberCount := float64(len(document.Phases[len(document.Phases)-1].Members))
 		documentCount++
 		sessionCount += memberCount
-		messageRate += document.EditsPerSecond * (1 + memberCount)
+		rate := document.EditsPerSecond * (1 + memberCount)
+		messageRate, highestRate = messageRate+rate, max(highestRate, rate)
 	}
 	connectionCount := sessionCount / float64(r.plan.Scenario.Topology.SessionsPerConnection)
 	needed := max(connectionCount/connectionsPerGenerator, sessionCount/sessionsPerGenerator, messageRate/messagesPerGenerator)
-	return max(1, min(documentCount, int(math.Ceil(needed)))), documentCount
+	generatorCount = max(1, min(documentCount, int(math.Ceil(needed))))
+	processorCount = int(math.Ceil(max(highestRate, messageRate/float64(generatorCount)) / messagesPerGenerator))
+	return generatorCount, max(1, min(processorCount, runtime.GOMAXPROCS(0)/2)), documentCount
 }
 
 func (s *generatorSet) startProcess(command *exec.Cmd, job generator.Job) error {
