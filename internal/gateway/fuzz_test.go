@@ -17,6 +17,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/service/servicetest"
 )
 
@@ -36,10 +37,12 @@ func (c *scriptedConn) Read(buffer []byte) (int, error) {
 	return c.input.Read(buffer)
 }
 
-func (c *scriptedConn) Write(data []byte) (int, error)   { return c.output.Write(data) }
-func (c *scriptedConn) SetDeadline(time.Time) error      { return nil }
-func (c *scriptedConn) SetReadDeadline(time.Time) error  { return nil }
-func (c *scriptedConn) SetWriteDeadline(time.Time) error { return nil }
+func (c *scriptedConn) Write(data []byte) (int, error)    { return c.output.Write(data) }
+func (c *scriptedConn) TryWrite(data []byte) (int, error) { return c.Write(data) }
+func (c *scriptedConn) CloseWrite() error                 { return nil }
+func (c *scriptedConn) SetDeadline(time.Time) error       { return nil }
+func (c *scriptedConn) SetReadDeadline(time.Time) error   { return nil }
+func (c *scriptedConn) SetWriteDeadline(time.Time) error  { return nil }
 
 func (c *scriptedConn) Close() error {
 	close(c.closed)
@@ -52,7 +55,7 @@ type hijackableWriter struct {
 }
 
 func (w hijackableWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	return w.conn, bufio.NewReadWriter(bufio.NewReader(w.conn), bufio.NewWriter(io.Discard)), nil
+	return socket.WrapStream(w.conn), bufio.NewReadWriter(bufio.NewReader(w.conn), bufio.NewWriter(io.Discard)), nil
 }
 
 // FuzzNativeProtocol sends frame as a binary message, and then rawBytes without framing. The gateway

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/bivane/fabric/internal/nonblocking"
+	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
 const (
@@ -30,7 +30,7 @@ func (n *node) listenHTTP(key, address string, hasTLS bool) (*httpServer, error)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}
-	listener = nonblocking.Listener{Listener: listener}
+	listener = socket.Listener{Listener: listener}
 	if hasTLS {
 		listener = tls.NewListener(listener, &tls.Config{
 			NextProtos:     []string{"http/1.1"},

@@ -1,5 +1,5 @@
-// Package convert turns the fabric's messages into the client protocol's, so that the two schemas
-// change independently and peer addresses never reach a client.
+// Package convert turns the fabric's messages into the client protocol's, so that peer addresses
+// never reach a client.
 package convert
 
 import (

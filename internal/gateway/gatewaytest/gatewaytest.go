@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
 // Server is a running gateway.
@@ -22,7 +23,9 @@ type Server struct {
 func Start(t testing.TB, config gateway.Config) *Server {
 	handler, err := gateway.New(config)
 	require.NoError(t, err)
-	server := httptest.NewServer(handler)
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener = socket.Listener{Listener: server.Listener}
+	server.Start()
 	t.Cleanup(func() {
 		require.ErrorIs(t, handler.Shutdown(t.Context()), context.Canceled)
 		server.Close()

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -18,7 +17,7 @@ const (
 	pageField     = 5
 )
 
-// maxSharedPageBytes keeps a large snapshot, which no fan-out shares, out of Handler.lastPage.
+// maxSharedPageBytes keeps a large snapshot, which no fan-out shares, out of a pageEncoder.
 const maxSharedPageBytes = 2 * protocol.MaxMessageBytes
 
 // scratch is a buffer whose content Conn.Send copies, so it can be reused at once.
@@ -26,38 +25,39 @@ type scratch [socket.MaxCopiedBytes]byte
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
-type encodedPage struct {
-	page *wire.Page
-	data []byte
-}
-
 func (c *connection) sendMessage(message *protocol.ServerMessage) {
 	buffer := scratchPool.Get().(*scratch)
 	c.socket.Send(protocol.AppendToFrame(buffer[:0], message))
 	scratchPool.Put(buffer)
 }
 
-func (h *Handler) encodePage(page *wire.Page) []byte {
-	if last := h.lastPage.Load(); last != nil && last.page == page {
-		return last.data
+// pageEncoder lets all sessions of a fan-out, which receive one page in turn, share its encoding. The
+// event loop owns it.
+type pageEncoder struct {
+	page                     *wire.Page
+	data                     []byte
+	headerBuffer, dataBuffer scratch
+}
+
+// encodePage returns page as an encoded protocol.Page, which has the same fields.
+func (e *pageEncoder) encodePage(page *wire.Page) []byte {
+	if page == e.page {
+		return e.data
 	}
-	data, _ := convert.Page(page).MarshalVT() // It has no failure for proto3.
+	data := append(e.dataBuffer[:0], make([]byte, page.SizeVT())...)
+	_, _ = page.MarshalToSizedBufferVT(data) // It has no failure for proto3.
 	if len(data) <= maxSharedPageBytes {
-		h.lastPage.Store(&encodedPage{page, data})
+		e.page, e.data = page, data
 	}
 	return data
 }
 
-// sendPage sends the shared encoding of page behind a header for one session. It returns false if
-// the connection is congested.
-func (c *connection) sendPage(sessionID uint32, page *wire.Page) bool {
-	data := c.encodePage(page)
+// encodeMessage returns the parts of the message that delivers page to one session. Those that
+// Conn.Send copies are valid until the next call.
+func (e *pageEncoder) encodeMessage(sessionID uint32, page *wire.Page) (header, data []byte) {
+	data = e.encodePage(page)
 	size := protowire.SizeTag(idField) + protowire.SizeVarint(uint64(sessionID)) + protowire.SizeTag(pageField) + protowire.SizeBytes(len(data))
-
-	buffer := scratchPool.Get().(*scratch)
-	defer scratchPool.Put(buffer)
-	header := protowire.AppendVarint(protowire.AppendTag(buffer[:0], messagesField, protowire.BytesType), uint64(size))
+	header = protowire.AppendVarint(protowire.AppendTag(e.headerBuffer[:0], messagesField, protowire.BytesType), uint64(size))
 	header = protowire.AppendVarint(protowire.AppendTag(header, idField, protowire.VarintType), uint64(sessionID))
-	header = protowire.AppendVarint(protowire.AppendTag(header, pageField, protowire.BytesType), uint64(len(data)))
-	return c.socket.Send(header, data)
+	return protowire.AppendVarint(protowire.AppendTag(header, pageField, protowire.BytesType), uint64(len(data))), data
 }

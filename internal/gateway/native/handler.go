@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/auth"
@@ -44,8 +43,7 @@ type Config struct {
 // Handler serves /v1/ws.
 type Handler struct {
 	config Config
-	// lastPage lets all sessions of a fan-out, which receive one page in turn, share its encoding.
-	lastPage atomic.Pointer[encodedPage]
+	pages  pageEncoder
 }
 
 // New returns a Handler.

@@ -28,7 +28,7 @@ func (s *session) HandleOpened(seq, epoch uint64, owner string, route service.Ro
 
 func (s *session) HandlePage(page *wire.Page) bool {
 	c := s.connection
-	if c.sendPage(s.id, page) {
+	if c.socket.SendDelivery(c.pages.encodeMessage(s.id, page)) {
 		return true
 	}
 	c.pausedMutex.Lock()

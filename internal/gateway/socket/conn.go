@@ -35,8 +35,10 @@ const (
 // Conn is one WebSocket connection. One goroutine at a time calls its Read methods, Acquire and
 // WaitForDrain. The other methods never block and are safe on any goroutine.
 type Conn struct {
-	hub     *Hub
-	stream  net.Conn
+	hub    *Hub
+	stream net.Conn
+	// output is stream, or the connection below its TLS.
+	output  *backlogConn
 	options Options
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -61,17 +63,20 @@ type Conn struct {
 	// queuedBytes includes the queue that is being written.
 	queuedBytes int
 	// drained is not nil from a Send that returned false until the queue has drained.
-	drained                         chan struct{}
-	writing, flushDeferred, closing bool
+	drained          chan struct{}
+	writing, closing bool
+	// isScheduled is set while the Turn or its sweeper holds the connection for that priority.
+	isScheduled [priorityCount]bool
 }
 
 func newConn(hub *Hub, stream net.Conn, input *bufio.Reader, options Options) *Conn {
 	c := &Conn{
-		hub: hub, stream: stream, options: options, input: input,
+		hub: hub, stream: stream, output: getBacklogConn(stream), options: options, input: input,
 		terminated: make(chan struct{}),
 		unfinished: semaphore.NewWeighted(maxUnfinishedBytes),
 		limiter:    rate.NewLimiter(rate.Limit(hub.limits.MessagesPerSecond), hub.limits.MessagesPerSecond),
 	}
+	c.output.isUpgraded.Store(true)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.message.frames = wsutil.Reader{Source: input, State: ws.StateServerSide, OnIntermediate: c.handleControlFrame}
 	return c

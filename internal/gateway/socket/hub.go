@@ -1,7 +1,7 @@
 // Package socket provides the server side of WebSocket connections with bounded memory.
 //
-// A connection has one goroutine, its reader. Senders never block: they add to a queue, and a
-// writer goroutine exists only while that queue is not empty.
+// A connection has one goroutine, its reader. Senders never block: they add to a queue, which the
+// event loop writes at the end of its turn. A writer goroutine exists only for large output or a full socket.
 package socket
 
 import (
@@ -91,7 +91,8 @@ func NewHub(limits Limits, turn *Turn) *Hub {
 	}
 }
 
-// Upgrade performs the WebSocket handshake. After an error it has already written the response.
+// Upgrade performs the WebSocket handshake on a connection from WrapStream. After an error it has
+// already written the response.
 // The caller reads until an error and then calls Close. It may do so after its handler has returned.
 func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (*Conn, error) {
 	if failure := h.checkUpgrade(r); failure != nil {

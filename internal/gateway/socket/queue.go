@@ -26,6 +26,8 @@ type queue struct {
 	arena []byte
 	// size is the memory that the queue keeps alive.
 	size int
+	// header is scratch space for writeFrames.
+	header [ws.MaxHeaderSize]byte
 }
 
 // segment is one part of a message.
@@ -54,7 +56,7 @@ func (q *queue) writeFrames(output *bufio.Writer, coalesce bool) error {
 	for segments := q.segments; len(segments) > 0; {
 		count, header := measureFrame(segments, coalesce)
 		// A bufio.Writer keeps its first error, and Flush returns it.
-		_ = ws.WriteHeader(output, header)
+		_ = ws.WriteHeaderBuffer(output, header, q.header[:])
 		for _, segment := range segments[:count] {
 			_, _ = output.Write(segment.data)
 		}

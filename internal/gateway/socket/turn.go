@@ -14,6 +14,9 @@ const (
 	longestTurnHalfLife = 5 * time.Second
 )
 
+// maxInlineDeliveries is the most connections whose deliveries the event loop writes itself in one turn.
+const maxInlineDeliveries = 32
+
 // Turn tracks the turns of the node's event loop. What a turn sends on a connection is written when
 // the turn ends, so that an ack and a delivery share a wake-up, a system call and a packet.
 // The zero value is outside a turn.
@@ -21,7 +24,8 @@ type Turn struct {
 	mutex sync.Mutex
 	// startedAt is zero outside a turn.
 	startedAt time.Time
-	deferred  []*Conn
+	scheduled [priorityCount][]*Conn
+	sweeper   sweeper
 	// longest is the duration of the longest recent turn, which started at longestAt.
 	longest   time.Duration
 	longestAt time.Time
@@ -34,19 +38,27 @@ func (t *Turn) Begin() {
 	t.startedAt = time.Now()
 }
 
-// End marks the end of a turn and starts its writes. It runs on the goroutine that calls Begin.
+// End marks the end of a turn and does its writes. It runs on the goroutine that calls Begin.
 func (t *Turn) End() {
 	t.mutex.Lock()
 	if duration := time.Since(t.startedAt); duration > t.getLongest() {
 		t.longest, t.longestAt = min(duration, maxBlockedDuration/blockedFactor), t.startedAt
 	}
-	deferred := t.deferred
-	t.startedAt, t.deferred = time.Time{}, deferred[:0]
+	replies, deliveries := t.scheduled[priorityReply], t.scheduled[priorityDelivery]
+	t.startedAt, t.scheduled = time.Time{}, [priorityCount][]*Conn{replies[:0], deliveries[:0]}
 	t.mutex.Unlock()
-	for _, conn := range deferred {
-		conn.Flush()
+	for _, conn := range replies {
+		conn.flushScheduled(priorityReply)
 	}
-	clear(deferred)
+	if len(deliveries) > maxInlineDeliveries {
+		t.sweeper.addConnections(deliveries...)
+	} else {
+		for _, conn := range deliveries {
+			conn.flushScheduled(priorityDelivery)
+		}
+	}
+	clear(replies)
+	clear(deliveries)
 }
 
 // Duration returns how long the current turn has run, or 0 outside a turn.
@@ -70,13 +82,17 @@ func (t *Turn) getLongest() time.Duration {
 	return t.longest >> (t.startedAt.Sub(t.longestAt) / longestTurnHalfLife)
 }
 
-// deferFlush makes End flush conn. It returns false outside a turn.
-func (t *Turn) deferFlush(conn *Conn) bool {
+// scheduleFlush makes End or the sweeper flush conn. It returns false for a reply outside a turn.
+func (t *Turn) scheduleFlush(conn *Conn, priority priority) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.startedAt.IsZero() {
+	switch {
+	case !t.startedAt.IsZero():
+		t.scheduled[priority] = append(t.scheduled[priority], conn)
+	case priority == priorityDelivery:
+		t.sweeper.addConnections(conn)
+	default:
 		return false
 	}
-	t.deferred = append(t.deferred, conn)
 	return true
 }

@@ -3,10 +3,10 @@ package socket
 import (
 	"bufio"
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/gobwas/ws"
 )
@@ -22,39 +22,73 @@ const (
 
 var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeChunkBytes) }}
 
+// priority says when a message is written.
+type priority int
+
+const (
+	// priorityReply is written first at the end of the turn.
+	priorityReply priority = iota
+	// priorityDelivery is written after the replies, or by the sweeper if the turn has many.
+	priorityDelivery
+	priorityCount
+)
+
 // Send queues the concatenation of parts, at least one, as a binary message. Parts above 1 KiB are
 // not copied and must not change afterwards.
 //
 // It returns false if the connection is congested or closed. The message is queued despite
 // congestion, but the caller should pause until Options.OnDrain.
-func (c *Conn) Send(parts ...[]byte) bool {
+func (c *Conn) Send(parts ...[]byte) bool { return c.sendMessage(priorityReply, parts) }
+
+// SendDelivery is Send for a message that many connections may receive. If they do, it can wait a few
+// milliseconds and share a write with later ones. The messages of one connection stay in order.
+func (c *Conn) SendDelivery(parts ...[]byte) bool { return c.sendMessage(priorityDelivery, parts) }
+
+func (c *Conn) sendMessage(priority priority, parts [][]byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.enqueue(ws.OpBinary, parts) {
 		return false
 	}
-	if !c.writing && !c.flushDeferred {
-		if c.flushDeferred = c.hub.turn.deferFlush(c); !c.flushDeferred {
+	if !c.isScheduled[priority] {
+		if c.isScheduled[priority] = c.hub.turn.scheduleFlush(c, priority); !c.isScheduled[priority] {
 			c.startWriter()
 		}
 	}
 	return c.drained == nil
 }
 
-// Flush starts to write the queue without waiting for the end of the event loop's turn.
-func (c *Conn) Flush() {
+// flushScheduled writes a short queue on the calling goroutine, and leaves any other to the writer.
+func (c *Conn) flushScheduled(priority priority) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.flushDeferred = false
-	c.startWriter()
+	c.isScheduled[priority] = false
+	pending := c.queue
+	if c.writing || pending == nil || pending.size > writeChunkBytes {
+		c.startWriter()
+		return
+	}
+	c.queue, c.writing = nil, true
+	c.mutex.Unlock()
+	writtenBytes := pending.size
+	if err := c.writeQueue(pending, c.stream); err != nil {
+		go c.terminate()
+	}
+	c.mutex.Lock()
+	c.releaseQueuedBytes(writtenBytes)
+	// Other goroutines may have queued messages during the write.
+	hasUnscheduled := c.queue != nil && (c.closing || c.isScheduled == [priorityCount]bool{})
+	if c.writing = hasUnscheduled || c.output.hasBacklog(); c.writing {
+		go c.runWriter()
+	}
 }
 
-// FlushUnlessBlocked is Flush for a message that tells the client that the node works. While the event
+// FlushUnlessBlocked writes at once a message that tells the client that the node works. While the event
 // loop hangs, the silence makes a client look for another node, and stay if it finds none. Closing the
 // connection instead would make the clients of overloaded nodes reconnect repeatedly.
 func (c *Conn) FlushUnlessBlocked() {
 	if !c.hub.turn.IsBlocked() {
-		c.Flush()
+		c.flushScheduled(priorityReply)
 	}
 }
 
@@ -100,33 +134,51 @@ func (c *Conn) startWriter() {
 	}
 }
 
-// runWriter writes until the queue is empty. After a failure it still runs, to release the queue.
+// runWriter writes until the backlog and the queue are empty. After a failure it still runs, to release
+// the queue.
 func (c *Conn) runWriter() {
+	c.terminateOnError(c.output.drainBacklog(c.hub.limits.WriteTimeout))
 	for pending := c.takeQueue(0); pending != nil; {
-		output := writerPool.Get().(*bufio.Writer)
-		output.Reset((*deadlineWriter)(c))
-		err := pending.writeFrames(output, c.options.Coalesce)
-		output.Reset(nil)
-		writerPool.Put(output)
-
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			c.hub.slowConsumerCount.Add(1)
-		}
-		if err != nil {
-			c.terminate()
-		} else if pending.segments[len(pending.segments)-1].opCode == ws.OpClose {
+		writtenBytes, isLast := pending.size, pending.segments[len(pending.segments)-1].opCode == ws.OpClose
+		err := c.writeQueue(pending, (*blockingWriter)(c))
+		if c.terminateOnError(err); err == nil && isLast {
 			c.linger()
 		}
-		writtenBytes := pending.size
-		pending.recycle()
 		pending = c.takeQueue(writtenBytes)
 	}
+}
+
+func (c *Conn) terminateOnError(err error) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.hub.slowConsumerCount.Add(1)
+	}
+	if err != nil {
+		c.terminate()
+	}
+}
+
+// writeQueue writes pending to destination and recycles it.
+func (c *Conn) writeQueue(pending *queue, destination io.Writer) error {
+	output := writerPool.Get().(*bufio.Writer)
+	output.Reset(destination)
+	err := pending.writeFrames(output, c.options.Coalesce)
+	output.Reset(nil)
+	writerPool.Put(output)
+	pending.recycle()
+	return err
 }
 
 // takeQueue returns the next queue to write. After nil the writer must exit.
 func (c *Conn) takeQueue(writtenBytes int) *queue {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.releaseQueuedBytes(writtenBytes)
+	pending := c.queue
+	c.queue, c.writing = nil, pending != nil
+	return pending
+}
+
+func (c *Conn) releaseQueuedBytes(writtenBytes int) {
 	c.addQueuedBytes(-writtenBytes)
 	if c.drained != nil && c.queuedBytes <= congestedBytes/2 {
 		close(c.drained)
@@ -135,23 +187,20 @@ func (c *Conn) takeQueue(writtenBytes int) *queue {
 			go c.options.OnDrain()
 		}
 	}
-	pending := c.queue
-	c.queue, c.writing = nil, pending != nil
-	return pending
 }
 
-// deadlineWriter applies Limits.WriteTimeout to each chunk, so a slow link can take a large message.
-type deadlineWriter Conn
+// blockingWriter applies Limits.WriteTimeout to each chunk, so a slow link can take a large message.
+type blockingWriter Conn
 
-func (w *deadlineWriter) Write(data []byte) (total int, err error) {
+func (w *blockingWriter) Write(data []byte) (total int, err error) {
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
-		if err := w.stream.SetWriteDeadline(time.Now().Add(w.hub.limits.WriteTimeout)); err != nil {
+		if _, err := w.stream.Write(chunk); err != nil {
 			return total, err
 		}
-		count, err := w.stream.Write(chunk)
-		if total += count; err != nil {
+		if err := w.output.drainBacklog(w.hub.limits.WriteTimeout); err != nil {
 			return total, err
 		}
+		total += len(chunk)
 	}
 	return total, nil
 }

@@ -184,7 +184,7 @@ func (c *connection) convertUpdate(payload []byte) ([][]byte, *protocol.Error) {
 }
 
 func (c *connection) sendMessage(messageType yjs.MessageType, payload []byte) (isWritable bool) {
-	return c.socket.Send(yjs.EncodeMessageHeader(messageType, len(payload)), payload)
+	return c.socket.SendDelivery(yjs.EncodeMessageHeader(messageType, len(payload)), payload)
 }
 
 // closeWithError closes the socket so that the client reconnects only if failure is nil or retryable.

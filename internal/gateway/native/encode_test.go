@@ -1,0 +1,43 @@
+package native
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/wire"
+)
+
+func describeFields(message protoreflect.MessageDescriptor) (description []any) {
+	for index := range message.Fields().Len() {
+		field := message.Fields().Get(index)
+		description = append(description, field.Name(), field.Number(), field.Kind(), field.Cardinality())
+		if field.Message() != nil {
+			description = append(description, describeFields(field.Message()))
+		}
+	}
+	return description
+}
+
+func TestPageSchemasMatch(t *testing.T) {
+	require.Equal(t, describeFields((&protocol.Page{}).ProtoReflect().Descriptor()),
+		describeFields((&wire.Page{}).ProtoReflect().Descriptor()), "pageEncoder sends clients the encoding of a wire.Page")
+}
+
+func TestPageEncoderHandlesAlternatingPages(t *testing.T) {
+	var pages []*wire.Page
+	for index, size := range []int{10, 20, 2000, maxSharedPageBytes} {
+		pages = append(pages, &wire.Page{Edits: []*wire.Edit{{Data: bytes.Repeat([]byte{byte(index)}, size)}}})
+	}
+	var encoder pageEncoder
+	for sessionID, index := range []int{0, 0, 1, 0, 3, 0, 2, 2, 1} {
+		header, data := encoder.encodeMessage(uint32(sessionID), pages[index])
+		var frame protocol.ServerFrame
+		require.NoError(t, frame.UnmarshalVT(append(bytes.Clone(header), data...)))
+		require.EqualValues(t, sessionID, frame.Messages[0].Id)
+		require.Equal(t, pages[index].Edits[0].Data, frame.Messages[0].GetPage().Edits[0].Data)
+	}
+}

@@ -1,0 +1,100 @@
+package socket
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bivane/fabric/internal/nonblocking"
+)
+
+// maxBacklogBytes is reached only if a client requests TLS key updates and does not read the replies.
+const maxBacklogBytes = 4 * writeChunkBytes
+
+var errBacklogFull = errors.New("the write backlog exceeds maxBacklogBytes")
+
+// Stream is a connection that can also be written without blocking.
+type Stream interface {
+	net.Conn
+	// TryWrite writes the prefix of data that the connection accepts at once.
+	TryWrite(data []byte) (int, error)
+	CloseWrite() error
+}
+
+// WrapStream returns stream as a connection that a Hub can upgrade, with or without TLS above it.
+func WrapStream(stream Stream) net.Conn { return &backlogConn{Stream: stream} }
+
+// Listener applies WrapStream to the connections of a TCP listener.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := nonblocking.Listener(l).Accept()
+	if err != nil {
+		return nil, err
+	}
+	return WrapStream(conn.(Stream)), nil
+}
+
+// backlogConn is a connection whose Write does not block after the upgrade. What the socket does not
+// accept stays in a backlog. That is below TLS, which cannot resume a partial write.
+type backlogConn struct {
+	Stream
+	isUpgraded atomic.Bool
+
+	mutex   sync.Mutex
+	backlog []byte
+}
+
+// getBacklogConn returns the result of WrapStream that conn is or contains.
+func getBacklogConn(conn net.Conn) *backlogConn {
+	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
+		conn = encrypted.NetConn()
+	}
+	return conn.(*backlogConn)
+}
+
+func (c *backlogConn) Write(data []byte) (written int, err error) {
+	if !c.isUpgraded.Load() {
+		return c.Stream.Write(data)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.backlog) > maxBacklogBytes {
+		return 0, errBacklogFull
+	}
+	if len(c.backlog) == 0 {
+		if written, err = c.TryWrite(data); err != nil {
+			return written, err
+		}
+	}
+	c.backlog = append(c.backlog, data[written:]...)
+	return len(data), nil
+}
+
+func (c *backlogConn) hasBacklog() bool { return c.consumeBacklog(0) != nil }
+
+// consumeBacklog removes byteCount bytes and returns the rest, or nil.
+func (c *backlogConn) consumeBacklog(byteCount int) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.backlog = c.backlog[byteCount:]; len(c.backlog) == 0 {
+		c.backlog = nil
+	}
+	return c.backlog
+}
+
+// drainBacklog blocks until the backlog is written. One goroutine at a time calls it.
+func (c *backlogConn) drainBacklog(timeout time.Duration) error {
+	for backlog := c.consumeBacklog(0); backlog != nil; backlog = c.consumeBacklog(len(backlog)) {
+		_ = c.SetWriteDeadline(time.Now().Add(timeout)) // After a failure the write fails too.
+		if _, err := c.Stream.Write(backlog); err != nil {
+			return err
+		}
+		_ = c.SetWriteDeadline(time.Time{})
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package nonblocking
+
+import (
+	"os"
+	"sync"
+)
+
+// pipePool holds the two ends of empty pipes. The garbage collector closes those that it drops.
+var pipePool sync.Pool
+
+// Yield lets other goroutines run, including those whose sockets have become readable. After
+// runtime.Gosched those would wait for up to 10 ms, because Go polls the network only when no goroutine
+// is runnable. Yield returns at once if the process has no free descriptors.
+func Yield() {
+	pipe, found := pipePool.Get().(*[2]*os.File)
+	if !found {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			return
+		}
+		pipe = &[2]*os.File{reader, writer}
+	}
+	defer pipePool.Put(pipe)
+	// None of these calls fails on an open pipe that holds at most one byte.
+	reader, _ := pipe[0].SyscallConn()
+	buffer, isWritten := make([]byte, 1), false
+	_ = reader.Read(func(uintptr) (isDone bool) {
+		if isDone, isWritten = isWritten, true; !isDone {
+			_, _ = pipe[1].Write(buffer)
+		}
+		return isDone
+	})
+	_, _ = pipe[0].Read(buffer)
+}
