@@ -87,14 +87,21 @@ func (c *cluster) measureUsage() (cpuSeconds float64, residentBytes int, err err
 	return cpuSeconds, residentBytes, nil
 }
 
-func (c *cluster) saveProfile(serverIndex int) error {
-	response, err := http.Get(fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", c.profileURLs[serverIndex], int(c.duration.Seconds())))
+// saveProfiles saves a server's CPU profile over the measurement, and then its heap profile.
+func (c *cluster) saveProfiles(serverIndex int) error {
+	return errors.Join(
+		c.saveProfile(serverIndex, "cpu", fmt.Sprintf("profile?seconds=%d", int(c.duration.Seconds()))),
+		c.saveProfile(serverIndex, "heap", "heap"))
+}
+
+func (c *cluster) saveProfile(serverIndex int, name, endpoint string) error {
+	response, err := http.Get(c.profileURLs[serverIndex] + "/debug/pprof/" + endpoint)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	profile, err := io.ReadAll(response.Body)
-	path := filepath.Join(c.profileDirectory, fmt.Sprintf("node-%d.pprof", serverIndex))
+	path := filepath.Join(c.profileDirectory, fmt.Sprintf("%s-%d.pprof", name, serverIndex))
 	return errors.Join(err, launcher.WriteFile(path, profile, 0o644))
 }
 

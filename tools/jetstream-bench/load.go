@@ -144,7 +144,7 @@ func (l *load) measureThroughput(ctx context.Context, servers *cluster, measured
 	}
 	var profiles errgroup.Group
 	for index := 0; index < len(servers.profileURLs) && l.profileDirectory != ""; index++ {
-		profiles.Go(func() error { return servers.saveProfile(index) })
+		profiles.Go(func() error { return servers.saveProfiles(index) })
 	}
 	startSeconds, _, err := servers.measureUsage()
 	if err != nil {

@@ -64,7 +64,7 @@ func main() {
 	pflag.StringVar(&o.dataDirectory, "data-directory", os.TempDir(), "parent of the servers' temporary directories")
 	pflag.StringVar(&o.natsBinary, "nats-binary", "", "nats-server executable (default: built from this module)")
 	pflag.StringVar(&o.nodeBinary, "node-binary", "", "bivane executable (default: built from this checkout)")
-	pflag.StringVar(&o.profileDirectory, "profile-directory", "", "directory for CPU profiles of the fabric's nodes")
+	pflag.StringVar(&o.profileDirectory, "profile-directory", "", "directory for CPU and heap profiles of the fabric's nodes")
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
