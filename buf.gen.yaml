@@ -7,4 +7,6 @@ plugins:
     out: .
     opt:
       - module=github.com/bivane/fabric
-      - features=marshal+unmarshal+size+clone
+      - features=marshal+unmarshal+size+clone+pool
+      - pool=github.com/bivane/fabric/internal/wire.DocumentCommand
+      - pool=github.com/bivane/fabric/internal/wire.Edit

@@ -37,8 +37,11 @@ func (t Table) Key(name string) []byte {
 }
 
 // NumericKey returns the key of id in the table.
-func (t Table) NumericKey(id uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), byte(t)), id)
+func (t Table) NumericKey(id uint64) []byte { return t.AppendNumericKey(make([]byte, 0, 24), id) }
+
+// AppendNumericKey appends the key of id in the table to buffer.
+func (t Table) AppendNumericKey(buffer []byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, byte(t)), id)
 }
 
 // Bounds returns the key range of the table.
@@ -46,23 +49,39 @@ func (t Table) Bounds() (start, end []byte) {
 	return []byte{byte(t)}, []byte{byte(t) + 1}
 }
 
-// Encode returns the stored form of value.
-func Encode(value interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := value.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", value, err))
-	}
-	return data
+// Value is a message with a stored form.
+type Value interface {
+	SizeVT() int
+	UnmarshalVT(data []byte) error
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
-// Decode parses a stored value. The store has verified its checksum, so a failure is a bug.
+// Encode returns the stored form of value.
+func Encode(value Value) []byte { return AppendEncoded(nil, value) }
+
+// AppendEncoded appends the stored form of value to buffer.
+func AppendEncoded(buffer []byte, value Value) []byte {
+	buffer = append(buffer, make([]byte, value.SizeVT())...)
+	// The encoder fills the buffer from its end.
+	if _, err := value.MarshalToSizedBufferVT(buffer); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return buffer
+}
+
+// Decode parses a stored value.
 func Decode[T any, P interface {
 	*T
-	UnmarshalVT([]byte) error
+	Value
 }](data []byte) *T {
 	value := new(T)
-	if err := P(value).UnmarshalVT(data); err != nil {
+	DecodeInto(P(value), data)
+	return value
+}
+
+// DecodeInto parses data into an empty value. The store has verified its checksum, so a failure is a bug.
+func DecodeInto(value Value, data []byte) {
+	if err := value.UnmarshalVT(data); err != nil {
 		panic(fmt.Sprintf("decode stored %T: %v", value, err))
 	}
-	return value
 }

@@ -29,7 +29,9 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		return
 	}
 	author := s.clients.findClient(request.ClientId)
-	response := &wire.Response{}
+	pending := &pendingReply{split: s, reply: reply}
+	response := &pending.response
+	response.Acks = pending.firstAck[:0]
 	for offset, data := range request.Edits {
 		var seq uint64
 		if seq, response.Error = s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, request.ExpectedSeq); response.Error != nil {
@@ -43,10 +45,7 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		}
 	}
 	s.recordOutcome(arrival, response.Error)
-	s.replyWhenApplied(reply, func() *wire.Response {
-		response.Acks = s.completeAcks(response.Acks)
-		return response
-	})
+	s.awaitPipeline(pending)
 }
 
 // orderEdit returns the seq of an edit: its first one if it is a retry, or else the next one.

@@ -31,8 +31,8 @@ func (t *clientTable) listHistories(afterClientID *string) (histories []*wire.Cl
 	if afterClientID != nil {
 		start += *afterClientID + "\x00"
 	} else {
-		for _, author := range t.ordered {
-			addHistory(author.id, author.window.CloneVT())
+		for _, author := range t.active {
+			addHistory(author.id, author.buildWindow())
 		}
 	}
 	sizeBytes := 0
@@ -61,8 +61,7 @@ func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
 		snapshot: request.Part.GetSnapshot(), reply: reply,
 		isCurrent: func() bool { return s.pipeline.state.Seq == 0 },
 		finish: func(partIndexes []uint64) {
-			response := &wire.Response{Error: s.acceptPart(request, partIndexes)}
-			s.replyWhenApplied(reply, func() *wire.Response { return response })
+			s.replyWhenApplied(reply, s.acceptPart(request, partIndexes))
 		},
 	})
 }
@@ -120,8 +119,8 @@ func continuesState(part *wire.DocumentPart, state *wire.DocumentState) bool {
 // applyRestore applies what a part has beyond an ordinary command, which then follows.
 func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 	for _, history := range command.Restore.Part.GetClients() {
-		if author := s.clients.findClient(history.ClientId); history.LastClientSeq > author.window.LastClientSeq {
-			author.window = (&wire.ClientWindow{LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes}).CloneVT()
+		if author := s.clients.findClient(history.ClientId); history.LastClientSeq > author.appliedClientSeq {
+			author.setWindow(&wire.ClientWindow{LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes})
 			s.clients.activate(author)
 		}
 	}
@@ -138,5 +137,5 @@ func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 func (t *clientTable) isNextEdit(edit *wire.Edit) bool {
 	author := t.findClient(edit.ClientId)
 	t.activate(author) // Its later edits then need no read of the store.
-	return edit.ClientSeq == author.window.LastClientSeq+1
+	return edit.ClientSeq == author.appliedClientSeq+1
 }

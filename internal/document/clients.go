@@ -1,6 +1,8 @@
 package document
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bivane/fabric/internal/disk"
@@ -9,21 +11,29 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
+// maxUnindexedClients is the number of active clients that are found without a map.
+const maxUnindexedClients = 4
+
 // clientTable holds the windows of a split's clients. Those that changed since the last checkpoint
 // are in memory, and the others only in the store.
 type clientTable struct {
 	values replication.Values
-	active map[string]*client
-	// ordered holds the active clients in a deterministic order.
-	ordered []*client
+	// absentMask is wire.DocumentState.AbsentClientMask. It saves most new clients a read of the store.
+	absentMask uint64
+	// active is in a deterministic order, and byID indexes all but its first maxUnindexedClients.
+	active []*client
+	byID   map[string]*client
 }
 
 type client struct {
-	id     string
-	window *wire.ClientWindow
-	// accepted holds the edits that the owner has numbered and not yet applied.
-	accepted []receipt
-	isActive bool
+	id string
+	// appliedClientSeq is the client_seq of the last applied edit.
+	appliedClientSeq uint64
+	// receipts holds the window, oldest first, and then the acceptedCount edits that the owner has
+	// numbered and not yet applied.
+	receipts      []receipt
+	acceptedCount int
+	isActive      bool
 }
 
 type receipt struct {
@@ -31,75 +41,102 @@ type receipt struct {
 }
 
 func (t *clientTable) findClient(clientID string) *client {
-	if found := t.active[clientID]; found != nil {
+	for _, candidate := range t.active[:min(len(t.active), maxUnindexedClients)] {
+		if candidate.id == clientID {
+			return candidate
+		}
+	}
+	if found := t.byID[clientID]; found != nil {
 		return found
 	}
-	stored, _ := t.values.Get(clientPrefix + clientID)
-	return &client{id: clientID, window: disk.Decode[wire.ClientWindow](stored)}
+	loaded := &client{id: clientID}
+	if t.absentMask&getClientBit(clientID) == 0 {
+		stored, _ := t.values.Get(clientPrefix + clientID)
+		loaded.setWindow(disk.Decode[wire.ClientWindow](stored))
+	}
+	return loaded
 }
+
+func getClientBit(clientID string) uint64 { return 1 << (xxhash.Sum64String(clientID) % 64) }
 
 func (t *clientTable) activate(changed *client) {
 	if changed.isActive {
 		return
 	}
-	if t.active == nil {
-		t.active = map[string]*client{}
+	changed.isActive, t.active = true, append(t.active, changed)
+	if len(t.active) > maxUnindexedClients {
+		if t.byID == nil {
+			t.byID = map[string]*client{}
+		}
+		t.byID[changed.id] = changed
 	}
-	changed.isActive, t.active[changed.id], t.ordered = true, changed, append(t.ordered, changed)
 }
 
 func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
 	t.activate(author)
-	author.accepted = append(author.accepted, receipt{edit.Seq, xxhash.Sum64(edit.Data)})
+	author.receipts = append(author.receipts, receipt{edit.Seq, xxhash.Sum64(edit.Data)})
+	author.acceptedCount++
 }
 
 func (t *clientTable) recordApplied(edit *wire.Edit) {
 	author := t.findClient(edit.ClientId)
-	t.activate(author)
-	if len(author.accepted) > 0 {
-		author.accepted = author.accepted[1:]
-	}
-	window := author.window
-	if edit.ClientSeq != window.LastClientSeq+1 {
+	if edit.ClientSeq != author.appliedClientSeq+1 {
 		panic("a log entry does not continue its client's edits")
 	}
-	excess := max(0, len(window.Seqs)+1-service.ClientWindowSize)
-	window.LastClientSeq = edit.ClientSeq
-	window.Seqs, window.Hashes = append(window.Seqs[excess:], edit.Seq), append(window.Hashes[excess:], xxhash.Sum64(edit.Data))
+	if author.acceptedCount == 0 {
+		t.recordAccepted(author, edit)
+	}
+	author.acceptedCount--
+	author.appliedClientSeq++
+	author.receipts = author.receipts[max(0, len(author.getApplied())-service.ClientWindowSize):]
 }
 
 func (t *clientTable) discardAccepted() {
-	for _, author := range t.ordered {
-		author.accepted = nil
+	for _, author := range t.active {
+		author.receipts, author.acceptedCount = author.getApplied(), 0
 	}
 }
 
 func (t *clientTable) writeWindows() {
-	ordered := t.ordered
-	t.active, t.ordered = nil, nil
-	for _, author := range ordered {
-		t.values.Set(clientPrefix+author.id, disk.Encode(author.window))
-		if author.isActive = false; len(author.accepted) > 0 {
+	active := t.active
+	t.active, t.byID = nil, nil
+	for _, author := range active {
+		t.values.Set(clientPrefix+author.id, disk.Encode(author.buildWindow()))
+		t.absentMask &^= getClientBit(author.id)
+		if author.isActive = false; author.acceptedCount > 0 {
 			t.activate(author)
 		}
 	}
 }
 
-func (c *client) getNextClientSeq() uint64 {
-	return c.window.LastClientSeq + uint64(len(c.accepted)) + 1
+func (c *client) getApplied() []receipt { return c.receipts[:len(c.receipts)-c.acceptedCount] }
+
+func (c *client) buildWindow() *wire.ClientWindow {
+	applied := c.getApplied()
+	window := &wire.ClientWindow{LastClientSeq: c.appliedClientSeq, Seqs: make([]uint64, len(applied)), Hashes: make([]uint64, len(applied))}
+	for index, edit := range applied {
+		window.Seqs[index], window.Hashes[index] = edit.seq, edit.hash
+	}
+	return window
 }
+
+// setWindow replaces the window of a client without accepted edits.
+func (c *client) setWindow(window *wire.ClientWindow) {
+	c.appliedClientSeq, c.receipts = window.LastClientSeq, slices.Grow(c.receipts[:0], len(window.Seqs))
+	for index, seq := range window.Seqs {
+		c.receipts = append(c.receipts, receipt{seq, window.Hashes[index]})
+	}
+}
+
+func (c *client) getNextClientSeq() uint64 { return c.appliedClientSeq + uint64(c.acceptedCount) + 1 }
 
 // findReceipt returns the receipt of an earlier edit, or false if it has left the window.
 func (c *client) findReceipt(clientSeq uint64) (receipt, bool) {
-	if clientSeq > c.window.LastClientSeq {
-		return c.accepted[clientSeq-c.window.LastClientSeq-1], true
-	}
-	age := c.window.LastClientSeq - clientSeq
-	if age >= uint64(len(c.window.Seqs)) {
+	age := c.getNextClientSeq() - clientSeq
+	if age > uint64(len(c.receipts)) {
 		return receipt{}, false
 	}
-	index := len(c.window.Seqs) - 1 - int(age)
-	return receipt{c.window.Seqs[index], c.window.Hashes[index]}, true
+	return c.receipts[len(c.receipts)-int(age)], true
 }
 
 func (r receipt) matches(data []byte) bool { return r.hash == xxhash.Sum64(data) }

@@ -38,10 +38,32 @@ type pipeline struct {
 
 // batch is one log entry: the commands that arrived in one turn.
 type batch struct {
-	command   *wire.DocumentCommand
+	command   wire.DocumentCommand
 	index     uint64
 	sizeBytes int
-	waiters   []func(isApplied bool)
+	waiters   []waiter
+	// Most batches have one edit and one waiter, which need no allocation of their own.
+	firstEdit   [1]*wire.Edit
+	firstWaiter [1]waiter
+}
+
+// waiter learns whether a batch was applied before the ownership ended.
+type waiter interface{ finish(isApplied bool) }
+
+type waiterFunc func(isApplied bool)
+
+func (f waiterFunc) finish(isApplied bool) { f(isApplied) }
+
+func (p *pipeline) newBatch() *batch {
+	created := &batch{command: wire.DocumentCommand{PreviousSeq: p.state.Seq, PreviousBytes: p.state.EditBytes}}
+	created.command.Edits, created.waiters = created.firstEdit[:0], created.firstWaiter[:0]
+	return created
+}
+
+func (b *batch) finishWaiters(isApplied bool) {
+	for _, next := range b.waiters {
+		next.finish(isApplied)
+	}
 }
 
 func (s *Split) getPipeline() *pipeline {
@@ -58,13 +80,13 @@ func (s *Split) reserveBatch(sizeBytes int) *wire.DocumentCommand {
 	p := s.pipeline
 	last := len(p.batches) - 1
 	if last < p.proposedCount || p.batches[last].sizeBytes+sizeBytes > maxBatchBytes || p.batches[last].command.Snapshot != nil {
-		p.batches = append(p.batches, &batch{command: &wire.DocumentCommand{PreviousSeq: p.state.Seq, PreviousBytes: p.state.EditBytes}})
+		p.batches = append(p.batches, p.newBatch())
 		last++
 		s.log.ScheduleFlush()
 	}
 	p.batches[last].sizeBytes += sizeBytes
 	p.sizeBytes += sizeBytes
-	return p.batches[last].command
+	return &p.batches[last].command
 }
 
 func (p *pipeline) checkRoom() *wire.Error {
@@ -79,7 +101,7 @@ func (s *Split) Flush() {
 	for p := s.pipeline; p != nil && p.proposedCount < len(p.batches); p = s.pipeline {
 		next := p.batches[p.proposedCount]
 		p.proposedCount++
-		next.index = s.log.Propose(disk.Encode(next.command))
+		next.index = s.log.Propose(disk.Encode(&next.command))
 	}
 }
 
@@ -105,35 +127,43 @@ func (s *Split) StopOwnership() {
 	defer contention.redirectHeld()
 	s.clients.discardAccepted()
 	for _, failed := range batches {
-		for _, done := range failed.waiters {
-			done(false)
-		}
+		failed.finishWaiters(false)
 	}
 }
 
-// awaitPipeline calls done when everything accepted so far is applied, or the ownership has ended.
-func (s *Split) awaitPipeline(done func(isApplied bool)) {
+// awaitPipeline finishes next when everything accepted so far is applied, or the ownership has ended.
+func (s *Split) awaitPipeline(next waiter) {
 	if s.pipeline == nil || len(s.pipeline.batches) == 0 {
-		done(true)
+		next.finish(true)
 		return
 	}
 	last := s.pipeline.batches[len(s.pipeline.batches)-1]
-	last.waiters = append(last.waiters, done)
+	last.waiters = append(last.waiters, next)
 }
 
-// replyWhenApplied sends the response that build returns once the pipeline is applied. A refusal
-// depends on the owner's state being the newest, so it also waits for a quorum to confirm that.
-func (s *Split) replyWhenApplied(reply func(*wire.Response), build func() *wire.Response) {
-	s.awaitPipeline(func(isApplied bool) {
-		if !isApplied {
-			reply(replication.NewRedirect())
-			return
-		}
-		response := build()
-		if response.Error == nil || response.Error.IsRetryable() {
-			reply(response)
-			return
-		}
-		s.log.ReplyWhenConfirmed(reply, func() *wire.Response { return response })
-	})
+// pendingReply is a response that waits until the pipeline is applied. A refusal depends on the
+// owner's state being the newest, so it also waits for a quorum to confirm that.
+type pendingReply struct {
+	split    *Split
+	reply    func(*wire.Response)
+	response wire.Response
+	firstAck [1]*wire.Ack
+}
+
+func (s *Split) replyWhenApplied(reply func(*wire.Response), failure *wire.Error) {
+	s.awaitPipeline(&pendingReply{split: s, reply: reply, response: wire.Response{Error: failure}})
+}
+
+func (p *pendingReply) finish(isApplied bool) {
+	if !isApplied {
+		p.reply(replication.NewRedirect())
+		return
+	}
+	response := &p.response
+	response.Acks = p.split.completeAcks(response.Acks)
+	if response.Error == nil || response.Error.IsRetryable() {
+		p.reply(response)
+		return
+	}
+	p.split.log.ReplyWhenConfirmed(p.reply, func() *wire.Response { return response })
 }

@@ -17,7 +17,7 @@ func (s *Split) WriteSnapshot(snapshot *wire.Snapshot, reply func(*wire.Response
 				setSnapshot(s.reserveBatch(min(len(snapshot.Data), snapshotPartBytes)+editOverheadBytes), snapshot, partIndexes)
 				s.pipeline.state = next
 			}
-			s.replyWhenApplied(reply, func() *wire.Response { return &wire.Response{Error: failure} })
+			s.replyWhenApplied(reply, failure)
 		},
 	})
 }
@@ -61,7 +61,7 @@ func (s *Split) compactState(state *wire.DocumentState, snapshot *wire.Snapshot)
 
 func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
 	s.state.SnapshotIndex = index
-	firstNeededIndex := s.compactState(s.state, command.Snapshot)
+	firstNeededIndex := s.compactState(&s.state, command.Snapshot)
 	if len(command.PartIndexes) > 0 {
 		s.state.SnapshotBytes, firstNeededIndex = command.PartBytes, min(firstNeededIndex, command.PartIndexes[0])
 	}

@@ -7,6 +7,7 @@ package document
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/bivane/fabric/internal/disk"
 	"github.com/bivane/fabric/internal/host"
@@ -41,7 +42,7 @@ type Split struct {
 	site  string
 	// publish receives the edits that the owner commits.
 	publish func(*wire.Page)
-	state   *wire.DocumentState
+	state   wire.DocumentState
 	clients clientTable
 	// pipeline is nil unless the owner has accepted a command in its epoch.
 	pipeline *pipeline
@@ -49,18 +50,20 @@ type Split struct {
 
 // New loads a split from its last checkpoint.
 func New(log Log, clock *host.Clock, site string, publish func(*wire.Page)) *Split {
-	stored, _ := log.Values().Get(stateName)
-	return &Split{
-		log: log, clock: clock, site: site, publish: publish,
-		state: disk.Decode[wire.DocumentState](stored), clients: clientTable{values: log.Values()},
+	stored, hasCheckpoint := log.Values().Get(stateName)
+	s := &Split{log: log, clock: clock, site: site, publish: publish, clients: clientTable{values: log.Values()}}
+	disk.DecodeInto(&s.state, stored)
+	if s.clients.absentMask = s.state.AbsentClientMask; !hasCheckpoint {
+		s.clients.absentMask = math.MaxUint64
 	}
+	return s
 }
 
 // Seq returns the seq of the last applied edit.
 func (s *Split) Seq() uint64 { return s.state.Seq }
 
 // ContentBytes returns the size of the snapshot and of the edits after it.
-func (s *Split) ContentBytes() uint64 { return getContentBytes(s.state) }
+func (s *Split) ContentBytes() uint64 { return getContentBytes(&s.state) }
 
 func getContentBytes(state *wire.DocumentState) uint64 {
 	return state.SnapshotBytes + state.EditBytes - state.CompactedBytes
@@ -76,18 +79,20 @@ func (s *Split) SizeBytes() uint64 {
 func (s *Split) Apply(entry *wire.Entry) {
 	own := s.pipeline.takeProposed(entry.Index)
 	if own == nil {
-		s.applyCommand(entry, disk.Decode[wire.DocumentCommand](entry.Data))
+		command := wire.DocumentCommandFromVTPool()
+		disk.DecodeInto(command, entry.Data)
+		s.applyCommand(entry, command)
+		command.ReturnToVTPool()
 		return
 	}
-	s.applyCommand(entry, own.command)
-	for _, done := range own.waiters {
-		done(true)
-	}
+	s.applyCommand(entry, &own.command)
+	own.finishWaiters(true)
 	if len(own.command.Edits) > 0 {
 		s.publish(&wire.Page{Seq: s.state.Seq, Epoch: entry.Term, Owner: s.site, Edits: own.command.Edits})
 	}
 }
 
+// applyCommand keeps no reference to the memory of command, which may be reused.
 func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if command.Restore != nil {
 		s.applyRestore(entry, command)
@@ -118,8 +123,9 @@ func (s *Split) recordEpochStart(epoch uint64, ownerSite string) {
 
 // Checkpoint implements replication.StateMachine.
 func (s *Split) Checkpoint() {
-	s.log.Values().Set(stateName, disk.Encode(s.state))
 	s.clients.writeWindows()
+	s.state.AbsentClientMask = s.clients.absentMask
+	s.log.Values().Set(stateName, disk.Encode(&s.state))
 }
 
 // makeEpochName sorts epochs newest first, so that a forward scan finds the one that holds a seq.

@@ -53,7 +53,7 @@ func (s *Split) writeNextPart(current *staging, remaining []byte) {
 	part := remaining[:min(len(remaining), snapshotPartBytes)]
 	s.reserveBatch(maxBatchBytes + len(part)).SnapshotPart = part
 	written := s.pipeline.batches[len(s.pipeline.batches)-1]
-	s.awaitPipeline(func(isApplied bool) {
+	s.awaitPipeline(waiterFunc(func(isApplied bool) {
 		current.partIndexes = append(current.partIndexes, written.index)
 		switch {
 		case !isApplied || s.pipeline == nil:
@@ -65,7 +65,7 @@ func (s *Split) writeNextPart(current *staging, remaining []byte) {
 		default:
 			s.finishStaging(current)
 		}
-	})
+	}))
 }
 
 // finishStaging lets retries of the staged snapshot share its parts, before any other request runs.

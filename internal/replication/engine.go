@@ -93,6 +93,7 @@ type Engine struct {
 	spareQueues  map[*link.Peer]*spareQueue
 	isStopping   bool
 	statistics   Statistics
+	encodeBuffer [16 << 10]byte
 }
 
 // NewEngine reads the replica metadata of the store. It loads no replica.

@@ -45,14 +45,16 @@ func openLog(store host.Store, state *wire.ReplicaState) replicaLog {
 	return log
 }
 
-// append writes entries and discards any others from the first one's index on.
-func (l *replicaLog) append(entries []*wire.Entry) {
+// append writes entries and discards any others from the first one's index on. It encodes them in buffer if they fit.
+func (l *replicaLog) append(entries []*wire.Entry, buffer []byte) {
 	lastEntry := entries[len(entries)-1]
 	for index := lastEntry.Index + 1; index <= l.last.Index; index++ {
 		l.store.Delete(l.id.makeEntryKey(index))
 	}
 	for _, entry := range entries {
-		l.store.Set(l.id.makeEntryKey(entry.Index), disk.Encode(entry))
+		key := l.id.appendEntryKey(buffer[:0], entry.Index)
+		pair := disk.AppendEncoded(key, entry)
+		l.store.Set(key, pair[len(key):])
 	}
 	l.unapplied = append(l.unapplied[:entries[0].Index-l.applied.Index-1], entries...)
 	l.last = Position{lastEntry.Term, lastEntry.Index}

@@ -48,7 +48,7 @@ func (r *Replica) saveVote(term, vote uint64) {
 
 // writeEntries writes entries to the log, and the metadata only if a load needs it to read them.
 func (r *Replica) writeEntries(entries []*wire.Entry) {
-	r.log.append(entries)
+	r.log.append(entries, r.engine.encodeBuffer[:])
 	// A log with two configurations must be stored with the first one committed.
 	if !r.state.HasTail || slices.ContainsFunc(entries, (*wire.Entry).GetIsConfiguration) {
 		r.state.HasTail = true

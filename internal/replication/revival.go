@@ -20,7 +20,7 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	for _, pending := range r.log.listPendingConfigurations() {
 		next.Deleted = next.Deleted || pending.Deleted
 	}
-	r.log.append([]*wire.Entry{{Term: request.Term, Index: r.log.last.Index + 1}})
+	r.writeEntries([]*wire.Entry{{Term: request.Term, Index: r.log.last.Index + 1}})
 	for r.log.applied != r.log.last {
 		if entry := r.log.takeNextUnapplied(); isCommand(entry) {
 			r.machine.Apply(entry)

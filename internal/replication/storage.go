@@ -13,6 +13,7 @@ type storageID uint64
 
 const (
 	storagePrefixLength = 9
+	entryKeyLength      = storagePrefixLength + 9
 
 	logSection   = 'l'
 	valueSection = 'v'
@@ -23,7 +24,11 @@ func (id storageID) makeKey(suffix ...byte) []byte {
 }
 
 func (id storageID) makeEntryKey(index uint64) []byte {
-	return binary.BigEndian.AppendUint64(id.makeKey(logSection), index)
+	return id.appendEntryKey(make([]byte, 0, entryKeyLength), index)
+}
+
+func (id storageID) appendEntryKey(buffer []byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(disk.TableReplicaData.AppendNumericKey(buffer, uint64(id)), logSection), index)
 }
 
 func (id storageID) getBounds() (start, end []byte) { return id.makeKey(0), id.makeKey(0xff) }

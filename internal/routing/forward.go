@@ -39,7 +39,7 @@ func (a *arrival) dispatch() {
 			defer replica.Wake()
 		}
 	}
-	if replica != nil && replica.IsOwner() && !replica.Configuration().Deleted {
+	if canServe(replica) {
 		replica.MarkServed()
 		router.handler.ServeRequest(replica, a.from, a.request, func(response *wire.Response) { a.reply(response, replica.Record()) })
 		return

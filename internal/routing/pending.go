@@ -52,7 +52,7 @@ func (t *route) expireRequests() {
 	}
 	failure := t.lastFailure
 	if failure == nil {
-		failure = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no owner answered in time")
+		failure = newTimeoutError()
 	}
 	t.router.statistics.Timeouts += uint64(len(expired))
 	t.failRequests(expired, failure)
@@ -74,8 +74,7 @@ func (t *route) removeRequest(pending *pendingRequest) bool {
 	}
 	pending.call.Cancel()
 	t.requests = slices.Delete(t.requests, index, index+1)
-	t.router.statistics.PendingRequests--
-	t.router.pendingBytes -= pending.sizeBytes
+	t.router.countRequest(pending, -1)
 	if t.isClosed() {
 		t.retryTimer.Stop()
 		t.expiryTimer.Stop()
@@ -88,4 +87,8 @@ func (t *route) isClosed() bool { return len(t.requests) == 0 }
 
 func (p *pendingRequest) isCreating() bool {
 	return p.request.GetCreate() != nil || p.request.GetRestore() != nil || p.request.GetAppend() != nil || p.request.GetRead().GetCreate()
+}
+
+func newTimeoutError() *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no owner answered in time")
 }

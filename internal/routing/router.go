@@ -61,6 +61,7 @@ type Router struct {
 	engine  *replication.Engine
 	handler Handler
 	cache   *cache
+	local   *localAppends
 	// routes holds the keys with unanswered requests.
 	routes       map[string]*route
 	pendingBytes int
@@ -71,7 +72,9 @@ type Router struct {
 
 // NewRouter returns a router with an empty cache.
 func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine, handler Handler) *Router {
-	return &Router{env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(), routes: map[string]*route{}}
+	r := &Router{env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(), routes: map[string]*route{}}
+	r.local = newLocalAppends(r)
+	return r
 }
 
 // GetTimeout returns how long a router retries a request of sizeBytes.
@@ -90,15 +93,25 @@ func (r *Router) Submit(key string, request *wire.Request, done func(response *w
 		})
 		return
 	}
+	pending := pendingRequest{request: request, done: done, sizeBytes: sizeBytes, deadline: r.env.Clock.Now() + GetTimeout(sizeBytes)}
+	r.countRequest(&pending, 1)
+	if !r.local.serveIfOwned(key, &pending) {
+		r.routeRequest(key, new(pending))
+	}
+}
+
+func (r *Router) routeRequest(key string, pending *pendingRequest) {
 	active := r.routes[key]
 	if active == nil {
-		active = r.openRoute(key, request.RouteToken)
+		active = r.openRoute(key, pending.request.RouteToken)
 	}
-	r.statistics.PendingRequests++
-	r.pendingBytes += sizeBytes
-	active.addRequest(&pendingRequest{
-		request: request, done: done, sizeBytes: sizeBytes, deadline: r.env.Clock.Now() + GetTimeout(sizeBytes),
-	})
+	active.addRequest(pending)
+}
+
+// countRequest adds pending to the bounded totals if delta is 1, and subtracts it if delta is -1.
+func (r *Router) countRequest(pending *pendingRequest, delta int) {
+	r.statistics.PendingRequests += delta
+	r.pendingBytes += delta * pending.sizeBytes
 }
 
 // HandleLargeResponse extends the timeouts of the requests that wait behind a response of sizeBytes.

@@ -69,14 +69,22 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 		m.env.Clock.AfterFunc(0, func() { done(&wire.Response{Error: failure}, nil) })
 		return
 	}
+	if request.GetAppend() != nil && m.findRouterPeer(key).IsSelf() {
+		m.router.Submit(key, request, done)
+		return
+	}
 	request.FromGateway = true
 	message := wire.NewRequestMessage(key, request)
 	m.callSite(message, m.env.Clock.Now()+routing.GetTimeout(request.SizeVT()), routing.MaxTimeout, done)
 }
 
+func (m *Manager) findRouterPeer(key string) *link.Peer {
+	return cmp.Or(m.overlay.RouterPeer(location.Position(key)), m.links.Self())
+}
+
 // callSite leaves the deadline of a first call to the router, which may extend it for a large response.
 func (m *Manager) callSite(message *wire.Message, deadline, timeout time.Duration, done func(*wire.Response, *link.Peer)) {
-	peer := cmp.Or(m.overlay.RouterPeer(location.Position(message.Key)), m.links.Self())
+	peer := m.findRouterPeer(message.Key)
 	peer.Call(message, timeout, func(reply *wire.Message, err error) {
 		switch {
 		case err == nil:

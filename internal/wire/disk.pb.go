@@ -315,6 +315,8 @@ type DocumentState struct {
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Bytes of all edits up to snapshot_seq.
 	CompactedBytes uint64 `protobuf:"varint,7,opt,name=compacted_bytes,json=compactedBytes,proto3" json:"compacted_bytes,omitempty"`
+	// If bit n is set, no window is stored for a client whose ID hashes to n modulo 64.
+	AbsentClientMask uint64 `protobuf:"fixed64,8,opt,name=absent_client_mask,json=absentClientMask,proto3" json:"absent_client_mask,omitempty"`
 	// The last part that was restored, without its content.
 	Restore       *Restore `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -396,6 +398,13 @@ func (x *DocumentState) GetEpoch() uint64 {
 func (x *DocumentState) GetCompactedBytes() uint64 {
 	if x != nil {
 		return x.CompactedBytes
+	}
+	return 0
+}
+
+func (x *DocumentState) GetAbsentClientMask() uint64 {
+	if x != nil {
+		return x.AbsentClientMask
 	}
 	return 0
 }
@@ -601,7 +610,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\fpart_indexes\x18\r \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18\x0e \x01(\x04R\tpartBytes\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xa3\x02\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xd1\x02\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -610,7 +619,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18\x04 \x01(\x04R\rsnapshotIndex\x12%\n" +
 	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytes\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
-	"\x0fcompacted_bytes\x18\a \x01(\x04R\x0ecompactedBytes\x121\n" +
+	"\x0fcompacted_bytes\x18\a \x01(\x04R\x0ecompactedBytes\x12,\n" +
+	"\x12absent_client_mask\x18\b \x01(\x06R\x10absentClientMask\x121\n" +
 	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"A\n" +
 	"\n" +
 	"EpochStart\x12\x14\n" +

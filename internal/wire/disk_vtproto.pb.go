@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -61,7 +62,7 @@ func (m *DocumentCommand) CloneVT() *DocumentCommand {
 	if m == nil {
 		return (*DocumentCommand)(nil)
 	}
-	r := new(DocumentCommand)
+	r := DocumentCommandFromVTPool()
 	r.PreviousSeq = m.PreviousSeq
 	r.OwnerSite = m.OwnerSite
 	r.PreviousBytes = m.PreviousBytes
@@ -124,6 +125,7 @@ func (m *DocumentState) CloneVT() *DocumentState {
 	r.SnapshotBytes = m.SnapshotBytes
 	r.Epoch = m.Epoch
 	r.CompactedBytes = m.CompactedBytes
+	r.AbsentClientMask = m.AbsentClientMask
 	if rhs := m.Restore; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *Restore }); ok {
 			r.Restore = vtpb.CloneVT()
@@ -548,6 +550,12 @@ func (m *DocumentState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.AbsentClientMask != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbsentClientMask))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.CompactedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompactedBytes))
 		i--
@@ -755,6 +763,35 @@ func (m *InitialShards) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_DocumentCommand = sync.Pool{
+	New: func() interface{} {
+		return &DocumentCommand{}
+	},
+}
+
+func (m *DocumentCommand) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Edits {
+			mm.ResetVT()
+		}
+		f0 := m.Edits[:0]
+		f1 := m.SnapshotPart[:0]
+		f2 := m.PartIndexes[:0]
+		m.Reset()
+		m.Edits = f0
+		m.SnapshotPart = f1
+		m.PartIndexes = f2
+	}
+}
+func (m *DocumentCommand) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_DocumentCommand.Put(m)
+	}
+}
+func DocumentCommandFromVTPool() *DocumentCommand {
+	return vtprotoPool_DocumentCommand.Get().(*DocumentCommand)
+}
 func (m *ReplicaState) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -909,6 +946,9 @@ func (m *DocumentState) SizeVT() (n int) {
 	}
 	if m.CompactedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompactedBytes))
+	}
+	if m.AbsentClientMask != 0 {
+		n += 9
 	}
 	if m.Restore != nil {
 		if size, ok := interface{}(m.Restore).(interface {
@@ -1407,7 +1447,14 @@ func (m *DocumentCommand) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Edits = append(m.Edits, &Edit{})
+			if len(m.Edits) == cap(m.Edits) {
+				m.Edits = append(m.Edits, &Edit{})
+			} else {
+				m.Edits = m.Edits[:len(m.Edits)+1]
+				if m.Edits[len(m.Edits)-1] == nil {
+					m.Edits[len(m.Edits)-1] = &Edit{}
+				}
+			}
 			if unmarshal, ok := interface{}(m.Edits[len(m.Edits)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
@@ -1601,7 +1648,7 @@ func (m *DocumentCommand) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.PartIndexes) == 0 {
+				if elementCount != 0 && len(m.PartIndexes) == 0 && cap(m.PartIndexes) < elementCount {
 					m.PartIndexes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -1872,6 +1919,16 @@ func (m *DocumentState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentClientMask", wireType)
+			}
+			m.AbsentClientMask = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbsentClientMask = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)

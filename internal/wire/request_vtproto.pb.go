@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -554,7 +555,7 @@ func (m *Edit) CloneVT() *Edit {
 	if m == nil {
 		return (*Edit)(nil)
 	}
-	r := new(Edit)
+	r := EditFromVTPool()
 	r.Seq = m.Seq
 	r.ClientId = m.ClientId
 	r.ClientSeq = m.ClientSeq
@@ -2374,6 +2375,28 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Edit = sync.Pool{
+	New: func() interface{} {
+		return &Edit{}
+	},
+}
+
+func (m *Edit) ResetVT() {
+	if m != nil {
+		f0 := m.Data[:0]
+		m.Reset()
+		m.Data = f0
+	}
+}
+func (m *Edit) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Edit.Put(m)
+	}
+}
+func EditFromVTPool() *Edit {
+	return vtprotoPool_Edit.Get().(*Edit)
+}
 func (m *Request) SizeVT() (n int) {
 	if m == nil {
 		return 0
