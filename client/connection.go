@@ -64,7 +64,8 @@ func (c *connection) allocateID() uint32 {
 
 func (c *connection) runReader() {
 	for client := c.client; c.ctx.Err() == nil; {
-		messages, err := c.readMessages()
+		var storage [16]*protocol.ServerMessage
+		messages, err := c.readMessages(storage[:0])
 		client.mutex.Lock()
 		for _, message := range messages {
 			if client.connection == c {
@@ -83,8 +84,8 @@ func (c *connection) runReader() {
 	}
 }
 
-// readMessages returns the messages of the next ServerFrame. It runs without Client.mutex.
-func (c *connection) readMessages() ([]*protocol.ServerMessage, error) {
+// readMessages appends the messages of the next ServerFrame. It runs without Client.mutex.
+func (c *connection) readMessages(messages []*protocol.ServerMessage) ([]*protocol.ServerMessage, error) {
 	header, err := c.frames.NextFrame()
 	for err == nil && header.OpCode.IsControl() {
 		if err = c.handleControlFrame(header, &c.frames); err == nil {
@@ -100,11 +101,10 @@ func (c *connection) readMessages() ([]*protocol.ServerMessage, error) {
 	if _, err := buffer.ReadFrom(&c.frames); err != nil {
 		return nil, err
 	}
-	var frame protocol.ServerFrame
-	if err := frame.UnmarshalVT(buffer.Bytes()); err != nil {
+	if messages, err = decodeFrame(messages, buffer.Bytes()); err != nil {
 		return nil, fmt.Errorf("the ServerFrame is malformed: %w", err)
 	}
-	return frame.Messages, nil
+	return messages, nil
 }
 
 func (c *connection) handleControlFrame(header ws.Header, frame io.Reader) error {

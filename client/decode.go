@@ -1,0 +1,101 @@
+package client
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/bivane/fabric/client/protocol"
+)
+
+// decodeFrame appends the messages of a ServerFrame to messages. They keep no reference to data.
+//
+// The generated decoder makes five allocations for each page and three for each edit, which is most of
+// a subscriber's work. So pages in the usual encoding are decoded here, and it handles all else.
+func decodeFrame(messages []*protocol.ServerMessage, data []byte) ([]*protocol.ServerMessage, error) {
+	fields := fieldReader(data)
+	for encoded := fields.readBytes(1); encoded != nil; encoded = fields.readBytes(1) {
+		message := decodePageMessage(encoded)
+		if message == nil {
+			message = &protocol.ServerMessage{}
+			if err := message.UnmarshalVT(encoded); err != nil {
+				return nil, err
+			}
+		}
+		messages = append(messages, message)
+	}
+	frame := protocol.ServerFrame{Messages: messages}
+	err := frame.UnmarshalVT(fields)
+	return frame.Messages, err
+}
+
+// pageMessage holds the nested structs of a page with one edit.
+type pageMessage struct {
+	message      protocol.ServerMessage
+	body         protocol.ServerMessage_Page
+	page         protocol.Page
+	editPointers [1]*protocol.Edit
+	edits        [1]protocol.Edit
+}
+
+// decodePageMessage returns nil unless fields is a page without a snapshot, in ascending field order.
+func decodePageMessage(fields fieldReader) *protocol.ServerMessage {
+	id, pageFields := fields.readVarint(1), fields.readBytes(5)
+	if pageFields == nil || len(fields) > 0 {
+		return nil
+	}
+	m := &pageMessage{}
+	m.message.Id, m.message.Body, m.body.Page = uint32(id), &m.body, &m.page
+	m.page.Seq, m.page.Epoch, m.page.Owner = pageFields.readVarint(1), pageFields.readVarint(2), string(pageFields.readBytes(3))
+	editCount, rest := 0, pageFields
+	for rest.readBytes(5) != nil {
+		editCount++
+	}
+	if len(rest) > 0 {
+		return nil
+	}
+	edits, clientID := slices.Grow(m.edits[:0], editCount)[:editCount], ""
+	m.page.Edits, pageFields = slices.Grow(m.editPointers[:0], editCount), bytes.Clone(pageFields)
+	for index := range edits {
+		edit, editFields := &edits[index], pageFields.readBytes(5)
+		edit.Seq = editFields.readVarint(1)
+		if encodedID := editFields.readBytes(2); string(encodedID) != clientID {
+			clientID = string(encodedID)
+		}
+		edit.ClientId, edit.ClientSeq, edit.Data = clientID, editFields.readVarint(3), editFields.readBytes(4)
+		if len(editFields) > 0 {
+			return nil
+		}
+		m.page.Edits = append(m.page.Edits, edit)
+	}
+	return &m.message
+}
+
+// fieldReader is the unread part of a message. Its methods consume the next field if that is well-formed
+// and has the given number, below 16, and type. Otherwise they return the zero value.
+type fieldReader []byte
+
+func (r *fieldReader) hasTag(number protowire.Number, wireType protowire.Type) bool {
+	return len(*r) > 0 && uint64((*r)[0]) == protowire.EncodeTag(number, wireType)
+}
+
+func (r *fieldReader) readVarint(number protowire.Number) uint64 {
+	if r.hasTag(number, protowire.VarintType) {
+		if value, size := protowire.ConsumeVarint((*r)[1:]); size > 0 {
+			*r = (*r)[1+size:]
+			return value
+		}
+	}
+	return 0
+}
+
+func (r *fieldReader) readBytes(number protowire.Number) fieldReader {
+	if r.hasTag(number, protowire.BytesType) {
+		if value, size := protowire.ConsumeBytes((*r)[1:]); size > 0 {
+			*r = (*r)[1+size:]
+			return slices.Clip(value)
+		}
+	}
+	return nil
+}
