@@ -88,6 +88,10 @@ func (r *Reader) RecordEdit(edit Edit) *Writer {
 	return r.document.observeEdit(edit)
 }
 
+// RecordCheckedEdits records that the reader received, without a gap, the edits up to seq, and that the
+// caller found each equal to one that another reader passed to RecordEdit.
+func (r *Reader) RecordCheckedEdits(seq uint64) { r.advanceTo(seq) }
+
 func (r *Reader) advanceTo(seq uint64) {
 	r.position, r.headSeq = max(r.position, seq), max(r.headSeq, seq)
 }

@@ -23,6 +23,8 @@ const maxDialsPerDocument = 256
 type document struct {
 	generator *generator
 	plan      *workload.Document
+	// recentEdits is nil unless the document has many members.
+	recentEdits *editCache
 
 	mutex   sync.Mutex
 	history *checker.Document
@@ -49,6 +51,9 @@ func newDocument(g *generator, plan *workload.Document, historyChecker *checker.
 		generator: g, plan: plan, history: historyChecker.NewDocument(plan.ID), random: g.world.NewRandom("edits "+plan.ID, 0),
 	}
 	d.phase = d.newPhase(0)
+	if len(plan.Phases[len(plan.Phases)-1].Members) >= minCacheMembers {
+		d.recentEdits = &editCache{}
+	}
 	return d
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/internal/bench/faults"
 	"github.com/bivane/fabric/internal/bench/result"
 	"github.com/bivane/fabric/internal/bench/scenario"
@@ -77,6 +78,38 @@ func TestEveryEditIsMeasuredAndDelivered(t *testing.T) {
 	require.Equal(t, []uint64{120, 120, 240}, []uint64{group.Offered, group.Acknowledged, group.Delivery.Count()})
 	require.GreaterOrEqual(t, group.Ack.Quantile(0.001), 2.0, "the least access RTT")
 	require.NotZero(t, group.Read.Count())
+}
+
+func TestLargeAudienceIsMeasuredInFull(t *testing.T) {
+	measured := runGenerator(t, `[[documents]]
+name = "lecture"
+count = 1
+edits_per_second = 1000
+max_editor_rate = 20
+editors = [2, 2]
+viewers = [40, 40]`, nil)
+	group := measured.Groups[1]
+	require.Empty(t, measured.Violations)
+	require.Equal(t, []uint64{40 * 41, 40 * 41}, []uint64{group.Delivery.Count(), group.DeliveryExcess.Count()})
+}
+
+func TestOnlyTheNextEqualEditBypassesTheChecker(t *testing.T) {
+	m := &member{document: &document{generator: &generator{job: &Job{}}, recentEdits: &editCache{}}}
+	newEdit := func(seq uint64) *client.Edit {
+		return &client.Edit{Seq: seq, ClientId: "a", ClientSeq: 1, Data: []byte("x")}
+	}
+	for seq := range uint64(4) {
+		m.document.recentEdits.addEdit(checkedEdit{Edit: newEdit(seq), author: m})
+	}
+	for _, edit := range []*client.Edit{
+		newEdit(1), newEdit(3), newEdit(2 + uint64(len(editCache{}))), {Seq: 2, ClientId: "a", ClientSeq: 1},
+		{Seq: 2, ClientId: "a", Data: []byte("x")}, {Seq: 2, ClientSeq: 1, Data: []byte("x")},
+	} {
+		var checked []*client.Edit
+		s := &subscription{member: m, checkEdits: func(edits []*client.Edit) { checked = edits }}
+		s.handlePage(&client.Page{Edits: []*client.Edit{newEdit(1), edit}})
+		require.Equal(t, []*client.Edit{edit}, checked)
+	}
 }
 
 func TestTravelResendsEditsTypedOffline(t *testing.T) {

@@ -20,6 +20,8 @@ type member struct {
 
 	connection *connection
 	session    *client.Session
+	// subscription is that of the last session.
+	subscription *subscription
 	// sessionNumber rises when a session closes, so that its late callbacks are ignored.
 	sessionNumber int
 	routeToken    []byte
@@ -71,13 +73,14 @@ func (m *member) openSession(requested time.Duration) {
 		m.connection = g.connections.acquireConnection(m)
 	}
 	m.openTime, m.isOpening = requested, true
+	m.subscription = newSubscription(m)
 	m.reader.RecordReopen()
 	session, err := m.connection.getClient().Open(m.document.plan.ID, client.SessionOptions{
 		ClientID: m.clientID, NextClientSeq: m.getFirstPendingSeq(), ReadOnly: !m.plan.IsEditor,
 		After: m.reader.Position(), RouteToken: m.routeToken,
 		OnOpen:   bindCallback(m, (*member).handleOpened),
 		OnSynced: bindCallback(m, (*member).handleSynced),
-		OnPage:   bindCallback(m, (*member).handlePage),
+		OnPage:   m.subscription.handlePage,
 		OnAck:    bindCallback(m, (*member).handleAck),
 		OnError:  bindCallback(m, (*member).handleError),
 	})
@@ -125,7 +128,7 @@ func (m *member) retire() {
 
 func (m *member) handleOpened(opened client.Opened, now time.Duration) {
 	d := m.document
-	m.reader.RecordHead(checker.Head{Seq: opened.Seq, Epoch: opened.Epoch, Owner: opened.Owner})
+	m.getReader().RecordHead(checker.Head{Seq: opened.Seq, Epoch: opened.Epoch, Owner: opened.Owner})
 	d.observeRoute(opened.Route, now >= 0)
 	if !d.doesExist {
 		d.doesExist = true
@@ -147,40 +150,13 @@ func (m *member) finishOpening(latency time.Duration, err error) {
 	m.isOpening, m.openResult = false, nil
 }
 
-func (m *member) handlePage(page *client.Page, now time.Duration) {
-	d := m.document
-	if m.isOpening {
-		d.generator.recorder.responseCount.Add(1)
-	}
-	for _, edit := range page.Edits {
-		writer := m.reader.RecordEdit(convertEdit(edit))
-		if writer == nil || writer == m.writer || writer.Index() >= len(d.authors) || d.authors[writer.Index()] == nil {
-			continue
-		}
-		// An edit from before the session is part of its open, and not a delivery.
-		author := d.authors[writer.Index()]
-		if start := author.starts[edit.ClientSeq-1]; start >= max(m.openTime, 0) {
-			// Each floor is a round trip to the best owner site and one from there to a replica.
-			path := (author.getFloor() + m.getFloor()) / 2
-			d.updateGroup(func(group *result.Group) {
-				group.Delivery.Record(toMilliseconds(now - start))
-				group.DeliveryExcess.Record(toMilliseconds(now - start - path))
-			})
-		}
-	}
-}
-
-func convertEdit(edit *client.Edit) checker.Edit {
-	return checker.Edit{Seq: edit.Seq, ClientID: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data}
-}
-
 // handleError handles a terminal error, which no request of a scenario should cause.
 func (m *member) handleError(err error, _ time.Duration) {
 	d := m.document
 	m.hasFailed = true
 	d.generator.recorder.update(func(m *result.Measurements) { m.ClientErrors++ })
 	if client.GetErrorCode(err) == codeNotFound {
-		m.reader.RecordHead(checker.Head{})
+		m.getReader().RecordHead(checker.Head{})
 	} else {
 		d.history.RecordUnavailable(fmt.Errorf("the session of %s ended: %w; %s", m.describeClient(), err, &d.location))
 	}

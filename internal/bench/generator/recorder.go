@@ -24,14 +24,39 @@ type recorder struct {
 	sessionCount, connectionCount int
 	// responseCount rises with each response that is not part of the scheduled load.
 	responseCount atomic.Int64
+
+	// shardPool gives each processor one of shards, so that deliveries rarely share a mutex.
+	shardPool sync.Pool
+	shards    [64]deliveryShard
+}
+
+// deliveryShard holds a part of each group's deliveries.
+type deliveryShard struct {
+	mutex  sync.Mutex
+	groups []result.Group
 }
 
 func newRecorder(job *Job) *recorder {
-	return &recorder{measurements: result.Measurements{
+	r := &recorder{measurements: result.Measurements{
 		Groups:   make([]result.Group, len(job.Scenario.Documents)),
 		Faults:   make([]result.Fault, len(job.Injections)),
 		Timeline: make([]result.Second, int(math.Ceil(job.Scenario.Duration.Seconds()))),
 	}}
+	for index := range r.shards {
+		r.shards[index].groups = make([]result.Group, len(job.Scenario.Documents))
+	}
+	var shardCount atomic.Uint64
+	r.shardPool.New = func() any { return &r.shards[shardCount.Add(1)%uint64(len(r.shards))] }
+	return r
+}
+
+func (r *recorder) recordDelivery(groupIndex int, latency, path time.Duration) {
+	shard := r.shardPool.Get().(*deliveryShard)
+	defer r.shardPool.Put(shard)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.groups[groupIndex].Delivery.Record(toMilliseconds(latency))
+	shard.groups[groupIndex].DeliveryExcess.Record(toMilliseconds(latency - path))
 }
 
 // toMilliseconds converts a latency, of which workload.Never is infinite.
@@ -60,6 +85,14 @@ func (r *recorder) getProgress() (progress Progress) {
 func (r *recorder) copyMeasurements() *result.Measurements {
 	copied := &result.Measurements{}
 	r.update(copied.Merge)
+	for index := range r.shards {
+		shard := &r.shards[index]
+		shard.mutex.Lock()
+		for groupIndex := range shard.groups {
+			copied.Groups[groupIndex].Merge(&shard.groups[groupIndex])
+		}
+		shard.mutex.Unlock()
+	}
 	return copied
 }
 

@@ -60,7 +60,7 @@ func (d *document) countUndeliveredEdits() int {
 	count := 0
 	for _, member := range d.members {
 		if member.isSubscribed() {
-			count += max(0, int(d.history.LastSeq())-int(member.reader.Position()))
+			count += max(0, int(d.history.LastSeq())-int(member.getReader().Position()))
 		}
 	}
 	return count
@@ -71,7 +71,7 @@ func (d *document) finishSubscriptions() {
 	defer d.mutex.Unlock()
 	for _, member := range d.members {
 		if member.isSubscribed() {
-			member.reader.FinishSubscription()
+			member.getReader().FinishSubscription()
 			member.finishOpening(workload.Never, nil)
 		}
 	}
