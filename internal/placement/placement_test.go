@@ -63,9 +63,33 @@ func TestIdleEditorsDoNotTakeADocumentAndEventuallyLoseIt(t *testing.T) {
 	require.LessOrEqual(t, c.moveCount, 4, "the return passes the middle as the idle editors' weights decay")
 }
 
+func TestDistantEditorsMoveADocumentOnceBeforeTheFirstEdit(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	editors := []*client{c.openSession(west, true), c.openSession(east, true)}
+	c.RunFor(10 * time.Second)
+	require.InDelta(t, middle+1.5, c.owner, 1.5)
+	for _, editor := range editors {
+		editor.typeFor(time.Minute)
+	}
+	require.Equal(t, 1, c.moveCount)
+}
+
+func TestLargeDocumentWaitsForEdits(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	for range 4 {
+		edit := &wire.Append{ClientId: c.newClientID(), FirstClientSeq: 1, Edits: [][]byte{make([]byte, 4<<20)}}
+		c.submitRequest(west, &wire.Request{Operation: &wire.Request_Append{Append: edit}})
+	}
+	c.openSession(west, true)
+	c.openSession(east, true)
+	c.RunFor(time.Minute)
+	require.Zero(t, c.moveCount)
+}
+
 func TestReconnectIsNotADeparture(t *testing.T) {
 	c := startCluster(t, placement.Config{})
 	local := c.openSession(west, true)
+	local.typeFor(time.Second)
 	c.openSession(east, true)
 	for range 3 {
 		c.RunFor(10 * time.Second)

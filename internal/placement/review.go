@@ -28,6 +28,10 @@ const (
 	minSettledGain = 0.25
 	// minEditCount edits precede any survey or move that is not immediate.
 	minEditCount = 8
+	// An editor that has opened a document is expected to send expectedEditsPerEditor edits, once the
+	// editors have been the same for openPeriod.
+	expectedEditsPerEditor = 32
+	openPeriod             = 2 * time.Second
 
 	// The price of a move, in the latency that it must already have been able to save.
 	baseMovePrice    = 50 * time.Millisecond
@@ -77,7 +81,9 @@ func (t *tracker) reviewOwner() {
 		}
 		return
 	}
-	if t.surveyCount == 0 && len(candidates) > 0 && (t.editCount >= minEditCount || t.haveEditorsLeft(entries, candidates[0], localCost)) {
+	expectedEditCount := t.countExpectedEdits(entries)
+	hasDemand := t.editCount+expectedEditCount >= minEditCount
+	if t.surveyCount == 0 && len(candidates) > 0 && (hasDemand || t.haveEditorsLeft(entries, candidates[0], localCost)) {
 		t.startSurvey(entries, candidates)
 	}
 	t.isStable = t.editCount >= minEditCount
@@ -88,10 +94,31 @@ func (t *tracker) reviewOwner() {
 		return
 	}
 	t.isStable = false
-	t.ownerSaving += (localCost - target.cost) * time.Duration(t.countGainingEdits(entries, target.site))
-	if t.surveyCount == 0 && t.editCount >= minEditCount && t.ownerSaving >= t.computeMovePrice(target.site) {
-		t.startMove(target.site, wire.MoveReason_MOVE_REASON_SAVING, localCost-target.cost)
+	gain := localCost - target.cost
+	t.ownerSaving += gain * time.Duration(t.countGainingEdits(entries, target.site))
+	if t.surveyCount == 0 && hasDemand && t.ownerSaving+gain*time.Duration(expectedEditCount) >= t.computeMovePrice(target.site) {
+		t.startMove(target.site, wire.MoveReason_MOVE_REASON_SAVING, gain)
 	}
+}
+
+// countExpectedEdits returns the edits that count toward a move before they happen. A burst ends
+// before the move that it pays for, so distant editors would otherwise wait longest for their first
+// burst. The result is 0 once an editor near this site has typed.
+func (t *tracker) countExpectedEdits(entries []weightedSite) int {
+	p := t.placer
+	isLocalWriter := func(entry weightedSite) bool { return !p.isDistant(entry) && len(t.getEntry(entry.Name()).writers) > 0 }
+	isSessionless := func(entry weightedSite) bool { return t.getEntry(entry.Name()).editorCount == 0 }
+	if t.isFailover || !slices.ContainsFunc(entries, p.isDistant) || slices.ContainsFunc(entries, isLocalWriter) ||
+		slices.ContainsFunc(entries, isSessionless) || t.wasMovedFor(entries) || t.deferUntil(t.changedAt+openPeriod) {
+		return 0
+	}
+	return expectedEditsPerEditor * t.countEditors()
+}
+
+// wasMovedFor reports whether the same entry sites brought the document to this site.
+func (t *tracker) wasMovedFor(entries []weightedSite) bool {
+	history := readHistory(t.replica)
+	return history.TargetSite == t.placer.env.Self.Site && history.EntryDigest == computeEntryDigest(entries)
 }
 
 // chooseTarget returns the best candidate whose cost is certain enough to act on, or nil.
@@ -122,7 +149,7 @@ func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, loca
 	}
 	// The same editors brought the document here, so only measurements have changed, for example
 	// with the owner's load. Such a move must be paid for, or the document would bounce.
-	if history := readHistory(t.replica); history.TargetSite == p.env.Self.Site && history.EntryDigest == computeEntryDigest(entries) {
+	if t.wasMovedFor(entries) {
 		return false
 	}
 	return !slices.ContainsFunc(entries, func(entry weightedSite) bool { return p.estimateGain(entry.Site, target.site) < -minFollowGain })

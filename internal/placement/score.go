@@ -15,6 +15,7 @@ type Score string
 const (
 	// ScoreBlended is the default: the average of the mean latency and its root mean square. The
 	// first keeps a document with a majority, and the second breaks the tie between equal regions.
+	// A bounded penalty prefers a site at which no editor waits more than about 150 ms.
 	ScoreBlended Score = "blended"
 	// ScoreMean gives the lowest mean latency. It is not the default because its tail is longer; use
 	// it if only the mean matters.
@@ -28,7 +29,11 @@ const (
 )
 
 const (
-	blendedSquareShare = 0.5
+	// ScoreBlended adds penaltySlope of the latency between penaltyStart and penaltyEnd. The upper
+	// limit bounds how much of the mean a very distant minority can cost.
+	penaltyStart = 130 * time.Millisecond
+	penaltyEnd   = 160 * time.Millisecond
+	penaltySlope = 0.6
 	// localRadius is the RTT within which all editors must be for only nearby sites to be scored.
 	localRadius         = 15 * time.Millisecond
 	localCandidateCount = 8
@@ -48,21 +53,23 @@ type candidate struct {
 
 // computeCost combines the ack latencies of the entry sites into one duration.
 func (s Score) computeCost(entries []weightedSite, getLatency func(entry *overlay.Site) time.Duration) time.Duration {
-	var totalWeight, sum, squareSum float64
+	var totalWeight, sum, squareSum, penaltySum float64
 	for _, entry := range entries {
 		latency := float64(getLatency(entry.Site))
 		totalWeight += entry.weight
 		sum += entry.weight * latency
 		squareSum += entry.weight * latency * latency
+		penaltySum += entry.weight * max(0, min(latency, float64(penaltyEnd))-float64(penaltyStart))
 	}
-	squareShare := 1.0
+	mean, rootMeanSquare := sum/totalWeight, math.Sqrt(squareSum/totalWeight)
 	switch s {
 	case ScoreBlended:
-		squareShare = blendedSquareShare
+		return time.Duration((mean+rootMeanSquare)/2 + penaltySlope*penaltySum/totalWeight)
 	case ScoreMean:
-		squareShare = 0
+		return time.Duration(mean)
+	default:
+		return time.Duration(rootMeanSquare)
 	}
-	return time.Duration((1-squareShare)*sum/totalWeight + squareShare*math.Sqrt(squareSum/totalWeight))
 }
 
 func (p *Placer) estimateLatency(entry, owner *overlay.Site) time.Duration {
@@ -87,7 +94,7 @@ func (p *Placer) rankCandidates(entries []weightedSite, excludedSite string) []c
 	switch {
 	case len(entries) == 1 && entries[0].CanHost() && entries[0].Name() != excludedSite:
 		sites = nil
-	case slices.ContainsFunc(entries, func(entry weightedSite) bool { return p.overlay.EstimateRTT(local, entry.Site) > localRadius }):
+	case slices.ContainsFunc(entries, p.isDistant):
 		sites = p.overlay.KnownSites()
 	}
 	for _, entry := range entries {
@@ -105,6 +112,10 @@ func (p *Placer) rankCandidates(entries []weightedSite, excludedSite string) []c
 		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.site.RingID(), b.site.RingID()))
 	})
 	return candidates
+}
+
+func (p *Placer) isDistant(entry weightedSite) bool {
+	return p.overlay.EstimateRTT(p.overlay.LocalSite(), entry.Site) > localRadius
 }
 
 func isEntrySite(entries []weightedSite, site *overlay.Site) bool {
