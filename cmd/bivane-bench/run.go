@@ -66,7 +66,7 @@ func (f *runFlags) defineFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.HostIndex, "host-index", 0, "index of this host in --hosts, from 0")
 	flags.Float64Var(&f.startAt, "start-at", 0, "Unix `time` at which warmup starts; later if a host is not ready")
 	flags.StringVar((*string)(&f.HostLayout), "host-layout", string(workload.Regional),
-		"regional puts neighbouring sites on one host, and spread on different hosts")
+		"regional puts neighbouring sites on one host, spread on different hosts, and ranges divides them over four by key range")
 	flags.IntVar(&f.BasePort, "base-port", 0, "first port (default: free ports, or 15000 with --hosts)")
 	flags.StringVar(&f.WorkDirectory, "work-dir", "", "`directory` for the nodes' data while they run (default: --out)")
 	flags.BoolVar(&f.KeepFiles, "keep-files", false, "keep the nodes' files and complete logs")
@@ -101,7 +101,7 @@ func (f *runFlags) validate() error {
 		checkChoice("disk", f.Disk, runner.DiskReal, runner.DiskEmulated),
 		checkChoice("placement", f.Placement, "follow", "static", "central"),
 		checkChoice("replicas", f.ReplicaCount, 3, 5),
-		checkChoice("host-layout", f.HostLayout, workload.Regional, workload.Spread),
+		checkChoice("host-layout", f.HostLayout, workload.Regional, workload.Spread, workload.Ranges),
 		checkFactor("scale", f.scale), checkFactor("rate-scale", f.rateScale),
 	)
 }

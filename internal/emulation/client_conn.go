@@ -79,7 +79,7 @@ func (c *clientConn) Write(data []byte) (int, error) {
 }
 
 func (c *clientConn) enqueueSegment(data []byte, err error) {
-	if c.outgoing.push(data, err); len(c.outgoing.segments) == 1 {
+	if c.outgoing.push(data, err, getNow()); len(c.outgoing.segments) == 1 {
 		c.outgoing.scheduleHead(c.writeTimer)
 	}
 }

@@ -41,6 +41,7 @@ func (c *delayedConn) initialize(socket *net.TCPConn) {
 	c.Conn = socket
 	// SyscallConn fails only for a zero net.TCPConn.
 	c.raw, _ = socket.SyscallConn()
+	enableArrivalTimes(c.raw)
 	c.readTimer = NewTimer(c.interruptRead)
 }
 
@@ -77,18 +78,18 @@ func (c *delayedConn) receiveSegments(descriptor uintptr) bool {
 }
 
 func (c *delayedConn) receiveSegment(descriptor uintptr, buffer []byte) bool {
-	byteCount, err := nonblocking.Read(descriptor, buffer)
+	byteCount, arrivedAt, err := readWithArrivalTime(descriptor, buffer)
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
 		return false
 	case byteCount > 0:
-		c.incoming.push(bytes.Clone(buffer[:byteCount]), nil)
+		c.incoming.push(bytes.Clone(buffer[:byteCount]), nil, arrivedAt)
 		return true
 	case err == nil:
 		err = io.EOF
 	}
 	c.hasEnded = true
-	c.incoming.push(nil, err)
+	c.incoming.push(nil, err, arrivedAt)
 	return true
 }
 

@@ -17,6 +17,8 @@ type Config struct {
 	// Sites has the same order on every node.
 	Sites  []Site  `json:"sites"`
 	Jitter float64 `json:"jitter"`
+	// HostRTT is the real RTT to the nodes of other hosts, which counts toward Site.RTT.
+	HostRTT time.Duration `json:"host_rtt_ns"`
 	// NodeMbit caps a node's inter-site traffic in each direction. 0 is unlimited.
 	NodeMbit float64 `json:"node_mbit"`
 	// SyncDuration, unless it is 0, replaces each real sync with a wait.
@@ -32,7 +34,7 @@ type Config struct {
 // Site is a site of the emulated network.
 type Site struct {
 	Name string `json:"name"`
-	// RTT is the round-trip delay to inject between this site and the local one.
+	// RTT is the round-trip time between this site and the local one.
 	RTT   time.Duration `json:"rtt_ns"`
 	Nodes []Node        `json:"nodes"`
 }
@@ -41,11 +43,15 @@ type Site struct {
 type Node struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// IsRemote is set for a node on another host.
+	IsRemote bool `json:"remote,omitempty"`
 }
 
 type endpoint struct {
 	*Node
 	site *Site
+	// injectedRTT is the delay that the emulation adds to a round trip to the node.
+	injectedRTT time.Duration
 }
 
 // Emulator is the emulated environment of one node. It is safe for concurrent use.
@@ -78,7 +84,11 @@ func New(config Config, nodeName string) (*Emulator, error) {
 		site := &config.Sites[siteIndex]
 		for nodeIndex, node := range site.Nodes {
 			e.indexByAddress[node.Address] = len(e.nodes)
-			e.nodes = append(e.nodes, endpoint{&site.Nodes[nodeIndex], site})
+			rtt := site.RTT
+			if node.IsRemote {
+				rtt = max(0, rtt-config.HostRTT)
+			}
+			e.nodes = append(e.nodes, endpoint{&site.Nodes[nodeIndex], site, rtt})
 		}
 	}
 	selfIndex := slices.IndexFunc(e.nodes, func(node endpoint) bool { return node.Name == nodeName })

@@ -45,7 +45,7 @@ type testNetwork struct {
 func startNetwork(t testing.TB, rtt time.Duration, config Config) *testNetwork {
 	n := &testNetwork{listener: listenOnLoopback(t)}
 	config.FaultsFile = filepath.Join(t.TempDir(), "faults.json")
-	config.Sites = []Site{{"a", rtt, []Node{{"a-1", "unused"}}}, {"b", rtt, []Node{{"b-1", n.listener.Addr().String()}}}}
+	config.Sites = []Site{{"a", rtt, []Node{{Name: "a-1", Address: "unused"}}}, {"b", rtt, []Node{{Name: "b-1", Address: n.listener.Addr().String()}}}}
 	require.NoError(t, os.WriteFile(config.FaultsFile, []byte("[]"), 0o600))
 	var err error
 	n.dialler, err = New(config, "a-1")
@@ -197,7 +197,7 @@ func TestIsolationSelectsLinks(t *testing.T) {
 	nodes := map[string]*endpoint{}
 	for _, site := range []*Site{{Name: "a"}, {Name: "b"}, {Name: "c"}} {
 		for _, ordinal := range []string{"1", "2"} {
-			nodes[site.Name+ordinal] = &endpoint{&Node{Name: site.Name + ordinal}, site}
+			nodes[site.Name+ordinal] = &endpoint{Node: &Node{Name: site.Name + ordinal}, site: site}
 		}
 	}
 	for name, test := range map[string]struct {

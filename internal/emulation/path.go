@@ -69,8 +69,8 @@ type delayQueue struct {
 	backoff time.Duration
 }
 
-func (q *delayQueue) push(data []byte, err error) {
-	q.segments = append(q.segments, segment{data: data, err: err, dueAt: getNow() + q.route.drawDelay()})
+func (q *delayQueue) push(data []byte, err error, sentAt time.Duration) {
+	q.segments = append(q.segments, segment{data: data, err: err, dueAt: sentAt + q.route.drawDelay()})
 	q.byteCount += len(data)
 }
 

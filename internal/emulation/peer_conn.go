@@ -53,7 +53,7 @@ type peerRoute struct {
 }
 
 func (r peerRoute) drawDelay() time.Duration {
-	return drawOneWayDelay(r.peer.site.RTT, r.emulator.Jitter) + r.emulator.faults.Load().getLinkDelay(r.peer, r.emulator.self)/2
+	return drawOneWayDelay(r.peer.injectedRTT, r.emulator.Jitter) + r.emulator.faults.Load().getLinkDelay(r.peer, r.emulator.self)/2
 }
 
 func (r peerRoute) isBlocked() bool {

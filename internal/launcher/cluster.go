@@ -36,11 +36,11 @@ type Config struct {
 	BasePort int
 
 	// Hosts lists the machines of a multi-host cluster. This one is HostIndex, and starts only the
-	// sites for which SiteHosts has that index.
+	// nodes for which NodeHosts, by site and node, has that index.
 	Hosts     []string
 	HostIndex int
-	SiteHosts []int
-	// HostRTT is subtracted from the RTT between sites on different hosts.
+	NodeHosts [][]int
+	// HostRTT is subtracted from the RTT between nodes on different hosts.
 	HostRTT time.Duration
 	// Secret is equal on all hosts, which derive the certificate authority and the token key from it.
 	Secret string
@@ -98,9 +98,9 @@ func (c *Config) normalize() (err error) {
 	case c.NodeCounts != nil && len(c.NodeCounts) != siteCount:
 		return fmt.Errorf("got %d NodeCounts for %d sites", len(c.NodeCounts), siteCount)
 	case len(c.Hosts) == 0:
-		c.Hosts, c.HostIndex, c.SiteHosts, c.Secret = []string{"127.0.0.1"}, 0, make([]int, siteCount), ""
-	case len(c.SiteHosts) != siteCount || c.Secret == "" || c.BasePort == 0:
-		return errors.New("a multi-host cluster needs SiteHosts for each site, Secret and BasePort")
+		c.Hosts, c.HostIndex, c.NodeHosts, c.Secret = []string{"127.0.0.1"}, 0, nil, ""
+	case len(c.NodeHosts) != siteCount || c.Secret == "" || c.BasePort == 0:
+		return errors.New("a multi-host cluster needs NodeHosts for each site, Secret and BasePort")
 	}
 	if c.OnProgress == nil {
 		c.OnProgress = func(string) {}
@@ -131,7 +131,10 @@ func (c *Cluster) assignNodes() error {
 }
 
 func (c *Cluster) newNode(siteIndex, ordinal int) *Node {
-	site, hostIndex := c.config.Map.Sites[siteIndex], c.config.SiteHosts[siteIndex]
+	site, hostIndex := c.config.Map.Sites[siteIndex], 0
+	if c.config.NodeHosts != nil {
+		hostIndex = c.config.NodeHosts[siteIndex][ordinal]
+	}
 	n := &Node{
 		Index: len(c.nodes), SiteIndex: siteIndex, Site: site.Name, Name: site.Name + "-" + strconv.Itoa(ordinal+1),
 		FailureDomain: site.FailureDomain, IsLocal: hostIndex == c.config.HostIndex,

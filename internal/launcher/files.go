@@ -36,7 +36,7 @@ func (c *Cluster) writeNodeFiles() error {
 	localNodes := c.listLocalNodes()
 	world := emulation.Config{
 		Jitter: c.config.Jitter, NodeMbit: c.config.NodeMbit, FaultsFile: c.getFaultsFile(), EventDirectory: c.getEventDirectory(),
-		Processors: min(max(runtime.GOMAXPROCS(0)/max(len(localNodes), 1), 1), maxNodeProcessors),
+		Processors: min(max(runtime.GOMAXPROCS(0)/max(len(localNodes), 1), 1), maxNodeProcessors), HostRTT: c.config.HostRTT,
 	}
 	if c.config.EmulateDisk {
 		world.SyncDuration = emulatedSyncDuration
@@ -44,12 +44,12 @@ func (c *Cluster) writeNodeFiles() error {
 	for siteIndex, nodes := range c.siteNodes {
 		site := emulation.Site{Name: c.config.Map.Sites[siteIndex].Name}
 		for _, node := range nodes {
-			site.Nodes = append(site.Nodes, emulation.Node{Name: node.Name, Address: node.PeerAddress()})
+			site.Nodes = append(site.Nodes, emulation.Node{Name: node.Name, Address: node.PeerAddress(), IsRemote: !node.IsLocal})
 		}
 		world.Sites = append(world.Sites, site)
 	}
-	for _, node := range localNodes {
-		if node.isFirstOfSite() {
+	for index, node := range localNodes {
+		if index == 0 || localNodes[index-1].SiteIndex != node.SiteIndex {
 			if err := c.writeEmulationFile(world, node.SiteIndex); err != nil {
 				return err
 			}
@@ -63,11 +63,7 @@ func (c *Cluster) writeNodeFiles() error {
 
 func (c *Cluster) writeEmulationFile(world emulation.Config, siteIndex int) error {
 	for peerIndex := range world.Sites {
-		rtt := c.config.Map.RTT(siteIndex, peerIndex)
-		if c.config.SiteHosts[peerIndex] != c.config.HostIndex {
-			rtt = max(0, rtt-c.config.HostRTT)
-		}
-		world.Sites[peerIndex].RTT = rtt
+		world.Sites[peerIndex].RTT = c.config.Map.RTT(siteIndex, peerIndex)
 	}
 	return writeJSON(c.getEmulationFile(world.Sites[siteIndex].Name), world)
 }

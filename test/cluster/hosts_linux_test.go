@@ -14,8 +14,8 @@ import (
 
 func TestHostsThatShareOnlyASecretFormOneCluster(t *testing.T) {
 	t.Parallel()
-	hosts, siteHosts := []string{"127.0.0.1", "127.0.0.2"}, []int{0, 1, 0, 1}
-	ports, err := launcher.ReservePorts(1 + len(siteHosts)*launcher.PortsPerNode)
+	hosts, nodeHosts := []string{"127.0.0.1", "127.0.0.2"}, [][]int{{0}, {1}, {0}, {1}}
+	ports, err := launcher.ReservePorts(1 + len(nodeHosts)*launcher.PortsPerNode)
 	require.NoError(t, err)
 	defer ports.Close()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -25,8 +25,8 @@ func TestHostsThatShareOnlyASecretFormOneCluster(t *testing.T) {
 	var starts errgroup.Group
 	for hostIndex := range hosts {
 		cluster, err := launcher.New(launcher.Config{
-			Binary: launchertest.GetBinary(t), Directory: t.TempDir(), Map: launchertest.SelectSites(t, len(siteHosts)), EmulateDisk: true,
-			BasePort: ports.First + 1, Hosts: hosts, HostIndex: hostIndex, SiteHosts: siteHosts, Secret: "shared",
+			Binary: launchertest.GetBinary(t), Directory: t.TempDir(), Map: launchertest.SelectSites(t, len(nodeHosts)), EmulateDisk: true,
+			BasePort: ports.First + 1, Hosts: hosts, HostIndex: hostIndex, NodeHosts: nodeHosts, Secret: "shared",
 		})
 		require.NoError(t, err)
 		defer cluster.Close()

@@ -16,13 +16,14 @@ import (
 
 // Node identifies a node by its site's index and its own name.
 type Node struct {
-	Site int
-	Name string
+	// Index counts within the site.
+	Site, Index int
+	Name        string
 }
 
 // GetNode returns the node with the given index in a site.
 func GetNode(world *workload.World, site, index int) Node {
-	return Node{site, world.Sites[site].Name + "-" + strconv.Itoa(index+1)}
+	return Node{site, index, world.Sites[site].Name + "-" + strconv.Itoa(index+1)}
 }
 
 // Injection is one occurrence of a fault.

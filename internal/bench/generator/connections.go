@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -70,16 +69,18 @@ func newConnectionPool(g *generator) *connectionPool {
 			_, address, _ := strings.Cut(url, "://")
 			pool.nodesByAddress[address] = faults.GetNode(g.world, site, index)
 		}
-		pool.sortedURLs = append(pool.sortedURLs, sortByNodeName(urls))
+		pool.sortedURLs = append(pool.sortedURLs, sortByRange(urls))
 		pool.siteLists = append(pool.siteLists, sync.OnceValue(func() []client.Site { return pool.listSites(site) }))
 	}
 	return pool
 }
 
-// sortByNodeName reorders the URLs of a site's nodes 1, 2, ... as their names sort: 1, 10, 2, ...
-func sortByNodeName(urls []string) []string {
-	getSuffix := func(url string) string { return strconv.Itoa(slices.Index(urls, url) + 1) }
-	return slices.SortedFunc(slices.Values(urls), func(a, b string) int { return strings.Compare(getSuffix(a), getSuffix(b)) })
+// sortByRange puts the URLs of a site's nodes in the order that clients expect.
+func sortByRange(urls []string) (sorted []string) {
+	for _, index := range workload.ListNodesByRange(len(urls)) {
+		sorted = append(sorted, urls[index])
+	}
+	return sorted
 }
 
 func (p *connectionPool) listSites(origin int) []client.Site {
@@ -173,7 +174,7 @@ func (c *connection) getRTT(site int) time.Duration {
 func (c *connection) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
 	g, node := c.pool.generator, c.pool.nodesByAddress[address]
 	path := emulation.Path{RTT: c.getRTT(node.Site), Jitter: g.job.Scenario.Topology.Jitter}
-	if g.job.SiteHosts[node.Site] != g.job.HostIndex {
+	if g.job.NodeHosts[node.Site][node.Index] != g.job.HostIndex {
 		path.RTT = max(0, path.RTT-g.job.HostRTT)
 	}
 	isolations := slices.DeleteFunc(slices.Clone(g.faults.faults), func(f *trackedFault) bool { return !f.Clients || !f.targets[node] })

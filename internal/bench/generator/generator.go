@@ -54,8 +54,8 @@ func newGenerator(ctx context.Context, job *Job) (*generator, error) {
 	for index, site := range plan.Sites {
 		g.siteIndexes[site.Name], historyChecker.FailureDomains[site.Name] = index, site.FailureDomain
 	}
-	isOwn := func(number, centre int) bool {
-		return job.SiteHosts[centre] == job.HostIndex && number%job.Count == job.Index
+	isOwn := func(number int, documentID string, centre int) bool {
+		return job.NodeHosts.FindDocumentHost(documentID, centre) == job.HostIndex && number%job.Count == job.Index
 	}
 	for documentPlan := range plan.ListDocuments(isOwn) {
 		g.documents = append(g.documents, newDocument(g, documentPlan, historyChecker))

@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/bench/faults"
 	"github.com/bivane/fabric/internal/bench/result"
 	"github.com/bivane/fabric/internal/bench/scenario"
+	"github.com/bivane/fabric/internal/bench/workload"
 )
 
 const progressInterval = 500 * time.Millisecond
@@ -27,10 +28,9 @@ type Job struct {
 	Injections []faults.Injection
 	// ClientURLs holds the URL of each node of each site.
 	ClientURLs [][]string
-	// SiteHosts holds the host index of each site. A document belongs to the host of its first centre.
-	SiteHosts []int
-	HostIndex int
-	// HostRTT is the least real RTT to another host. It is subtracted from the delay to its sites.
+	NodeHosts  workload.NodeHosts
+	HostIndex  int
+	// HostRTT is the least real RTT to another host. It is subtracted from the delay to its nodes.
 	HostRTT time.Duration
 	// Token grants access to every document, if the nodes require one.
 	Token string

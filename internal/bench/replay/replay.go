@@ -154,7 +154,7 @@ func (r *run) initializeCluster(ctx context.Context) error {
 func (r *run) loadDocuments(ctx context.Context) (documents []*document, err error) {
 	const maxLoadingCount = 1000
 	var loadingCount int
-	for plan := range r.plan.ListDocuments(func(int, int) bool { return true }) {
+	for plan := range r.plan.ListDocuments(func(int, string, int) bool { return true }) {
 		d := newDocument(r, plan)
 		documents, r.documents[location.DocumentKey(plan.ID)] = append(documents, d), d
 		loadingCount++

@@ -52,7 +52,7 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 		Binary: r.NodeBinary, Directory: directory, Map: r.plan.Map, NodeCounts: r.plan.NodeCounts,
 		Jitter: topology.Jitter, NodeMbit: topology.NodeMbit, EmulateDisk: r.Disk == DiskEmulated,
 		Placement: r.Placement, CentralSite: r.plan.Sites[0].Name, ReplicaCount: r.ReplicaCount, BasePort: basePort,
-		Hosts: r.Hosts, HostIndex: r.HostIndex, SiteHosts: r.siteHosts, HostRTT: r.hostRTT, Secret: r.Secret,
+		Hosts: r.Hosts, HostIndex: r.HostIndex, NodeHosts: r.nodeHosts, HostRTT: r.hostRTT, Secret: r.Secret,
 		OnProgress: func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,
 	})
 	if err != nil {

@@ -27,7 +27,7 @@ func (r *runner) measureCoordinates(ctx context.Context, errors *histogram.Histo
 	}
 	group.Wait()
 	for from, origin := range coordinates {
-		if origin == nil || r.siteHosts[from] != r.HostIndex {
+		if origin == nil || !r.cluster.SiteNodes(from)[0].IsLocal {
 			continue
 		}
 		for to, target := range coordinates {

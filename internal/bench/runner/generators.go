@@ -58,7 +58,7 @@ func newGeneratorSet(cancelRun context.CancelCauseFunc) *generatorSet {
 func (r *runner) startGenerators() error {
 	job := generator.Job{
 		Scenario: *r.plan.Scenario, Injections: r.injections, ClientURLs: make([][]string, len(r.plan.Sites)),
-		SiteHosts: r.siteHosts, HostIndex: r.HostIndex, HostRTT: r.hostRTT, Token: r.cluster.Token(),
+		NodeHosts: r.nodeHosts, HostIndex: r.HostIndex, HostRTT: r.hostRTT, Token: r.cluster.Token(),
 	}
 	for _, node := range r.cluster.Nodes() {
 		job.ClientURLs[node.SiteIndex] = append(job.ClientURLs[node.SiteIndex], node.ClientURL)
@@ -79,7 +79,10 @@ func (r *runner) startGenerators() error {
 // A generator has several only if its documents are too few to be divided further.
 func (r *runner) countGenerators() (generatorCount, processorCount, documentCount int) {
 	var sessionCount, messageRate, highestRate float64
-	for document := range r.plan.ListDocuments(func(_, centre int) bool { return r.siteHosts[centre] == r.HostIndex }) {
+	isLocal := func(_ int, documentID string, centre int) bool {
+		return r.nodeHosts.FindDocumentHost(documentID, centre) == r.HostIndex
+	}
+	for document := range r.plan.ListDocuments(isLocal) {
 		memberCount := float64(len(document.Phases[len(document.Phases)-1].Members))
 		documentCount++
 		sessionCount += memberCount

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,7 +62,7 @@ type runner struct {
 	Options
 	plan       *workload.Plan
 	injections []faults.Injection
-	siteHosts  []int
+	nodeHosts  workload.NodeHosts
 	hostRTT    time.Duration
 	cluster    *launcher.Cluster
 	nodes      []*node
@@ -112,11 +113,15 @@ func newRunner(s *scenario.Scenario, options Options) (*runner, error) {
 	if hostCount > len(plan.Sites) {
 		return nil, fmt.Errorf("--hosts names %d hosts, but the scenario has only %d sites", hostCount, len(plan.Sites))
 	}
+	if options.HostLayout == workload.Ranges && (hostCount%workload.HostsPerRegion != 0 || slices.Min(plan.NodeCounts) < workload.HostsPerRegion) {
+		return nil, fmt.Errorf("--host-layout ranges needs a multiple of %[1]d hosts and at least %[1]d nodes a site, but has %d and %d",
+			workload.HostsPerRegion, hostCount, slices.Min(plan.NodeCounts))
+	}
 	if options.Placement == "central" && !plan.Sites[0].IsCore {
 		return nil, errors.New("--placement central needs a core site, but topology.core_sites is 0")
 	}
 	r := &runner{
-		Options: options, plan: plan, injections: faults.BuildSchedule(plan), siteHosts: plan.AssignHosts(hostCount, options.HostLayout),
+		Options: options, plan: plan, injections: faults.BuildSchedule(plan), nodeHosts: plan.AssignHosts(hostCount, options.HostLayout),
 	}
 	r.printf("%s: %d sites, %d documents, %d sessions, %.0f edits/s, %d faults",
 		s.Name, len(plan.Sites), plan.DocumentCount, plan.SessionCount, plan.EditsPerSecond, len(r.injections))

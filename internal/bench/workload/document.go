@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/bivane/fabric/internal/bench/scenario"
@@ -70,7 +69,7 @@ func (p *Phase) ListEditorSites() []int {
 
 func (p *Plan) buildDocument(group *groupPlan, index, centre int, random *rand.Rand) *Document {
 	document := &Document{
-		ID:             group.Name + "/" + strconv.Itoa(index),
+		ID:             group.formatDocumentID(index),
 		Group:          group.Group,
 		GroupIndex:     group.index,
 		EditsPerSecond: group.editRates[index],

@@ -3,9 +3,13 @@ package workload
 import (
 	"cmp"
 	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/bivane/fabric/client/protocol"
 )
 
-// HostLayout says which sites share a host in a multi-host run. A site is never divided.
+// HostLayout says which nodes share a host in a multi-host run.
 type HostLayout string
 
 // The host layouts.
@@ -14,7 +18,13 @@ const (
 	Regional HostLayout = "regional"
 	// Spread puts neighbouring sites, and so a document's replicas, on different hosts.
 	Spread HostLayout = "spread"
+	// Ranges divides the nodes of neighbouring sites over HostsPerRegion hosts by their key range.
+	// Most replication stays on one host, but no single host carries a busy site or its failover.
+	Ranges HostLayout = "ranges"
 )
+
+// HostsPerRegion must divide the host count of the layout Ranges.
+const HostsPerRegion = 4
 
 // The assumed shares of a run's CPU time.
 const (
@@ -23,8 +33,46 @@ const (
 	replicaShare  = 0.15
 )
 
-// AssignHosts returns the host index of each site. hostCount is at most the number of sites.
-func (w *World) AssignHosts(hostCount int, layout HostLayout) []int {
+// NodeHosts holds the host index of each node of each site.
+type NodeHosts [][]int
+
+// FindDocumentHost returns the host of a document's clients, which is that of its node at its first centre.
+func (h NodeHosts) FindDocumentHost(documentID string, centre int) int {
+	nodeCount := len(h[centre])
+	return h[centre][ListNodesByRange(nodeCount)[protocol.SelectNodeIndex(documentID, nodeCount)]]
+}
+
+// ListNodesByRange returns the indexes of a site's nodes in the order of their key ranges. That is the
+// order of their names, which end in 1, 10, 2 and so on.
+func ListNodesByRange(nodeCount int) []int {
+	indexes := make([]int, nodeCount)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return strings.Compare(strconv.Itoa(a+1), strconv.Itoa(b+1)) })
+	return indexes
+}
+
+// AssignHosts places the nodes. hostCount is at most the number of sites.
+func (w *World) AssignHosts(hostCount int, layout HostLayout) NodeHosts {
+	groupSize := 1
+	if layout == Ranges {
+		groupSize = HostsPerRegion
+	}
+	hosts := make(NodeHosts, len(w.Sites))
+	for site, group := range w.assignSites(hostCount/groupSize, layout) {
+		nodeCount := w.NodeCounts[site]
+		hosts[site] = make([]int, nodeCount)
+		for rangeIndex, node := range ListNodesByRange(nodeCount) {
+			// A range counts as the point at one or two thirds of it, so that sites round in both directions.
+			hosts[site][node] = group*groupSize + (3*rangeIndex+1+site%2)*groupSize/(3*nodeCount)
+		}
+	}
+	return hosts
+}
+
+// assignSites returns the host, or group of hosts, of each site.
+func (w *World) assignSites(hostCount int, layout HostLayout) []int {
 	hosts := make([]int, len(w.Sites))
 	if layout == Spread {
 		// With one part per site, neighbours get consecutive indexes.

@@ -3,6 +3,7 @@ package workload
 import (
 	"iter"
 	"math/rand/v2"
+	"strconv"
 	"time"
 
 	"github.com/bivane/fabric/internal/bench/scenario"
@@ -30,6 +31,8 @@ type groupPlan struct {
 	openRanks                  []int
 	moves                      map[int][]scheduledMove
 }
+
+func (g *groupPlan) formatDocumentID(index int) string { return g.Name + "/" + strconv.Itoa(index) }
 
 type scheduledMove struct {
 	*scenario.Move
@@ -113,8 +116,8 @@ func spreadEvenly(window time.Duration, rank, count int) time.Duration {
 }
 
 // ListDocuments builds the documents for which isSelected returns true, given a document's number in
-// the whole run and its first centre.
-func (p *Plan) ListDocuments(isSelected func(number, centre int) bool) iter.Seq[*Document] {
+// the whole run, its ID and its first centre.
+func (p *Plan) ListDocuments(isSelected func(number int, documentID string, centre int) bool) iter.Seq[*Document] {
 	return func(yield func(*Document) bool) {
 		number := 0
 		for _, group := range p.groups {
@@ -122,7 +125,7 @@ func (p *Plan) ListDocuments(isSelected func(number, centre int) bool) iter.Seq[
 			for index := range group.Count {
 				random := p.NewRandom(purpose, index)
 				centre := p.DrawSite(random, group.Locations[0])
-				if isSelected(number, centre) && !yield(p.buildDocument(group, index, centre, random)) {
+				if isSelected(number, group.formatDocumentID(index), centre) && !yield(p.buildDocument(group, index, centre, random)) {
 					return
 				}
 				number++
@@ -137,7 +140,7 @@ func (p *Plan) GetSiteRates(times []time.Duration) [][]float64 {
 	for index := range rates {
 		rates[index] = make([]float64, len(p.Sites))
 	}
-	for document := range p.ListDocuments(func(int, int) bool { return len(times) > 0 }) {
+	for document := range p.ListDocuments(func(int, string, int) bool { return len(times) > 0 }) {
 		for index, at := range times {
 			document.addSiteRates(rates[index], at, p.Scenario.Warmup.Duration)
 		}

@@ -18,7 +18,7 @@ func buildPlan(t *testing.T, groupKeys string) (*Plan, []*Document) {
 	require.NoError(t, err)
 	plan, err := NewPlan(s)
 	require.NoError(t, err)
-	return plan, slices.Collect(plan.ListDocuments(func(int, int) bool { return true }))
+	return plan, slices.Collect(plan.ListDocuments(func(int, string, int) bool { return true }))
 }
 
 func TestCommittedScenariosHavePlans(t *testing.T) {
@@ -38,7 +38,7 @@ func TestDocumentDoesNotDependOnTheSelection(t *testing.T) {
 	const keys = "edits_per_second = 100\n[[moves]]\ndocuments = 'teams'\ncount = 200"
 	_, all := buildPlan(t, keys)
 	other, _ := buildPlan(t, keys)
-	require.Equal(t, all[150:151], slices.Collect(other.ListDocuments(func(number, _ int) bool { return number == 150 })))
+	require.Equal(t, all[150:151], slices.Collect(other.ListDocuments(func(number int, _ string, _ int) bool { return number == 150 })))
 }
 
 func TestRateAboveTheEditorLimitGoesToOtherDocuments(t *testing.T) {
@@ -115,7 +115,20 @@ func TestEveryHostGetsSites(t *testing.T) {
 	plan, _ := buildPlan(t, "")
 	for _, layout := range []HostLayout{Regional, Spread} {
 		for _, hostCount := range []int{1, 3, 40, len(plan.Sites)} {
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(plan.AssignHosts(hostCount, layout)))), hostCount)
+			hosts := slices.Concat(plan.AssignHosts(hostCount, layout)...)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(hosts))), hostCount)
 		}
+	}
+}
+
+func TestRangesLayoutDividesEachSiteOverOneGroupOfHosts(t *testing.T) {
+	plan, _ := buildPlan(t, "")
+	for _, hosts := range plan.AssignHosts(3*HostsPerRegion, Ranges) {
+		var byRange []int
+		for _, node := range ListNodesByRange(len(hosts)) {
+			byRange = append(byRange, hosts[node])
+		}
+		first := byRange[0] / HostsPerRegion * HostsPerRegion
+		require.Equal(t, []int{first, first + 1, first + 2, first + 3}, slices.Compact(byRange))
 	}
 }
