@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/nonblocking"
 )
 
 // processorsPerScheduler spreads a load generator's delayed writes over several goroutines.
@@ -20,8 +21,8 @@ var (
 	getSchedulers = sync.OnceValue(func() []*scheduler {
 		schedulers := make([]*scheduler, max(1, runtime.GOMAXPROCS(0)/processorsPerScheduler))
 		for index := range schedulers {
-			s := &scheduler{clock: host.NewClock(processStart), alarm: newAlarm()}
-			go s.alarm.run(s.runDueTimers)
+			s := &scheduler{clock: host.NewClock(processStart)}
+			s.alarm = nonblocking.NewAlarm(s.runDueTimers)
 			schedulers[index] = s
 		}
 		return schedulers
@@ -33,7 +34,7 @@ func getNow() time.Duration { return time.Since(processStart) }
 
 // scheduler multiplexes timers onto one alarm.
 type scheduler struct {
-	alarm *alarm
+	alarm *nonblocking.Alarm
 	// due belongs to the alarm's goroutine.
 	due []func()
 
@@ -60,7 +61,7 @@ func (s *scheduler) runDueTimers() {
 func (s *scheduler) armAlarm() {
 	if deadline, found := s.clock.NextDeadline(); found && (s.armedAt == 0 || deadline < s.armedAt) {
 		s.armedAt = deadline
-		s.alarm.set(max(deadline-getNow(), 1))
+		s.alarm.Reset(deadline - getNow())
 	}
 }
 

@@ -60,7 +60,7 @@ type node struct {
 // end, because Run leaves its sockets and files open. If the error wraps storage.ErrDiskFull, a new
 // process waits for free space and serves again.
 func Run(ctx context.Context, config *config.Config, logger *slog.Logger) error {
-	n := &node{config: config, logger: logger, loop: eventloop.New(), metrics: newMetrics(), failures: make(chan error, 1)}
+	n := &node{config: config, logger: logger, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
 	stopped := make(chan error, 1)
 	// A store operation that fails never returns, so this goroutine only waits for the outcome.
 	go func() { stopped <- n.serveUntil(ctx) }()

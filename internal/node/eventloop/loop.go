@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -28,10 +27,14 @@ const (
 // ErrStopped is the result of a Call to a loop that has stopped.
 var ErrStopped = errors.New("the event loop has stopped")
 
+// Alarm is a timer that wakes the loop.
+type Alarm interface{ Reset(delay time.Duration) }
+
 // Loop is an event loop. Its methods are safe for concurrent use.
 type Loop struct {
 	clock     *host.Clock
 	startedAt time.Time
+	alarm     Alarm
 	wakeup    chan struct{}
 	stopped   chan struct{}
 
@@ -42,10 +45,10 @@ type Loop struct {
 }
 
 // New returns a loop that queues events until Run.
-func New() *Loop {
+func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	now := time.Now()
 	l := &Loop{clock: host.NewClock(now), startedAt: now, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
-	l.hasCapacity.L = &l.mutex
+	l.hasCapacity.L, l.alarm = &l.mutex, newAlarm(l.wake)
 	return l
 }
 
@@ -109,25 +112,23 @@ func (l *Loop) wake() {
 // Run runs turns until Stop. A turn is beginTurn, the queued events, the due timers, and endTurn.
 func (l *Loop) Run(beginTurn, endTurn func()) {
 	defer close(l.stopped)
-	timer, timerDeadline := time.AfterFunc(never, l.wake), never
-	defer timer.Stop()
+	alarmAt := never
 	for {
 		beginTurn()
 		isDrained, isStopping := l.runEvents()
 		l.clock.RunTimers()
 		endTurn()
+		deadline, hasDeadline := l.clock.NextDeadline()
 		if !isDrained {
-			// On a single processor, the readers and the committer run only when the loop yields.
-			runtime.Gosched()
-			continue
-		}
-		if isStopping {
+			// Waiting for the alarm makes Go poll the network, which it does not while a goroutine is runnable.
+			deadline, hasDeadline = l.clock.Now(), true
+		} else if isStopping {
 			return
 		}
-		// A timer that fires early costs one empty turn, which is cheaper than a reset in each turn.
-		if deadline, found := l.clock.NextDeadline(); found && (deadline < timerDeadline || timerDeadline <= l.clock.Now()) {
-			timerDeadline = deadline
-			timer.Reset(deadline - l.Now())
+		// An alarm that expires early costs one empty turn, which is cheaper than a reset in each turn.
+		if hasDeadline && (deadline < alarmAt || alarmAt <= l.clock.Now()) {
+			alarmAt = deadline
+			l.alarm.Reset(deadline - l.Now())
 		}
 		<-l.wakeup
 	}

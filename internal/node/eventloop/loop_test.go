@@ -10,8 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// testAlarm follows the clock of synctest.
+type testAlarm struct{ timer *time.Timer }
+
+func newTestAlarm(onExpiry func()) testAlarm { return testAlarm{time.AfterFunc(never, onExpiry)} }
+
+func (a testAlarm) Reset(delay time.Duration) { a.timer.Reset(delay) }
+
 func startLoop() *Loop {
-	loop := New()
+	loop := New(newTestAlarm)
 	go loop.Run(func() {}, func() {})
 	return loop
 }
@@ -34,7 +41,7 @@ func TestTimersRunAtTheirDeadlines(t *testing.T) {
 
 func TestEventsRunInOrderInBoundedTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		loop := New()
+		loop := New(newTestAlarm)
 		var order, turnSizes []int
 		postedCount := 0
 		go func() {
@@ -80,7 +87,7 @@ func TestCallEndsWithItsResultItsContextOrTheLoop(t *testing.T) {
 }
 
 func TestPeerEventOvertakesQueuedClientEvents(t *testing.T) {
-	loop := New()
+	loop := New(newTestAlarm)
 	clientEventCount, countBeforePeer := 0, -1
 	for range 1000 {
 		loop.Post(func() { clientEventCount++ })
