@@ -31,8 +31,6 @@ const (
 type cluster struct {
 	*world.World
 	t testing.TB
-	// extraRTT lengthens the path between the two areas.
-	extraRTT time.Duration
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -40,7 +38,9 @@ func newCluster(t *testing.T) *cluster {
 	return startCluster(t)
 }
 
-func startCluster(t testing.TB) *cluster {
+func startCluster(t testing.TB) *cluster { return startClusterWithRTT(t, farRTT) }
+
+func startClusterWithRTT(t testing.TB, areaRTT time.Duration) *cluster {
 	c := &cluster{t: t}
 	c.World = world.New(world.Config{Seed: 1, RTT: func(from, to *world.Node) time.Duration {
 		switch {
@@ -49,7 +49,7 @@ func startCluster(t testing.TB) *cluster {
 		case from.Index/(sitesPerArea*nodesPerSite) == to.Index/(sitesPerArea*nodesPerSite):
 			return nearRTT
 		default:
-			return farRTT + c.extraRTT
+			return areaRTT
 		}
 	}})
 	for index := range 2 * sitesPerArea * nodesPerSite {

@@ -48,7 +48,9 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	case *wire.Message_LargeResponse:
 		w.router.HandleLargeResponse(from, message.Key, int(body.LargeResponse.SizeBytes))
 	case *wire.Message_Suspicion:
-		w.links.GetPeer(body.Suspicion.Node).Probe()
+		w.router.HandleSuspicion(from, message)
+	case *wire.Message_ReachabilityCheck:
+		w.router.HandleReachabilityCheck(from, message)
 	case *wire.Message_Routed, *wire.Message_Overlay:
 		w.overlay.HandleMessage(from, message)
 	case *wire.Message_OperatorRequest:

@@ -145,8 +145,8 @@ func TestPresenceConvergesAfterMessageFaults(t *testing.T) {
 }
 
 func TestDistantSiteReattachesWhileEditsArrive(t *testing.T) {
-	c := newCluster(t)
-	c.extraRTT = 2 * farRTT
+	t.Parallel()
+	c := startClusterWithRTT(t, 3*farRTT)
 	near, distant := c.openWithPresence(0, "near", "1"), c.openWithPresence(5, "distant", "2")
 	for index := range uint64(400) {
 		c.AfterFunc(time.Duration(index)*20*time.Millisecond, func() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/liveness"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type connection struct {
 	dialState dialState
 	// helloTimer closes the connection unless it becomes established.
 	helloTimer *host.Timer
+	// acknowledgementTimer is pending while a received awaited frame is unacknowledged.
+	acknowledgementTimer *host.Timer
 	// challenge is set while the connection's boot waits to replace one that may be alive.
 	challenge *bootChallenge
 
@@ -61,9 +64,10 @@ type connection struct {
 }
 
 type sentFrame struct {
-	number uint64
-	sentAt time.Duration
-	size   int
+	number    uint64
+	sentAt    time.Duration
+	size      int
+	isAwaited bool
 }
 
 func (c *connection) isCarryingKey(key string) bool {
@@ -104,6 +108,13 @@ func (m *Manager) scheduleFrame(c *connection) {
 	}
 }
 
+func (m *Manager) scheduleAcknowledgement(c *connection) {
+	if c.acknowledgementTimer == nil {
+		c.acknowledgementTimer = m.env.Clock.NewTimer(func() { m.scheduleFrame(c) })
+	}
+	c.acknowledgementTimer.RunWithin(liveness.AcknowledgementDelay)
+}
+
 func (m *Manager) schedulePing(c *connection) {
 	c.needsPing = true
 	m.scheduleFrame(c)
@@ -127,7 +138,9 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 		Number: c.sentNumber, Messages: c.outbox, Piggyback: piggyback,
 		Ping: c.needsPing, BulkAcknowledgements: c.bulkAcknowledgements,
 	}
+	frame.Awaited = c.awaitedNumber == c.sentNumber && len(c.outbox) > 0 && c.isEstablished && c.peer.isDistant()
 	if c.receivedNumber > c.reportedNumber {
+		c.acknowledgementTimer.Stop()
 		c.reportedNumber = c.receivedNumber
 		frame.Acknowledged, frame.HoldMicroseconds = c.receivedNumber, uint64((now - c.receivedAt).Microseconds())
 	}
@@ -137,7 +150,7 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	size := m.env.Network.Send(c.id, frame)
 	m.countFrame(c, frame, size)
 	if c.isBulk && len(c.outbox) > 0 || !c.isBulk && len(c.unacknowledged) < maxTrackedFrames {
-		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size})
+		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, frame.Awaited})
 	}
 	clear(c.outbox)
 	c.outbox, c.outboxBytes, c.outboxPayloadBytes = c.outbox[:0], 0, 0

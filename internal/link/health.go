@@ -8,6 +8,9 @@ import (
 const (
 	// assumedRTT exceeds the RTT of any terrestrial path. It applies until a link has a sample.
 	assumedRTT = 450 * time.Millisecond
+	// From minAwaitedFrameRTT, the receiver acknowledges awaited frames by a timer, which saves the
+	// round trip of a probe. On a shorter link the saving does not pay for the timer.
+	minAwaitedFrameRTT = 25 * time.Millisecond
 	// handshakeMargin allows for the CPU time of many simultaneous TLS handshakes.
 	handshakeMargin = 100 * time.Millisecond
 )
@@ -27,6 +30,22 @@ func (p *Peer) Probe() {
 	} else if !p.IsSelf() && p.ensureControl() != nil && p.control.dialState != dialQueued {
 		p.detector.Probe()
 	}
+}
+
+// ConfirmSilence is Probe for a peer that has not answered someone else for silence. The part of that
+// time in which it has not answered this node either counts toward the suspicion.
+func (p *Peer) ConfirmSilence(silence time.Duration) {
+	if p.Probe(); p.detector.IsRunning() {
+		p.detector.ExtendSilence(max(p.manager.env.Clock.Now()-silence, p.control.progressAt))
+	}
+}
+
+// SilenceDuration returns how long an overdue peer has not answered, or 0 for any other.
+func (p *Peer) SilenceDuration() time.Duration {
+	if !p.IsOverdue() {
+		return 0
+	}
+	return p.detector.SilenceDuration()
 }
 
 // IsOverdue reports that a probe is unanswered for about RTT + 50 ms. A suspected peer is overdue.
@@ -113,6 +132,11 @@ func (p *Peer) awaitAcknowledgement() {
 	}
 }
 
+func (p *Peer) isDistant() bool {
+	rtt, _ := p.RTT()
+	return rtt >= minAwaitedFrameRTT
+}
+
 func (p *Peer) sendProbe() {
 	p.control.awaitedNumber = p.control.sentNumber + 1
 	p.manager.schedulePing(p.control)
@@ -135,6 +159,15 @@ func (t detectorTarget) EstimateResponseTime() time.Duration {
 	default:
 		return 2*rtt + handshakeMargin
 	}
+}
+
+func (t detectorTarget) FindAwaitedFrame() (time.Duration, bool) {
+	for _, frame := range t.control.unacknowledged {
+		if frame.isAwaited {
+			return frame.sentAt, true
+		}
+	}
+	return 0, false
 }
 
 func (t detectorTarget) SendProbe() { t.sendProbe() }

@@ -72,6 +72,8 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 		m.scheduleFrame(p.control)
 	} else if frame.Ping || c.isBulk && len(frame.Messages) > 0 {
 		m.scheduleFrame(c)
+	} else if frame.Awaited {
+		m.scheduleAcknowledgement(c)
 	}
 	if !c.isBulk && c != p.control {
 		// The peer may use this connection because the one that this end prefers is dead.
@@ -95,11 +97,14 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
 	p, now := c.peer, m.env.Clock.Now()
 	sentAt, isTracked := c.acknowledgeFrames(frame.Acknowledged, now)
+	hold := time.Duration(frame.HoldMicroseconds) * time.Microsecond
 	if c == p.control {
 		p.refuseChallengers()
-		p.handleProgress()
+		// Through a one-way partition, the peer still acknowledges what it received before the silence.
+		if !p.detector.IsRunning() || hold <= p.detector.SilenceDuration() || c.acknowledgedNumber >= c.awaitedNumber {
+			p.handleProgress()
+		}
 	}
-	hold := time.Duration(frame.HoldMicroseconds) * time.Microsecond
 	if sample := now - sentAt - hold; isTracked && !c.isBulk && hold <= maxSampleHold && sample >= 0 && p.rtt.AddSample(now, sample) {
 		c.newSample, c.hasNewSample = sample, true
 	}

@@ -12,10 +12,14 @@ const (
 	// probeDelay is how long past one RTT ordinary traffic has to acknowledge a frame. It exceeds
 	// a typical commit, so a forwarded request causes no probe.
 	probeDelay = 75 * time.Millisecond
+	// AcknowledgementDelay is how long a node may hold back the acknowledgement of an awaited frame.
+	AcknowledgementDelay = 60 * time.Millisecond
 	// stepInterval and suspicionStepCount divide the wait for a probe's answer into steps. Each
 	// step starts when the previous one ran, so a local pause of any length consumes only one.
 	stepInterval       = 50 * time.Millisecond
 	suspicionStepCount = 5
+	// An earlier silence that others report shortens the steps after the first, down to minStepInterval.
+	minStepInterval = 10 * time.Millisecond
 	// maxSlowAnswer separates a slow answer from a return after a failure.
 	maxSlowAnswer = 1500 * time.Millisecond
 )
@@ -24,6 +28,8 @@ const (
 type Target interface {
 	// EstimateResponseTime returns how long a healthy peer may take to answer a probe.
 	EstimateResponseTime() time.Duration
+	// FindAwaitedFrame returns when the oldest frame was sent that the peer must acknowledge without a probe.
+	FindAwaitedFrame() (sentAt time.Duration, isFound bool)
 	SendProbe()
 	HandleOverdue()
 	HandleSilence()
@@ -39,6 +45,8 @@ type Detector struct {
 	// peerLag tracks how late the peer answers. answerDueAt is 0 unless a probe is unanswered.
 	peerLag     LagEstimator
 	answerDueAt time.Duration
+	// silentSince is when this node began to wait, and reportedSilence how much earlier another one did.
+	silentSince, reportedSilence time.Duration
 	// step is 0 until the first probe is sent.
 	step int
 }
@@ -52,20 +60,41 @@ func NewDetector(clock *host.Clock, lag *LagEstimator, target Target) *Detector 
 
 // Await starts to time the silence, unless the detector already does.
 func (d *Detector) Await() {
-	if !d.timer.IsPending() {
-		d.scheduleStep(0, d.target.EstimateResponseTime()+probeDelay)
+	if d.timer.IsPending() {
+		return
 	}
+	d.silentSince, d.reportedSilence = d.getWaitStart(), 0
+	d.scheduleStep(0, max(0, d.target.EstimateResponseTime()-d.SilenceDuration())+probeDelay)
+}
+
+func (d *Detector) getWaitStart() time.Duration {
+	if sentAt, isFound := d.target.FindAwaitedFrame(); isFound {
+		return sentAt
+	}
+	return d.clock.Now()
 }
 
 // Probe sends a probe now, unless one is unanswered.
 func (d *Detector) Probe() {
-	if d.timer.IsPending() && d.step > 0 {
-		return
+	if d.Await(); d.step == 0 {
+		d.sendFirstProbe()
 	}
-	d.target.SendProbe()
-	d.answerDueAt = d.clock.Now() + d.target.EstimateResponseTime()
-	d.scheduleStep(1, d.target.EstimateResponseTime()+stepInterval)
 }
+
+func (d *Detector) sendFirstProbe() {
+	now := d.clock.Now()
+	d.target.SendProbe()
+	d.answerDueAt = max(now, min(now, d.getWaitStart()+probeDelay)+d.target.EstimateResponseTime())
+	d.scheduleStep(1, d.answerDueAt-now+stepInterval)
+}
+
+// ExtendSilence counts the running silence from since. Its first probeDelay is normal, and no evidence.
+func (d *Detector) ExtendSilence(since time.Duration) {
+	d.reportedSilence = max(d.reportedSilence, d.silentSince-since-probeDelay)
+}
+
+// SilenceDuration returns the age of the last silence that the detector has timed.
+func (d *Detector) SilenceDuration() time.Duration { return d.clock.Now() - d.silentSince }
 
 // RecordAnswer notes that the peer has answered, also after it became suspected.
 func (d *Detector) RecordAnswer() {
@@ -89,19 +118,23 @@ func (d *Detector) scheduleStep(step int, delay time.Duration) {
 	d.timer.Reset(delay)
 }
 
+func (d *Detector) scheduleNextStep() {
+	d.scheduleStep(d.step+1, max(stepInterval-d.reportedSilence/(suspicionStepCount-1), minStepInterval))
+}
+
 func (d *Detector) runStep() {
 	d.lag.Observe(d.clock.Now(), d.clock.Now()-d.dueAt)
 	switch d.step {
 	case 0:
 		d.Probe()
 	case 1:
-		d.scheduleStep(2, stepInterval)
+		d.scheduleNextStep()
 		d.target.HandleOverdue()
 	case suspicionStepCount:
 		d.target.HandleSilence()
 	default:
 		// Further segments let TCP repair a lost probe before its retransmission timeout.
 		d.target.SendProbe()
-		d.scheduleStep(d.step+1, stepInterval)
+		d.scheduleNextStep()
 	}
 }

@@ -31,6 +31,8 @@ type election struct {
 	isYielding bool
 	// isDemoted is set when the owner applies a configuration in which it does not vote.
 	isDemoted bool
+	// awaitedTargetTerm is the last term in which an attempt waited for the target of a move.
+	awaitedTargetTerm uint64
 	// nextWakeAt paces the signals of a replica that cannot campaign.
 	nextWakeAt time.Duration
 }
@@ -82,9 +84,20 @@ func (r *Replica) continueAttempt() {
 		r.endAttempt()
 	case r.shouldAvoidOwnership():
 		r.endAttempt()
+	case r.election.awaitedTargetTerm != r.state.Term && r.mayBeHandingOver():
+		r.election.awaitedTargetTerm = r.state.Term
+		r.extendAttempt(leaderCheckMargin)
+		r.sendSignal(r.findContact(r.Configuration().TargetOwnerId), wire.SignalKind_SIGNAL_KIND_WAKE)
 	default:
 		r.campaign()
 	}
+}
+
+// mayBeHandingOver reports whether the group moves between two other, healthy replicas. It then has no
+// leader because the owner has stepped down for the target, and a campaign would race the target's.
+func (r *Replica) mayBeHandingOver() bool {
+	owner, target := r.findContact(r.state.Record.OwnerId), r.findContact(r.Configuration().TargetOwnerId)
+	return owner != nil && target != nil && owner != target && owner.canSucceed() && target.canSucceed()
 }
 
 func (r *Replica) campaign() {

@@ -8,8 +8,12 @@ import (
 	"github.com/bivane/fabric/internal/location"
 )
 
-// quorumGracePeriod keeps a brief false suspicion from costing an election for every owned group.
-const quorumGracePeriod = 400 * time.Millisecond
+const (
+	// quorumGracePeriod keeps a brief false suspicion from costing an election for every owned group.
+	quorumGracePeriod = 400 * time.Millisecond
+	// busyGracePeriod applies instead while an entry waits for its commit.
+	busyGracePeriod = 100 * time.Millisecond
+)
 
 // HandOver steps down and asks the voter successorID to campaign at once.
 //
@@ -68,7 +72,11 @@ func (r *Replica) handleHealthChange(changed *contact) {
 // checkQuorum makes a leader step down if it has no reachable quorum now and after a grace period.
 func (r *Replica) checkQuorum() {
 	if leadership := r.leadership; !r.hasQuorum((*contact).isReachable) {
-		r.engine.env.Clock.AfterFunc(quorumGracePeriod, func() {
+		gracePeriod := quorumGracePeriod
+		if r.log.last != r.log.applied {
+			gracePeriod = busyGracePeriod
+		}
+		r.engine.env.Clock.AfterFunc(gracePeriod, func() {
 			if r.leadership == leadership && !r.hasQuorum((*contact).isReachable) {
 				r.resetRaft()
 			}

@@ -39,9 +39,14 @@ func (a *arrival) dispatch() {
 			defer replica.Wake()
 		}
 	}
-	if canServe(replica) {
+	if canServe(replica) && !a.lacksQuorum(replica) {
 		replica.MarkServed()
-		router.handler.ServeRequest(replica, a.from, a.request, func(response *wire.Response) { a.reply(response, replica.Record()) })
+		router.handler.ServeRequest(replica, a.from, a.request, func(response *wire.Response) {
+			if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
+				response.IsCutOff = a.lacksQuorum(replica)
+			}
+			a.reply(response, replica.Record())
+		})
 		return
 	}
 	switch record := router.findRecord(key); {
@@ -49,14 +54,29 @@ func (a *arrival) dispatch() {
 		a.reply(&wire.Response{Error: NewDeletedError()}, record)
 	case a.mayForward(replica, record):
 		a.forward(record)
+	case replica != nil && a.lacksQuorum(replica):
+		// A minority may still know that this replica was removed.
+		replica.AwaitOwner(func() {})
+		a.redirect(record, true)
 	case replica != nil && !a.hasWaited:
 		a.hasWaited = true
 		replica.AwaitOwner(a.dispatch)
 	case replica != nil && replica.IsRecovering():
 		a.reply(router.describeRecovery(replica), record)
 	default:
-		a.reply(replication.NewRedirect(), record)
+		a.redirect(record, replica != nil && router.links.GetPeer(location.Owner(record)).IsSuspected())
 	}
+}
+
+// lacksQuorum reports whether replica reaches too few voters, which the sender's site may still reach.
+func (a *arrival) lacksQuorum(replica *replication.Replica) bool {
+	return a.from.Node().Site != a.router.env.Self.Site && !replica.IsRecovering() && !replica.HasReachableQuorum()
+}
+
+func (a *arrival) redirect(record *wire.Record, isCutOff bool) {
+	response := replication.NewRedirect()
+	response.IsCutOff = isCutOff
+	a.reply(response, record)
 }
 
 // mayForward applies I5: along a strictly newer record, or once for each version from a replica.

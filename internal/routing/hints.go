@@ -18,9 +18,7 @@ func (r *Router) HandleLookup(message *wire.Message, reply func(*wire.Message)) 
 	if !location.IsShardKey(key) {
 		result.Record = location.Newest(r.handler.FindRegistered(key), r.findRecord(key))
 	}
-	if nodes := message.GetLookup().UnreachableNodes; len(nodes) > 0 {
-		r.countReachableNodes(key, nodes, result, reply)
-	} else if message.GetLookup().SearchNeighbours && !result.FromHomeShard {
+	if message.GetLookup().SearchNeighbours && !result.FromHomeShard {
 		r.searchNeighbours(key, result, reply)
 	} else {
 		reply(&wire.Message{Body: &wire.Message_LookupResult{LookupResult: result}})

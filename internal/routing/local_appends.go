@@ -41,7 +41,8 @@ func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 		return false
 	}
 	replica, active := router.engine.Find(key), router.routes[key]
-	if !canServe(replica) || active != nil && active.target != router.links.Self() {
+	if !canServe(replica) || active != nil && active.target != router.links.Self() ||
+		len(router.partitionChecks) > 0 && router.isQuorumOverdue(replica) {
 		return false
 	}
 	added := &localAppend{pendingRequest: *pending, key: key}
@@ -63,6 +64,20 @@ func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 
 func canServe(replica *replication.Replica) bool {
 	return replica != nil && replica.IsOwner() && !replica.Configuration().Deleted
+}
+
+// routeBlockedAppends moves the appends that wait for an overdue quorum to routes, which check for a partition.
+func (l *localAppends) routeBlockedAppends() {
+	var blocked []*localAppend
+	for waiting := l.first; waiting != nil; waiting = waiting.next {
+		if replica := l.router.engine.Find(waiting.key); !waiting.hasEnded && replica != nil && l.router.isQuorumOverdue(replica) {
+			blocked = append(blocked, waiting)
+		}
+	}
+	for _, moved := range blocked {
+		l.removeAppend(moved)
+		l.router.routeRequest(moved.key, &moved.pendingRequest)
+	}
 }
 
 func (l *localAppends) removeAppend(ended *localAppend) {

@@ -5,97 +5,131 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
+	"github.com/bivane/fabric/internal/replication"
 	"github.com/bivane/fabric/internal/wire"
 )
 
-// partitionConfirmationTime is how long another site must keep reaching replicas that this node
-// cannot. It lets this node's own redial finish when those replicas have only just returned.
-const partitionConfirmationTime = 600 * time.Millisecond
+const (
+	// partitionCheckInterval separates the checks of one peer. Without a connection to the peer, two in a
+	// row must succeed, which lets this node's own redial finish if the peer has only just returned.
+	partitionCheckInterval = 600 * time.Millisecond
+	// partitionLifetime is how long a successful check counts.
+	partitionLifetime = 2 * time.Second
+)
 
-// partitionCheck distinguishes a lost quorum, for which clients can only wait, from a partial
-// partition, which they escape by using another site.
+// partitionCheck finds out whether other sites reach a peer that this node does not. That distinguishes
+// a lost quorum, for which clients can only wait, from a partial partition, which they escape by using
+// another site.
 type partitionCheck struct {
-	isRunning bool
-	// observedAt is when the current series of positive answers began, or 0.
-	observedAt time.Duration
+	// timer is pending until the next check may start.
+	timer *host.Timer
+	// succeededAt is when the last successful check started, or 0.
+	succeededAt    time.Duration
+	confirmedUntil time.Duration
 }
 
-// listUnreachableQuorum returns the suspected voters and how many of them a quorum needs, if any.
-func (t *route) listUnreachableQuorum() (nodes []*wire.Node, neededCount int) {
-	voterCount := 0
-	for _, member := range t.record.GetConfiguration().GetMembers() {
-		if location.IsVoter(member) {
-			voterCount++
-			if t.router.links.GetPeer(member.Node).IsSuspected() {
-				nodes = append(nodes, member.Node)
-			}
-		}
-	}
-	return nodes, voterCount/2 + 1 - (voterCount - len(nodes))
-}
-
-// findWitness returns a node of a nearby site that has none of nodes. It prefers one with a working
-// link, because the partition may cover every nearer site, and each failed dial takes about a second.
-func (t *route) findWitness(nodes []*wire.Node) (nearest *link.Peer) {
-	for _, site := range t.router.overlay.NearestSites() {
-		if slices.ContainsFunc(nodes, func(node *wire.Node) bool { return node.Site == site.Name() }) {
-			continue
-		}
-		peer := t.router.overlay.RangePeer(site, location.Position(t.key))
-		if peer != nil && peer.IsConnected() && !peer.IsOverdue() {
-			return peer
-		}
-		nearest = cmp.Or(nearest, peer)
-	}
-	return nearest
-}
-
-// checkPartialPartition fails the requests if another site reaches a quorum that this node does not.
-func (t *route) checkPartialPartition() {
-	if t.isClosed() || t.partition.isRunning || t.failureCount == 0 || location.IsShardKey(t.key) {
+// checkPartition fails the requests if this site is isolated, or if other sites reach a quorum that
+// this node does not.
+func (t *route) checkPartition() {
+	router := t.router
+	if t.isClosed() || t.failureCount == 0 && t.target != nil && !t.target.IsSelf() && !t.target.IsOverdue() {
 		return
 	}
-	nodes, neededCount := t.listUnreachableQuorum()
-	if neededCount <= 0 {
-		t.partition.observedAt = 0
-	} else if witness := t.findWitness(nodes); witness != nil {
-		t.partition.isRunning = true
-		lookup := wire.NewLookupMessage(t.key, false)
-		lookup.GetLookup().UnreachableNodes = nodes
-		witness.Call(lookup, lookupTimeout, t.handleWitnessReply)
+	overdue, neededCount := router.listOverdueVoters(t.record)
+	if (t.failureCount > 0 || neededCount > 0) && router.links.IsIsolated() {
+		t.referClients("site %q reaches no other site")
+		return
+	}
+	if neededCount <= 0 || location.IsShardKey(t.key) {
+		return
+	}
+	for _, peer := range overdue {
+		if router.checkPeer(peer).confirmedUntil > router.env.Clock.Now() {
+			neededCount--
+		}
+	}
+	if neededCount <= 0 && slices.ContainsFunc(overdue, (*link.Peer).IsSuspected) {
+		t.referClients("site %q cannot reach the document's replicas, but other sites can")
 	}
 }
 
-func (t *route) handleWitnessReply(reply *wire.Message, _ error) {
-	check, now := &t.partition, t.router.env.Clock.Now()
-	check.isRunning = false
-	t.router.learnRecord(t.key, reply.GetLookupResult().GetRecord())
-	switch _, neededCount := t.listUnreachableQuorum(); {
-	case neededCount <= 0 || int(reply.GetLookupResult().GetReachedCount()) < neededCount:
-		check.observedAt = 0
-	case check.observedAt == 0:
-		check.observedAt = now
-		t.router.env.Clock.NewTimer(t.checkPartialPartition).Reset(partitionConfirmationTime)
-	case now-check.observedAt >= partitionConfirmationTime:
-		t.failRequests(t.requests, wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED,
-			"site %q cannot reach the document's replicas, but other sites can", t.router.env.Self.Site))
-	}
+func (t *route) referClients(format string) {
+	t.failRequests(t.requests, wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, format, t.router.env.Self.Site))
 }
 
-// countReachableNodes completes result with what nodes know, for a router that cannot reach them.
-func (r *Router) countReachableNodes(key string, nodes []*wire.Node, result *wire.LookupResult, reply func(*wire.Message)) {
-	remainingCount := len(nodes)
-	for _, node := range nodes {
-		r.links.GetPeer(node).Call(wire.NewLookupMessage(key, false), neighbourTimeout, func(answer *wire.Message, err error) {
-			if err == nil {
-				result.ReachedCount++
-				result.Record = location.Newest(result.Record, answer.GetLookupResult().GetRecord())
+// listOverdueVoters also returns how many of them a quorum needs.
+func (r *Router) listOverdueVoters(record *wire.Record) (overdue []*link.Peer, neededCount int) {
+	voterCount := 0
+	for _, member := range record.GetConfiguration().GetMembers() {
+		if location.IsVoter(member) {
+			voterCount++
+			if peer := r.links.GetPeer(member.Node); peer.IsOverdue() {
+				overdue = append(overdue, peer)
 			}
-			if remainingCount--; remainingCount == 0 {
-				reply(&wire.Message{Body: &wire.Message_LookupResult{LookupResult: result}})
+		}
+	}
+	return overdue, len(overdue) - (voterCount-1)/2
+}
+
+func (r *Router) isQuorumOverdue(replica *replication.Replica) bool {
+	_, neededCount := r.listOverdueVoters(replica.Record())
+	return neededCount > 0
+}
+
+// checkPeer asks witnesses to call peer, unless it has just done so.
+func (r *Router) checkPeer(peer *link.Peer) *partitionCheck {
+	check := r.partitionChecks[peer]
+	if check == nil {
+		check = &partitionCheck{timer: r.env.Clock.NewTimer(func() { r.HandleHealthChange(peer) })}
+		r.partitionChecks[peer] = check
+	}
+	if check.timer.IsPending() {
+		return check
+	}
+	check.timer.Reset(partitionCheckInterval)
+	startedAt := r.env.Clock.Now()
+	message := &wire.Message{Body: &wire.Message_ReachabilityCheck{
+		ReachabilityCheck: &wire.ReachabilityCheck{Suspicion: newSuspicion(peer.Node(), peer.SilenceDuration())},
+	}}
+	for _, witness := range r.listWitnesses(peer) {
+		witness.Call(message, lookupTimeout, func(reply *wire.Message, err error) {
+			if wire.CheckOutcome(reply, err) != nil || check.succeededAt >= startedAt {
+				return
 			}
+			// On an open connection, a live peer would have answered this node before the witness.
+			if peer.IsConnected() || check.succeededAt != 0 {
+				check.confirmedUntil = r.env.Clock.Now() + partitionLifetime
+			}
+			check.succeededAt = startedAt
+			r.HandleHealthChange(peer)
 		})
 	}
+	return check
+}
+
+// listWitnesses returns the 1st, 2nd, 4th, 8th... nearest of the connected peers at third sites. The
+// partition may cover the whole region, and asking one after the other would cost a timeout for each.
+func (r *Router) listWitnesses(silent *link.Peer) (witnesses []*link.Peer) {
+	candidates := slices.DeleteFunc(slices.Clone(r.links.Peers()), func(peer *link.Peer) bool {
+		site := peer.Node().Site
+		return site == r.env.Self.Site || site == silent.Node().Site || !peer.IsConnected() || peer.IsOverdue()
+	})
+	slices.SortStableFunc(candidates, func(a, b *link.Peer) int { return cmp.Compare(r.estimateCall(a), r.estimateCall(b)) })
+	for rank := 1; rank <= len(candidates); rank *= 2 {
+		witnesses = append(witnesses, candidates[rank-1])
+	}
+	return witnesses
+}
+
+// HandleReachabilityCheck calls a node for from. The call has that node probe from in turn, so it is
+// ready to vote when the clients of from arrive.
+func (r *Router) HandleReachabilityCheck(from *link.Peer, message *wire.Message) {
+	suspicion := message.GetReachabilityCheck().Suspicion
+	reverse := newSuspicionMessage(&wire.Suspicion{Node: from.Node(), SilenceMs: suspicion.SilenceMs})
+	r.links.GetPeer(suspicion.Node).Call(reverse, neighbourTimeout, func(_ *wire.Message, err error) {
+		from.Reply(message, wire.NewOutcome(err))
+	})
 }

@@ -34,7 +34,11 @@ type route struct {
 	lastFailure             *wire.Error
 	retryTimer, expiryTimer *host.Timer
 	lookup                  lookupState
-	partition               partitionCheck
+	// avoided is a voter that the next attempt skips, and dialTimer limits the wait for a dial to target.
+	avoided   *link.Peer
+	dialTimer *host.Timer
+	// suspectedSite is a site that a client has left because it stopped answering.
+	suspectedSite string
 }
 
 func (r *Router) openRoute(key string, token []byte) *route {
@@ -79,7 +83,7 @@ func (t *route) chooseTarget() *link.Peer {
 		return nil
 	}
 	links := t.router.links
-	if owner := links.GetPeer(location.Owner(t.record)); t.failureCount <= 1 && !owner.IsSuspected() {
+	if owner := links.GetPeer(location.Owner(t.record)); t.failureCount <= 1 && !owner.IsSuspected() && t.avoided == nil {
 		return owner
 	}
 	reachable := slices.DeleteFunc(location.RankMembers(t.record), func(member *wire.Member) bool {
@@ -88,7 +92,11 @@ func (t *route) chooseTarget() *link.Peer {
 	if len(reachable) == 0 {
 		return nil
 	}
-	return links.GetPeer(reachable[max(0, t.failureCount-2)%len(reachable)].Node)
+	index := max(0, t.failureCount-2)
+	if t.avoided != nil {
+		index = 1 + slices.IndexFunc(reachable, func(member *wire.Member) bool { return member.Node.Name == t.avoided.Node().Name })
+	}
+	return links.GetPeer(reachable[index%len(reachable)].Node)
 }
 
 func (t *route) sendAll() {
@@ -96,13 +104,10 @@ func (t *route) sendAll() {
 		t.failRequests(t.requests, NewDeletedError())
 		return
 	}
-	if t.failureCount > 0 && t.router.links.IsIsolated() {
-		t.failRequests(t.requests, wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED,
-			"site %q reaches no other site", t.router.env.Self.Site))
+	t.router.probeSuspected(t.record)
+	if t.checkPartition(); t.isClosed() {
 		return
 	}
-	t.router.probeSuspected(t.record)
-	t.checkPartialPartition()
 	t.target = t.chooseTarget()
 	if t.target == nil || t.failureCount >= immediateRetryCount {
 		t.startLookup()
@@ -121,9 +126,11 @@ func (t *route) sendAll() {
 
 func (t *route) send(pending *pendingRequest) {
 	target, request := t.target, stampRequest(pending.request, t.record)
-	t.passOnSuspicion(request.GetRead().GetSubscribe().GetSuspectedSite())
+	t.reportOwner()
+	t.watchDial()
 	if request.GetRead().GetSubscribe().GetEditorCount() > 0 {
 		t.router.handler.HandleEditorOpen(t.key, target)
+		t.dialSuccessor()
 	}
 	pending.call = target.Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
 		pending.call = nil
@@ -147,7 +154,11 @@ func (t *route) handleResponse(pending *pendingRequest, response *wire.Response,
 		pending.finish(response, responder)
 		return
 	}
-	pending.isInDoubt = true
+	pending.isInDoubt, t.avoided = true, nil
+	if response.GetIsCutOff() {
+		t.avoided = responder
+		t.reportSilence(responder, suspicionSilence)
+	}
 	t.handleFailure()
 	t.router.learnRecord(t.key, location.Newest(response.GetRecord(), t.router.findRecord(t.key)))
 }
@@ -162,13 +173,15 @@ func (t *route) handleFailure() {
 	t.restart(delay)
 }
 
-// stampRequest switches to a newer record. Requests in flight to another node are sent again at
+// followRecord switches to a newer record. Requests in flight to another node are sent again at
 // once, which is faster than their forward and safe because every operation is idempotent.
 func (t *route) followRecord(record *wire.Record) {
-	t.record, t.failureCount, t.lastFailure = record, 0, nil
+	t.record, t.failureCount, t.lastFailure, t.avoided = record, 0, nil, nil
 	// The answer to a deletion in flight is its success, not that the document is gone.
 	if t.target == nil || !record.Configuration.Deleted && t.chooseTarget() != t.target {
 		t.restart(0)
+	} else {
+		t.reportOwner()
 	}
 }
 
@@ -181,6 +194,7 @@ func (t *route) restart(delay time.Duration) {
 		}
 	}
 	t.target = nil
+	t.dialTimer.Stop()
 	t.retryTimer.Reset(delay)
 }
 

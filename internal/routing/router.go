@@ -67,12 +67,18 @@ type Router struct {
 	pendingBytes int
 	// searchPaidUntil is when the wide searches so far have used up their budget.
 	searchPaidUntil time.Duration
+	reports         suspicionReports
+	// partitionChecks has entries only for overdue peers.
+	partitionChecks map[*link.Peer]*partitionCheck
 	statistics      Statistics
 }
 
 // NewRouter returns a router with an empty cache.
 func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine, handler Handler) *Router {
-	r := &Router{env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(), routes: map[string]*route{}}
+	r := &Router{
+		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
+		routes: map[string]*route{}, partitionChecks: map[*link.Peer]*partitionCheck{},
+	}
 	r.local = newLocalAppends(r)
 	return r
 }
@@ -104,6 +110,12 @@ func (r *Router) routeRequest(key string, pending *pendingRequest) {
 	active := r.routes[key]
 	if active == nil {
 		active = r.openRoute(key, pending.request.RouteToken)
+		if len(r.partitionChecks) > 0 {
+			r.env.Clock.AfterFunc(0, active.checkPartition)
+		}
+	}
+	if site := pending.request.GetRead().GetSubscribe().GetSuspectedSite(); site != "" {
+		active.suspectSite(site)
 	}
 	active.addRequest(pending)
 }

@@ -17,3 +17,15 @@ func TestReadersOfLargeSnapshotDoNotOverflowTheLink(t *testing.T) {
 	s.runUntil(func() bool { return readers.checkCaughtUp() == nil })
 	s.healAndVerify()
 }
+
+func TestRequestAtAVoterDoesNotRaceTheHandover(t *testing.T) {
+	s := newScript(t)
+	s.startMove("A", "DBC")
+	s.runUntilStep(stepHandover, "A", "D")
+	s.getNode("D").Pause()
+	s.getNode("B").Do(func() { s.getReplica("B").AwaitOwner(func() {}) })
+	s.runFor(200 * time.Millisecond)
+	s.getNode("D").Resume()
+	s.runUntil(func() bool { return s.isOwner("D") })
+	s.healAndVerify()
+}

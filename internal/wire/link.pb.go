@@ -34,6 +34,8 @@ type Frame struct {
 	HoldMicroseconds uint64 `protobuf:"varint,5,opt,name=hold_microseconds,json=holdMicroseconds,proto3" json:"hold_microseconds,omitempty"`
 	// The receiver acknowledges this frame at once.
 	Ping bool `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The receiver acknowledges this frame within 60 ms, in a frame of its own if necessary.
+	Awaited bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Present from the first frame, and again after a change, until one such frame is acknowledged.
 	Hello                *Hello                 `protobuf:"bytes,7,opt,name=hello,proto3" json:"hello,omitempty"`
 	BulkAcknowledgements []*BulkAcknowledgement `protobuf:"bytes,8,rep,name=bulk_acknowledgements,json=bulkAcknowledgements,proto3" json:"bulk_acknowledgements,omitempty"`
@@ -111,6 +113,13 @@ func (x *Frame) GetHoldMicroseconds() uint64 {
 func (x *Frame) GetPing() bool {
 	if x != nil {
 		return x.Ping
+	}
+	return false
+}
+
+func (x *Frame) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
 	}
 	return false
 }
@@ -355,14 +364,16 @@ var File_bivane_wire_v1_link_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\x93\x03\n" +
+	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xad\x03\n" +
 	"\x05Frame\x123\n" +
 	"\bmessages\x18\x01 \x03(\v2\x17.bivane.wire.v1.MessageR\bmessages\x127\n" +
 	"\tpiggyback\x18\x02 \x01(\v2\x19.bivane.wire.v1.PiggybackR\tpiggyback\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\"\n" +
 	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\x12+\n" +
 	"\x11hold_microseconds\x18\x05 \x01(\x04R\x10holdMicroseconds\x12\x12\n" +
-	"\x04ping\x18\x06 \x01(\bR\x04ping\x12+\n" +
+	"\x04ping\x18\x06 \x01(\bR\x04ping\x12\x18\n" +
+	"\aawaited\x18\n" +
+	" \x01(\bR\aawaited\x12+\n" +
 	"\x05hello\x18\a \x01(\v2\x15.bivane.wire.v1.HelloR\x05hello\x12X\n" +
 	"\x15bulk_acknowledgements\x18\b \x03(\v2#.bivane.wire.v1.BulkAcknowledgementR\x14bulkAcknowledgements\x12\x18\n" +
 	"\arefusal\x18\t \x01(\tR\arefusal\"\xc3\x03\n" +

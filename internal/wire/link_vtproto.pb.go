@@ -30,6 +30,7 @@ func (m *Frame) CloneVT() *Frame {
 	r.Acknowledged = m.Acknowledged
 	r.HoldMicroseconds = m.HoldMicroseconds
 	r.Ping = m.Ping
+	r.Awaited = m.Awaited
 	r.Hello = m.Hello.CloneVT()
 	r.Refusal = m.Refusal
 	if rhs := m.Messages; rhs != nil {
@@ -134,6 +135,16 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
@@ -435,6 +446,9 @@ func (m *Frame) SizeVT() (n int) {
 	l = len(m.Refusal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Awaited {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -788,6 +802,26 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Refusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

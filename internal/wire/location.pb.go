@@ -466,8 +466,6 @@ type Lookup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On a miss, the receiver asks its ring neighbours for the home shard's record.
 	SearchNeighbours bool `protobuf:"varint,1,opt,name=search_neighbours,json=searchNeighbours,proto3" json:"search_neighbours,omitempty"`
-	// The sender cannot reach these replicas. The receiver asks each of them instead.
-	UnreachableNodes []*Node `protobuf:"bytes,2,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -509,13 +507,6 @@ func (x *Lookup) GetSearchNeighbours() bool {
 	return false
 }
 
-func (x *Lookup) GetUnreachableNodes() []*Node {
-	if x != nil {
-		return x.UnreachableNodes
-	}
-	return nil
-}
-
 // LookupResult answers a Lookup. Every field is a hint.
 type LookupResult struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -523,8 +514,6 @@ type LookupResult struct {
 	ShardRecord *Record                `protobuf:"bytes,2,opt,name=shard_record,json=shardRecord,proto3" json:"shard_record,omitempty"`
 	// The sender holds a replica of the key's home shard.
 	FromHomeShard bool `protobuf:"varint,3,opt,name=from_home_shard,json=fromHomeShard,proto3" json:"from_home_shard,omitempty"`
-	// How many of Lookup.unreachable_nodes answered the sender.
-	ReachedCount  uint32 `protobuf:"varint,4,opt,name=reached_count,json=reachedCount,proto3" json:"reached_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,13 +567,6 @@ func (x *LookupResult) GetFromHomeShard() bool {
 		return x.FromHomeShard
 	}
 	return false
-}
-
-func (x *LookupResult) GetReachedCount() uint32 {
-	if x != nil {
-		return x.ReachedCount
-	}
-	return 0
 }
 
 // Hint pushes a record for the message's key into the receiver's route cache.
@@ -674,15 +656,13 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"O\n" +
 	"\vKeyedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\"x\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\"5\n" +
 	"\x06Lookup\x12+\n" +
-	"\x11search_neighbours\x18\x01 \x01(\bR\x10searchNeighbours\x12A\n" +
-	"\x11unreachable_nodes\x18\x02 \x03(\v2\x14.bivane.wire.v1.NodeR\x10unreachableNodes\"\xc6\x01\n" +
+	"\x11search_neighbours\x18\x01 \x01(\bR\x10searchNeighbours\"\xa1\x01\n" +
 	"\fLookupResult\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x129\n" +
 	"\fshard_record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\vshardRecord\x12&\n" +
-	"\x0ffrom_home_shard\x18\x03 \x01(\bR\rfromHomeShard\x12#\n" +
-	"\rreached_count\x18\x04 \x01(\rR\freachedCount\"Q\n" +
+	"\x0ffrom_home_shard\x18\x03 \x01(\bR\rfromHomeShard\"Q\n" +
 	"\x04Hint\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x19\n" +
 	"\bis_route\x18\x02 \x01(\bR\aisRoute*`\n" +
@@ -720,21 +700,20 @@ var file_bivane_wire_v1_location_proto_goTypes = []any{
 	(*Hint)(nil),          // 8: bivane.wire.v1.Hint
 }
 var file_bivane_wire_v1_location_proto_depIdxs = []int32{
-	1,  // 0: bivane.wire.v1.Member.node:type_name -> bivane.wire.v1.Node
-	0,  // 1: bivane.wire.v1.Member.role:type_name -> bivane.wire.v1.Role
-	2,  // 2: bivane.wire.v1.Configuration.members:type_name -> bivane.wire.v1.Member
-	1,  // 3: bivane.wire.v1.Configuration.former_owners:type_name -> bivane.wire.v1.Node
-	3,  // 4: bivane.wire.v1.Record.configuration:type_name -> bivane.wire.v1.Configuration
-	4,  // 5: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
-	1,  // 6: bivane.wire.v1.Lookup.unreachable_nodes:type_name -> bivane.wire.v1.Node
-	4,  // 7: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
-	4,  // 8: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
-	4,  // 9: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1, // 0: bivane.wire.v1.Member.node:type_name -> bivane.wire.v1.Node
+	0, // 1: bivane.wire.v1.Member.role:type_name -> bivane.wire.v1.Role
+	2, // 2: bivane.wire.v1.Configuration.members:type_name -> bivane.wire.v1.Member
+	1, // 3: bivane.wire.v1.Configuration.former_owners:type_name -> bivane.wire.v1.Node
+	3, // 4: bivane.wire.v1.Record.configuration:type_name -> bivane.wire.v1.Configuration
+	4, // 5: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
+	4, // 6: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
+	4, // 7: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
+	4, // 8: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_location_proto_init() }

@@ -145,13 +145,6 @@ func (m *Lookup) CloneVT() *Lookup {
 	}
 	r := new(Lookup)
 	r.SearchNeighbours = m.SearchNeighbours
-	if rhs := m.UnreachableNodes; rhs != nil {
-		tmpContainer := make([]*Node, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.UnreachableNodes = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -171,7 +164,6 @@ func (m *LookupResult) CloneVT() *LookupResult {
 	r.Record = m.Record.CloneVT()
 	r.ShardRecord = m.ShardRecord.CloneVT()
 	r.FromHomeShard = m.FromHomeShard
-	r.ReachedCount = m.ReachedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -564,18 +556,6 @@ func (m *Lookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnreachableNodes) > 0 {
-		for iNdEx := len(m.UnreachableNodes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.UnreachableNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
 	if m.SearchNeighbours {
 		i--
 		if m.SearchNeighbours {
@@ -618,11 +598,6 @@ func (m *LookupResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ReachedCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedCount))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.FromHomeShard {
 		i--
@@ -853,12 +828,6 @@ func (m *Lookup) SizeVT() (n int) {
 	if m.SearchNeighbours {
 		n += 2
 	}
-	if len(m.UnreachableNodes) > 0 {
-		for _, e := range m.UnreachableNodes {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -879,9 +848,6 @@ func (m *LookupResult) SizeVT() (n int) {
 	}
 	if m.FromHomeShard {
 		n += 2
-	}
-	if m.ReachedCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1790,40 +1756,6 @@ func (m *Lookup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SearchNeighbours = bool(v != 0)
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableNodes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnreachableNodes = append(m.UnreachableNodes, &Node{})
-			if err := m.UnreachableNodes[len(m.UnreachableNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1967,25 +1899,6 @@ func (m *LookupResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromHomeShard = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReachedCount", wireType)
-			}
-			m.ReachedCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReachedCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,6 +56,7 @@ type Message struct {
 	//	*Message_ClusterState
 	//	*Message_Initialize
 	//	*Message_Suspicion
+	//	*Message_ReachabilityCheck
 	//	*Message_OperatorRequest
 	//	*Message_SiteStatus
 	//	*Message_Survey
@@ -349,6 +350,15 @@ func (x *Message) GetSuspicion() *Suspicion {
 	return nil
 }
 
+func (x *Message) GetReachabilityCheck() *ReachabilityCheck {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ReachabilityCheck); ok {
+			return x.ReachabilityCheck
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetOperatorRequest() *OperatorRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_OperatorRequest); ok {
@@ -498,6 +508,10 @@ type Message_Suspicion struct {
 	Suspicion *Suspicion `protobuf:"bytes,26,opt,name=suspicion,proto3,oneof"`
 }
 
+type Message_ReachabilityCheck struct {
+	ReachabilityCheck *ReachabilityCheck `protobuf:"bytes,41,opt,name=reachability_check,json=reachabilityCheck,proto3,oneof"`
+}
+
 type Message_OperatorRequest struct {
 	OperatorRequest *OperatorRequest `protobuf:"bytes,70,opt,name=operator_request,json=operatorRequest,proto3,oneof"`
 }
@@ -567,6 +581,8 @@ func (*Message_ClusterState) isMessage_Body() {}
 func (*Message_Initialize) isMessage_Body() {}
 
 func (*Message_Suspicion) isMessage_Body() {}
+
+func (*Message_ReachabilityCheck) isMessage_Body() {}
 
 func (*Message_OperatorRequest) isMessage_Body() {}
 
@@ -723,8 +739,10 @@ func (*Initialize) Descriptor() ([]byte, []int) {
 
 // Suspicion asks the receiver to probe a node that the sender is waiting for.
 type Suspicion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// How long the node has not answered the sender, or a client of the sender.
+	SilenceMs     uint32 `protobuf:"varint,2,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +784,58 @@ func (x *Suspicion) GetNode() *Node {
 	return nil
 }
 
+func (x *Suspicion) GetSilenceMs() uint32 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
+// ReachabilityCheck asks the receiver to call a node that the sender cannot reach. An Outcome answers it.
+type ReachabilityCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Suspicion     *Suspicion             `protobuf:"bytes,1,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachabilityCheck) Reset() {
+	*x = ReachabilityCheck{}
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachabilityCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachabilityCheck) ProtoMessage() {}
+
+func (x *ReachabilityCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachabilityCheck.ProtoReflect.Descriptor instead.
+func (*ReachabilityCheck) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReachabilityCheck) GetSuspicion() *Suspicion {
+	if x != nil {
+		return x.Suspicion
+	}
+	return nil
+}
+
 // LargeResponse precedes a response whose transfer may outlast the request's timeout.
 type LargeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -776,7 +846,7 @@ type LargeResponse struct {
 
 func (x *LargeResponse) Reset() {
 	*x = LargeResponse{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +858,7 @@ func (x *LargeResponse) String() string {
 func (*LargeResponse) ProtoMessage() {}
 
 func (x *LargeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +871,7 @@ func (x *LargeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LargeResponse.ProtoReflect.Descriptor instead.
 func (*LargeResponse) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LargeResponse) GetSizeBytes() uint64 {
@@ -815,7 +885,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xa5\x0e\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf9\x0e\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -848,7 +918,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"initialize\x18\x19 \x01(\v2\x1a.bivane.wire.v1.InitializeH\x00R\n" +
 	"initialize\x129\n" +
-	"\tsuspicion\x18\x1a \x01(\v2\x19.bivane.wire.v1.SuspicionH\x00R\tsuspicion\x12L\n" +
+	"\tsuspicion\x18\x1a \x01(\v2\x19.bivane.wire.v1.SuspicionH\x00R\tsuspicion\x12R\n" +
+	"\x12reachability_check\x18) \x01(\v2!.bivane.wire.v1.ReachabilityCheckH\x00R\x11reachabilityCheck\x12L\n" +
 	"\x10operator_request\x18F \x01(\v2\x1f.bivane.wire.v1.OperatorRequestH\x00R\x0foperatorRequest\x12=\n" +
 	"\vsite_status\x18G \x01(\v2\x1a.bivane.wire.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x120\n" +
@@ -867,9 +938,13 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\afailure\x18\a \x01(\tR\afailure\x12\x1a\n" +
 	"\bdeclined\x18\b \x01(\bR\bdeclined\"\f\n" +
 	"\n" +
-	"Initialize\"5\n" +
+	"Initialize\"T\n" +
 	"\tSuspicion\x12(\n" +
-	"\x04node\x18\x01 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\".\n" +
+	"\x04node\x18\x01 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\"L\n" +
+	"\x11ReachabilityCheck\x127\n" +
+	"\tsuspicion\x18\x01 \x01(\v2\x19.bivane.wire.v1.SuspicionR\tsuspicion\".\n" +
 	"\rLargeResponse\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytesB(Z&github.com/bivane/fabric/internal/wireb\x06proto3"
@@ -886,79 +961,82 @@ func file_bivane_wire_v1_message_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_message_proto_rawDescData
 }
 
-var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_bivane_wire_v1_message_proto_goTypes = []any{
-	(*Message)(nil),         // 0: bivane.wire.v1.Message
-	(*Routed)(nil),          // 1: bivane.wire.v1.Routed
-	(*Initialize)(nil),      // 2: bivane.wire.v1.Initialize
-	(*Suspicion)(nil),       // 3: bivane.wire.v1.Suspicion
-	(*LargeResponse)(nil),   // 4: bivane.wire.v1.LargeResponse
-	(*RaftMessage)(nil),     // 5: bivane.wire.v1.RaftMessage
-	(*Request)(nil),         // 6: bivane.wire.v1.Request
-	(*Response)(nil),        // 7: bivane.wire.v1.Response
-	(*Delivery)(nil),        // 8: bivane.wire.v1.Delivery
-	(*Interest)(nil),        // 9: bivane.wire.v1.Interest
-	(*PresenceUpdate)(nil),  // 10: bivane.wire.v1.PresenceUpdate
-	(*Revive)(nil),          // 11: bivane.wire.v1.Revive
-	(*Signal)(nil),          // 12: bivane.wire.v1.Signal
-	(*Lookup)(nil),          // 13: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),    // 14: bivane.wire.v1.LookupResult
-	(*Hint)(nil),            // 15: bivane.wire.v1.Hint
-	(*OverlayMessage)(nil),  // 16: bivane.wire.v1.OverlayMessage
-	(*Outcome)(nil),         // 17: bivane.wire.v1.Outcome
-	(*Removal)(nil),         // 18: bivane.wire.v1.Removal
-	(*Prepare)(nil),         // 19: bivane.wire.v1.Prepare
-	(*Start)(nil),           // 20: bivane.wire.v1.Start
-	(*QueryBatch)(nil),      // 21: bivane.wire.v1.QueryBatch
-	(*ReportBatch)(nil),     // 22: bivane.wire.v1.ReportBatch
-	(*Reserve)(nil),         // 23: bivane.wire.v1.Reserve
-	(*Reservation)(nil),     // 24: bivane.wire.v1.Reservation
-	(*Chunk)(nil),           // 25: bivane.wire.v1.Chunk
-	(*ClusterState)(nil),    // 26: bivane.wire.v1.ClusterState
-	(*OperatorRequest)(nil), // 27: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),      // 28: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),          // 29: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),    // 30: bivane.wire.v1.SurveyResult
-	(*Node)(nil),            // 31: bivane.wire.v1.Node
+	(*Message)(nil),           // 0: bivane.wire.v1.Message
+	(*Routed)(nil),            // 1: bivane.wire.v1.Routed
+	(*Initialize)(nil),        // 2: bivane.wire.v1.Initialize
+	(*Suspicion)(nil),         // 3: bivane.wire.v1.Suspicion
+	(*ReachabilityCheck)(nil), // 4: bivane.wire.v1.ReachabilityCheck
+	(*LargeResponse)(nil),     // 5: bivane.wire.v1.LargeResponse
+	(*RaftMessage)(nil),       // 6: bivane.wire.v1.RaftMessage
+	(*Request)(nil),           // 7: bivane.wire.v1.Request
+	(*Response)(nil),          // 8: bivane.wire.v1.Response
+	(*Delivery)(nil),          // 9: bivane.wire.v1.Delivery
+	(*Interest)(nil),          // 10: bivane.wire.v1.Interest
+	(*PresenceUpdate)(nil),    // 11: bivane.wire.v1.PresenceUpdate
+	(*Revive)(nil),            // 12: bivane.wire.v1.Revive
+	(*Signal)(nil),            // 13: bivane.wire.v1.Signal
+	(*Lookup)(nil),            // 14: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),      // 15: bivane.wire.v1.LookupResult
+	(*Hint)(nil),              // 16: bivane.wire.v1.Hint
+	(*OverlayMessage)(nil),    // 17: bivane.wire.v1.OverlayMessage
+	(*Outcome)(nil),           // 18: bivane.wire.v1.Outcome
+	(*Removal)(nil),           // 19: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 20: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 21: bivane.wire.v1.Start
+	(*QueryBatch)(nil),        // 22: bivane.wire.v1.QueryBatch
+	(*ReportBatch)(nil),       // 23: bivane.wire.v1.ReportBatch
+	(*Reserve)(nil),           // 24: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 25: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 26: bivane.wire.v1.Chunk
+	(*ClusterState)(nil),      // 27: bivane.wire.v1.ClusterState
+	(*OperatorRequest)(nil),   // 28: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 29: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 30: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 31: bivane.wire.v1.SurveyResult
+	(*Node)(nil),              // 32: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
-	5,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
-	6,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
-	7,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
-	8,  // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
-	9,  // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
-	10, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
-	11, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
-	12, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
-	13, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
-	14, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
-	15, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
+	6,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
+	7,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
+	8,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
+	9,  // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
+	10, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
+	11, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
+	12, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
+	13, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
+	14, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
+	15, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
+	16, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
 	1,  // 11: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
-	16, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
-	17, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
-	18, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
-	19, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
-	20, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
-	21, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
-	22, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	23, // 19: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	24, // 20: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	25, // 21: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	26, // 22: bivane.wire.v1.Message.cluster_state:type_name -> bivane.wire.v1.ClusterState
+	17, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
+	18, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
+	19, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
+	20, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
+	21, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
+	22, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
+	23, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
+	24, // 19: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	25, // 20: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	26, // 21: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	27, // 22: bivane.wire.v1.Message.cluster_state:type_name -> bivane.wire.v1.ClusterState
 	2,  // 23: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
 	3,  // 24: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	27, // 25: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	28, // 26: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	29, // 27: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	30, // 28: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	4,  // 29: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	0,  // 30: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	31, // 31: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	4,  // 25: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	28, // 26: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	29, // 27: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	30, // 28: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	31, // 29: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	5,  // 30: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
+	0,  // 31: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	32, // 32: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	3,  // 33: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1002,6 +1080,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_ClusterState)(nil),
 		(*Message_Initialize)(nil),
 		(*Message_Suspicion)(nil),
+		(*Message_ReachabilityCheck)(nil),
 		(*Message_OperatorRequest)(nil),
 		(*Message_SiteStatus)(nil),
 		(*Message_Survey)(nil),
@@ -1014,7 +1093,7 @@ func file_bivane_wire_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_message_proto_rawDesc), len(file_bivane_wire_v1_message_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

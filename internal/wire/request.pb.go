@@ -1326,6 +1326,8 @@ type Response struct {
 	Location *Location `protobuf:"bytes,10,opt,name=location,proto3" json:"location,omitempty"`
 	// For ShardCommand and ShardRead: the key's registered record, if any.
 	Registered *Record `protobuf:"bytes,11,opt,name=registered,proto3" json:"registered,omitempty"`
+	// For a redirect: the responder reaches no quorum or not the owner, so another voter may do better.
+	IsCutOff bool `protobuf:"varint,40,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
 	// For ShardList.
 	Listing *ShardListing `protobuf:"bytes,50,opt,name=listing,proto3" json:"listing,omitempty"`
 	// For Backup.
@@ -1440,6 +1442,13 @@ func (x *Response) GetRegistered() *Record {
 		return x.Registered
 	}
 	return nil
+}
+
+func (x *Response) GetIsCutOff() bool {
+	if x != nil {
+		return x.IsCutOff
+	}
+	return false
 }
 
 func (x *Response) GetListing() *ShardListing {
@@ -2057,7 +2066,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xe3\x04\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\x81\x05\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -2075,7 +2084,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	" \x01(\v2\x18.bivane.wire.v1.LocationR\blocation\x126\n" +
 	"\n" +
 	"registered\x18\v \x01(\v2\x16.bivane.wire.v1.RecordR\n" +
-	"registered\x126\n" +
+	"registered\x12\x1c\n" +
+	"\n" +
+	"is_cut_off\x18( \x01(\bR\bisCutOff\x126\n" +
 	"\alisting\x182 \x01(\v2\x1c.bivane.wire.v1.ShardListingR\alisting\x127\n" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\"\x81\x01\n" +

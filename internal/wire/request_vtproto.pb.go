@@ -499,6 +499,7 @@ func (m *Response) CloneVT() *Response {
 	r.Created = m.Created
 	r.Location = m.Location.CloneVT()
 	r.Registered = m.Registered.CloneVT()
+	r.IsCutOff = m.IsCutOff
 	r.Listing = m.Listing.CloneVT()
 	r.MoreClients = m.MoreClients
 	if rhs := m.Acks; rhs != nil {
@@ -1845,6 +1846,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.IsCutOff {
+		i--
+		if m.IsCutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Registered != nil {
 		size, err := m.Registered.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2900,6 +2913,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.Registered != nil {
 		l = m.Registered.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCutOff {
+		n += 3
 	}
 	if m.Listing != nil {
 		l = m.Listing.SizeVT()
@@ -5845,6 +5861,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCutOff = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Listing", wireType)
