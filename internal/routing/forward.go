@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/replication"
@@ -136,21 +135,8 @@ func GetEntrySite(from *link.Peer, request *wire.Request) string {
 	return cmp.Or(request.EntrySite, from.Node().Site)
 }
 
-// LimitBacklog replaces a response with a retryable error if its page would nearly fill the link to
-// peer. An overflow would discard every queued response, and the retries would overflow it again.
-func LimitBacklog(peer *link.Peer, response *wire.Response) *wire.Response {
-	sizeBytes := response.Page.SizeVT()
-	if sizeBytes <= largeSnapshotBytes {
-		return response
-	}
-	if backlogBytes := peer.BulkBacklogBytes(); backlogBytes > host.MaxQueuedBytes/4 && backlogBytes+sizeBytes > host.MaxQueuedBytes*3/4 {
-		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "%d bytes are queued for node %q", backlogBytes, peer.Node().Name)
-	}
-	return response
-}
-
 func (a *arrival) reply(response *wire.Response, record *wire.Record) {
-	response = LimitBacklog(a.from, response)
+	response = a.reducePage(response)
 	response.ForwardCount = a.forwardCount
 	if location.VersionOf(record).IsAfter(a.getFollowedVersion()) {
 		response.Record = record

@@ -39,6 +39,9 @@ type route struct {
 	dialTimer *host.Timer
 	// suspectedSite is a site that a client has left because it stopped answering.
 	suspectedSite string
+	// isAppendHeld is set while an append waits for room on the link to target.
+	isAppendHeld bool
+	reads        readBatch
 }
 
 func (r *Router) openRoute(key string, token []byte) *route {
@@ -100,6 +103,19 @@ func (t *route) chooseTarget() *link.Peer {
 }
 
 func (t *route) sendAll() {
+	if t.target == nil {
+		t.startAttempt()
+	}
+	t.isAppendHeld = false
+	for _, pending := range t.requests {
+		if t.target != nil && pending.call == nil {
+			t.send(pending)
+		}
+	}
+}
+
+// startAttempt sets the target, unless it fails the requests or schedules a retry.
+func (t *route) startAttempt() {
 	if t.record.GetConfiguration().GetDeleted() {
 		t.failRequests(t.requests, NewDeletedError())
 		return
@@ -115,17 +131,17 @@ func (t *route) sendAll() {
 	if t.target == nil {
 		t.failureCount = max(t.failureCount, immediateRetryCount)
 		t.handleFailure()
-		return
-	}
-	for _, pending := range t.requests {
-		if pending.call == nil {
-			t.send(pending)
-		}
 	}
 }
 
 func (t *route) send(pending *pendingRequest) {
+	if t.holdRequest(pending) {
+		return
+	}
 	target, request := t.target, stampRequest(pending.request, t.record)
+	if request.GetRead() != nil && !target.IsSelf() {
+		request.ReadBatchId = t.getReadBatchID()
+	}
 	t.reportOwner()
 	t.watchDial()
 	if request.GetRead().GetSubscribe().GetEditorCount() > 0 {
@@ -140,7 +156,7 @@ func (t *route) send(pending *pendingRequest) {
 
 func (t *route) handleResponse(pending *pendingRequest, response *wire.Response, responder *link.Peer) {
 	switch code := response.GetError().GetCode(); {
-	case response == nil:
+	case response == nil || !t.completePage(response):
 	case code == wire.ErrorCode_ERROR_CODE_REDIRECT:
 		pending.redirectCount++
 		t.router.statistics.Redirects++
@@ -193,7 +209,7 @@ func (t *route) restart(delay time.Duration) {
 			pending.call = nil
 		}
 	}
-	t.target = nil
+	t.target, t.reads.id = nil, 0
 	t.dialTimer.Stop()
 	t.retryTimer.Reset(delay)
 }

@@ -68,6 +68,8 @@ type Router struct {
 	// searchPaidUntil is when the wide searches so far have used up their budget.
 	searchPaidUntil time.Duration
 	reports         suspicionReports
+	// sentSnapshots holds the last large snapshot that each peer was sent.
+	sentSnapshots map[*link.Peer]sentSnapshot
 	// partitionChecks has entries only for overdue peers.
 	partitionChecks map[*link.Peer]*partitionCheck
 	statistics      Statistics
@@ -77,7 +79,7 @@ type Router struct {
 func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine, handler Handler) *Router {
 	r := &Router{
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
-		routes: map[string]*route{}, partitionChecks: map[*link.Peer]*partitionCheck{},
+		routes: map[string]*route{}, partitionChecks: map[*link.Peer]*partitionCheck{}, sentSnapshots: map[*link.Peer]sentSnapshot{},
 	}
 	r.local = newLocalAppends(r)
 	return r
@@ -124,16 +126,6 @@ func (r *Router) routeRequest(key string, pending *pendingRequest) {
 func (r *Router) countRequest(pending *pendingRequest, delta int) {
 	r.statistics.PendingRequests += delta
 	r.pendingBytes += delta * pending.sizeBytes
-}
-
-// HandleLargeResponse extends the timeouts of the requests that wait behind a response of sizeBytes.
-func (r *Router) HandleLargeResponse(from *link.Peer, key string, sizeBytes int) {
-	if active := r.routes[key]; active != nil && active.target == from {
-		for _, pending := range active.requests {
-			pending.isLarge = pending.isLarge || pending.request.GetRead() != nil
-			pending.deadline = max(pending.deadline, r.env.Clock.Now()+GetTimeout(sizeBytes))
-		}
-	}
 }
 
 // Statistics returns the current counts.

@@ -189,6 +189,8 @@ type Request struct {
 	GroupId uint64 `protobuf:"fixed64,7,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// The client's route token, from a gateway only. It is untrusted.
 	RouteToken []byte `protobuf:"bytes,30,opt,name=route_token,json=routeToken,proto3" json:"route_token,omitempty"`
+	// For a read: the sender keeps the snapshot of one read with this ID for the others.
+	ReadBatchId uint64 `protobuf:"fixed64,40,opt,name=read_batch_id,json=readBatchId,proto3" json:"read_batch_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -292,6 +294,13 @@ func (x *Request) GetRouteToken() []byte {
 		return x.RouteToken
 	}
 	return nil
+}
+
+func (x *Request) GetReadBatchId() uint64 {
+	if x != nil {
+		return x.ReadBatchId
+	}
+	return 0
 }
 
 func (x *Request) GetOperation() isRequest_Operation {
@@ -1328,6 +1337,8 @@ type Response struct {
 	Registered *Record `protobuf:"bytes,11,opt,name=registered,proto3" json:"registered,omitempty"`
 	// For a redirect: the responder reaches no quorum or not the owner, so another voter may do better.
 	IsCutOff bool `protobuf:"varint,40,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
+	// The page's snapshot has no data, because the answer to another read of the batch had it.
+	RepeatsSnapshot bool `protobuf:"varint,41,opt,name=repeats_snapshot,json=repeatsSnapshot,proto3" json:"repeats_snapshot,omitempty"`
 	// For ShardList.
 	Listing *ShardListing `protobuf:"bytes,50,opt,name=listing,proto3" json:"listing,omitempty"`
 	// For Backup.
@@ -1447,6 +1458,13 @@ func (x *Response) GetRegistered() *Record {
 func (x *Response) GetIsCutOff() bool {
 	if x != nil {
 		return x.IsCutOff
+	}
+	return false
+}
+
+func (x *Response) GetRepeatsSnapshot() bool {
+	if x != nil {
+		return x.RepeatsSnapshot
 	}
 	return false
 }
@@ -1987,7 +2005,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x96\a\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xba\a\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -1998,7 +2016,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"entry_site\x18\x06 \x01(\tR\tentrySite\x12\x19\n" +
 	"\bgroup_id\x18\a \x01(\x06R\agroupId\x12\x1f\n" +
 	"\vroute_token\x18\x1e \x01(\fR\n" +
-	"routeToken\x120\n" +
+	"routeToken\x12\"\n" +
+	"\rread_batch_id\x18( \x01(\x06R\vreadBatchId\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +
@@ -2066,7 +2085,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\x81\x05\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xac\x05\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -2086,7 +2105,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"registered\x18\v \x01(\v2\x16.bivane.wire.v1.RecordR\n" +
 	"registered\x12\x1c\n" +
 	"\n" +
-	"is_cut_off\x18( \x01(\bR\bisCutOff\x126\n" +
+	"is_cut_off\x18( \x01(\bR\bisCutOff\x12)\n" +
+	"\x10repeats_snapshot\x18) \x01(\bR\x0frepeatsSnapshot\x126\n" +
 	"\alisting\x182 \x01(\v2\x1c.bivane.wire.v1.ShardListingR\alisting\x127\n" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\"\x81\x01\n" +

@@ -33,6 +33,7 @@ func (m *Request) CloneVT() *Request {
 	r.ForwardCount = m.ForwardCount
 	r.EntrySite = m.EntrySite
 	r.GroupId = m.GroupId
+	r.ReadBatchId = m.ReadBatchId
 	if rhs := m.RouteToken; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -500,6 +501,7 @@ func (m *Response) CloneVT() *Response {
 	r.Location = m.Location.CloneVT()
 	r.Registered = m.Registered.CloneVT()
 	r.IsCutOff = m.IsCutOff
+	r.RepeatsSnapshot = m.RepeatsSnapshot
 	r.Listing = m.Listing.CloneVT()
 	r.MoreClients = m.MoreClients
 	if rhs := m.Acks; rhs != nil {
@@ -725,6 +727,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ReadBatchId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadBatchId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.RouteToken) > 0 {
 		i -= len(m.RouteToken)
@@ -1846,6 +1856,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.RepeatsSnapshot {
+		i--
+		if m.RepeatsSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsCutOff {
 		i--
 		if m.IsCutOff {
@@ -2445,6 +2467,9 @@ func (m *Request) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReadBatchId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2915,6 +2940,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsCutOff {
+		n += 3
+	}
+	if m.RepeatsSnapshot {
 		n += 3
 	}
 	if m.Listing != nil {
@@ -3684,6 +3712,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.RouteToken = []byte{}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadBatchId", wireType)
+			}
+			m.ReadBatchId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadBatchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardList", wireType)
@@ -5881,6 +5919,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCutOff = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsSnapshot = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Listing", wireType)

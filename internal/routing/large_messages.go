@@ -1,0 +1,104 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/link"
+	"github.com/bivane/fabric/internal/wire"
+)
+
+const backlogPollInterval = 10 * time.Millisecond
+
+// readBatch lets the concurrent reads of a route share one transfer of a large snapshot. The owner
+// still confirms each of them, so each is linearizable (I3).
+type readBatch struct {
+	id       uint64
+	snapshot *wire.Snapshot
+}
+
+type sentSnapshot struct{ readBatchID, seq uint64 }
+
+// IsBacklogged reports whether a request of sizeBytes must wait until the link to peer has drained.
+// An overflow would discard every queued request, and the retries would overflow it again.
+func IsBacklogged(peer *link.Peer, sizeBytes int) bool {
+	return sizeBytes > largeSnapshotBytes && peer.BulkBacklogBytes() > host.MaxQueuedBytes/4
+}
+
+// holdRequest reports whether pending waits for room on the link. Appends stay in order.
+func (t *route) holdRequest(pending *pendingRequest) bool {
+	isAppend := pending.request.GetAppend() != nil
+	isHeld := isAppend && t.isAppendHeld || IsBacklogged(t.target, pending.sizeBytes) && !t.target.IsSuspected()
+	if isHeld {
+		t.isAppendHeld = t.isAppendHeld || isAppend
+		t.retryTimer.RunWithin(backlogPollInterval)
+	}
+	return isHeld
+}
+
+// LimitBacklog replaces a response with a retryable error if its page would nearly fill the link to
+// peer. An overflow would discard every queued response, and the retries would overflow it again.
+func LimitBacklog(peer *link.Peer, response *wire.Response) *wire.Response {
+	sizeBytes := response.Page.SizeVT()
+	if sizeBytes <= largeSnapshotBytes {
+		return response
+	}
+	if backlogBytes := peer.BulkBacklogBytes(); backlogBytes > host.MaxQueuedBytes/4 && backlogBytes+sizeBytes > host.MaxQueuedBytes*3/4 {
+		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "%d bytes are queued for node %q", backlogBytes, peer.Node().Name)
+	}
+	return response
+}
+
+// reducePage omits a large snapshot that the sender already gets, and applies LimitBacklog.
+func (a *arrival) reducePage(response *wire.Response) *wire.Response {
+	page := response.Page
+	sent := sentSnapshot{a.request.ReadBatchId, page.GetSnapshot().GetSeq()}
+	isShared := sent.readBatchID != 0 && len(page.GetSnapshot().GetData()) > largeSnapshotBytes
+	if isShared && a.router.sentSnapshots[a.from] == sent {
+		page.Snapshot, response.RepeatsSnapshot = &wire.Snapshot{Seq: sent.seq}, true
+	}
+	if response = LimitBacklog(a.from, response); isShared && response.Error == nil {
+		a.router.sentSnapshots[a.from] = sent
+	}
+	return response
+}
+
+func (t *route) getReadBatchID() uint64 {
+	if t.reads.id == 0 {
+		t.reads.id = t.router.env.Random.Uint64()
+	}
+	return t.reads.id
+}
+
+// completePage restores an omitted snapshot. It returns false if the answer that had it was missed.
+func (t *route) completePage(response *wire.Response) bool {
+	snapshot := response.Page.GetSnapshot()
+	switch {
+	case snapshot == nil:
+	case !response.RepeatsSnapshot:
+		t.reads.snapshot = snapshot
+	case t.reads.snapshot.GetSeq() == snapshot.Seq:
+		response.Page.Snapshot, response.RepeatsSnapshot = t.reads.snapshot, false
+	default:
+		return false
+	}
+	return true
+}
+
+// endReadBatch frees the snapshot after the last read, because appends may keep the route open.
+func (t *route) endReadBatch() {
+	if t.reads != (readBatch{}) && !slices.ContainsFunc(t.requests, func(p *pendingRequest) bool { return p.request.GetRead() != nil }) {
+		t.reads = readBatch{}
+	}
+}
+
+// HandleLargeResponse extends the timeouts of the requests that wait behind a response of sizeBytes.
+func (r *Router) HandleLargeResponse(from *link.Peer, key string, sizeBytes int) {
+	if active := r.routes[key]; active != nil && active.target == from {
+		for _, pending := range active.requests {
+			pending.isLarge = pending.isLarge || pending.request.GetRead() != nil
+			pending.deadline = max(pending.deadline, r.env.Clock.Now()+GetTimeout(sizeBytes))
+		}
+	}
+}
