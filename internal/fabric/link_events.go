@@ -37,6 +37,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.directory.HandleStart(from, message)
 	case *wire.Message_QueryBatch:
 		w.recovery.HandleQueries(from, message)
+	case *wire.Message_ComparisonRequest:
+		w.recovery.HandleReset(from)
 	case *wire.Message_Reserve:
 		w.migrator.HandleReserve(from, message)
 	case *wire.Message_Chunk:

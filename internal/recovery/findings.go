@@ -44,15 +44,18 @@ func (f *findings) expireEntries() {
 
 // IsUnverified reports whether peer may lack any of its replicas: it has restarted or returned, and
 // no comparison with it has ended since.
-func (r *Recovery) IsUnverified(peer *link.Peer) bool { return r.findings.unverifiedPeers[peer] > 0 }
+func (r *Recovery) IsUnverified(peer *link.Peer) bool {
+	return r.postponed[peer] || r.findings.unverifiedPeers[peer] > 0
+}
 
 // IsDeficient reports whether a recent comparison found a replica of key lost, or behind without an owner.
 func (r *Recovery) IsDeficient(key string, replicaID uint64) bool {
 	return r.findings.deficient[memberKey{key, replicaID}] > 0
 }
 
-// VerifyAgain is CompareAgain for a peer about whose replicas nothing is known until then.
+// VerifyAgain compares every replica shared with peer in the next pass. Until then peer is unverified.
 func (r *Recovery) VerifyAgain(peer *link.Peer) {
 	r.findings.markUnverified(peer)
-	r.CompareAgain(peer)
+	r.next.peers[peer] = true
+	r.sweep.RequestPass(r.retryDelay)
 }

@@ -22,12 +22,6 @@ const (
 	maxRetryDelay           = 30 * time.Second
 	// demandRetryDelay separates the surveys of one replica that a request waits for.
 	demandRetryDelay = 100 * time.Millisecond
-	// longAbsence is shorter than the time for which an owner retries a member before it unloads.
-	longAbsence = 2 * time.Second
-	// comparisonDelay lets the open groups and the peer's own recovery go first.
-	comparisonDelay = time.Second
-	// resetComparisonDelay limits the passes that an unstable link causes.
-	resetComparisonDelay = 20 * time.Second
 )
 
 // Handler connects recovery to the rest of the node.
@@ -53,12 +47,13 @@ type Recovery struct {
 	surveys map[string]*survey
 	// demanded holds the keys whose survey a request started, until demandRetryDelay after its end.
 	demanded map[string]bool
-	// absentSince holds the time at which each unavailable peer became so.
-	absentSince map[*link.Peer]time.Duration
-	// The running pass compares with currentPeers, and the next pass with nextPeers.
-	currentPeers, nextPeers map[*link.Peer]bool
-	retryDelay              time.Duration
-	isRetryDue              bool
+	absences map[*link.Peer]*absence
+	// postponed holds the peers whose comparison waits for their own recovery.
+	postponed map[*link.Peer]bool
+	// The running pass makes the current comparisons, and the next pass the next ones.
+	current, next comparisons
+	retryDelay    time.Duration
+	isRetryDue    bool
 }
 
 // New starts the recovery of every stored replica.
@@ -66,7 +61,7 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 	r := &Recovery{
 		env: env, links: links, engine: engine, handler: handler, retryDelay: minRetryDelay,
 		surveys: map[string]*survey{}, demanded: map[string]bool{},
-		absentSince: map[*link.Peer]time.Duration{}, nextPeers: map[*link.Peer]bool{},
+		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
 	r.elections = env.Clock.NewPacer(electionsPerMillisecond)
 	r.sweep = engine.NewSweep(sweepConcurrency, r)
@@ -98,73 +93,6 @@ func (r *Recovery) Prioritize(key string) {
 // Flush sends the queries of this turn, and reports whether there were any.
 func (r *Recovery) Flush() bool { return r.batcher.flush() }
 
-// HandleQueries answers a batch of queries with synced state.
-func (r *Recovery) HandleQueries(from *link.Peer, request *wire.Message) {
-	if len(request.GetQueryBatch().Queries) == 0 {
-		r.HandleReset(from)
-		return
-	}
-	r.answerQueries(from, from.BootID(), request, &wire.ReportBatch{}, false)
-}
-
-// answerQueries completes batch. An answer that starts an election waits for its step of the pacer,
-// so concurrent batches take turns and a short one, which a request waits for, ends first.
-func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.Message, batch *wire.ReportBatch, mayElect bool) {
-	if from.BootID() != bootID {
-		return
-	}
-	for _, query := range request.GetQueryBatch().Queries[len(batch.Reports):] {
-		if replica := r.engine.Find(query.Key); query.Recovering && replica != nil && replica.IsOwner() {
-			if !mayElect && !request.GetQueryBatch().Urgent {
-				r.elections.Add(func() { r.answerQueries(from, bootID, request, batch, true) })
-				return
-			}
-			mayElect = false
-		}
-		batch.Reports = append(batch.Reports, r.engine.AnswerQuery(from, query))
-	}
-	r.env.Disk.AfterSync(func() {
-		from.Reply(request, &wire.Message{Body: &wire.Message_ReportBatch{ReportBatch: batch}})
-	})
-}
-
-// HandleRestart compares every replica shared with peer, whose disk may now be old or empty.
-func (r *Recovery) HandleRestart(peer *link.Peer) {
-	if r.engine.SharedCount(peer) > 0 {
-		r.nextPeers[peer], r.retryDelay = true, minRetryDelay
-		r.findings.markUnverified(peer)
-		r.sweep.RequestPass(comparisonDelay)
-	}
-}
-
-// HandleReset compares with peer after resetComparisonDelay. A paused node sees no peer as absent, and
-// this is its only sign that its replicas may have been replaced.
-func (r *Recovery) HandleReset(peer *link.Peer) {
-	if r.engine.SharedCount(peer) > 0 {
-		r.nextPeers[peer] = true
-		r.sweep.RequestPass(resetComparisonDelay)
-	}
-}
-
-// HandleHealthChange resumes the recoveries that wait for peer, and compares after a long absence.
-func (r *Recovery) HandleHealthChange(peer *link.Peer) {
-	since, wasAbsent := r.absentSince[peer]
-	switch {
-	case !peer.IsAvailable() && !wasAbsent:
-		r.absentSince[peer] = r.env.Clock.Now()
-	case peer.IsAvailable() && wasAbsent:
-		delete(r.absentSince, peer)
-		if r.env.Clock.Now()-since >= longAbsence {
-			r.HandleRestart(peer)
-		}
-		// The peer may not have noticed its absence, during which it was sent nothing.
-		peer.Send(&wire.Message{Body: &wire.Message_QueryBatch{QueryBatch: &wire.QueryBatch{}}})
-		if r.engine.SharedCount(peer) > 0 {
-			r.Resume()
-		}
-	}
-}
-
 // Resume retries the unfinished recoveries now.
 func (r *Recovery) Resume() {
 	if r.engine.Statistics().RecoveringReplicas > 0 {
@@ -176,7 +104,7 @@ func (r *Recovery) Resume() {
 // StartPass implements replication.SweepHandler.
 func (r *Recovery) StartPass() {
 	r.findings.passNumber++
-	r.currentPeers, r.nextPeers, r.isRetryDue = r.nextPeers, map[*link.Peer]bool{}, false
+	r.current, r.next, r.isRetryDue = r.next, newComparisons(), false
 }
 
 // VisitReplica implements replication.SweepHandler.
@@ -184,7 +112,7 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 	var peers []*link.Peer
 	isRecovering, isVoter := r.engine.IsRecovering(state), isVoter(state)
 	for _, member := range state.Record.Configuration.Members {
-		if peer := r.links.GetPeer(member.Node); !peer.IsSelf() && (r.currentPeers[peer] || !isVoter) {
+		if peer := r.links.GetPeer(member.Node); !peer.IsSelf() && (r.current.includes(key, peer) || !isVoter) {
 			peers = append(peers, peer)
 		}
 	}
@@ -206,6 +134,7 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 // EndPass implements replication.SweepHandler.
 func (r *Recovery) EndPass() {
 	r.findings.expireEntries()
+	r.current = comparisons{}
 	if r.isRetryDue || r.engine.Statistics().RecoveringReplicas > 0 {
 		r.sweep.RequestPass(r.retryDelay)
 		r.retryDelay = min(2*r.retryDelay, maxRetryDelay)
@@ -219,12 +148,6 @@ func (r *Recovery) HandleUnload(state *wire.ReplicaState) {
 	if !isVoter(state) {
 		r.sweep.RequestPass(5 * time.Second)
 	}
-}
-
-// CompareAgain includes peer in the next pass.
-func (r *Recovery) CompareAgain(peer *link.Peer) {
-	r.nextPeers[peer] = true
-	r.sweep.RequestPass(r.retryDelay)
 }
 
 func isVoter(state *wire.ReplicaState) bool {

@@ -21,6 +21,8 @@ type survey struct {
 
 	// isUrgent is set once a request waits for the survey.
 	isUrgent bool
+	// last is the end of the log at the start of a full survey. A recovering replica does not change it.
+	last replication.Position
 	// newest holds the newest committed configuration that is known.
 	newest  *wire.Record
 	pending []*wire.Configuration
@@ -62,7 +64,7 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 	}
 	if s.isFull() {
 		r.surveys[key] = s
-		_, s.pending = r.engine.InspectLog(key, state)
+		s.last, s.pending = r.engine.InspectLog(key, state)
 	}
 	s.advance()
 }
@@ -131,6 +133,7 @@ func (s *survey) sendQuery(asked *answer) {
 	s.batcher.sendQuery(asked.peer, s.isUrgent, &wire.Query{
 		Key: s.key, GroupId: s.newest.Configuration.GroupId, ReplicaId: asked.member.ReplicaId,
 		ConfigurationIndex: s.newest.Configuration.Index, Recovering: s.engine.IsRecovering(s.state),
+		AskerId: s.state.ReplicaId, LastTerm: s.last.Term, LastIndex: s.last.Index,
 	}, func(report *wire.Report) {
 		if !asked.isAwaited {
 			return
@@ -165,7 +168,7 @@ func (s *survey) conclude(answers []*answer) {
 	s.state = state
 	answered := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool {
 		if a.report == nil && a.peer.IsSuspected() {
-			s.absentSince[a.peer] = -longAbsence // Its return repeats the comparison.
+			s.getAbsence(a.peer).hasMissedQuery = true
 		} else if a.report == nil {
 			s.VerifyAgain(a.peer)
 		}
@@ -186,7 +189,7 @@ func (s *survey) conclude(answers []*answer) {
 		s.startSurvey(s.key, nil, func(isSettled bool) {
 			for _, peer := range s.comparedPeers {
 				if !isSettled {
-					s.CompareAgain(peer)
+					s.compareAgain(s.key, peer)
 				}
 			}
 			s.done(isSettled)
@@ -259,36 +262,6 @@ func (s *survey) completeRecovery(answers []*answer) {
 		}
 	}
 	s.engine.CompleteRecovery(s.key, s.state, term, minimum)
-}
-
-// reconcile asks for an owner if a replica is lost or behind, or if a move or a deletion may have
-// committed. Only an owner can repair or finish that.
-func (s *survey) reconcile(answers []*answer) {
-	last, pending := s.engine.InspectLog(s.key, s.state)
-	replica := s.engine.Find(s.key)
-	hasLeader := replica != nil && replica.HasLiveLeader()
-	isSettled, isTracked := true, hasLeader
-	for _, answer := range answers {
-		if answer.isLost() || answer.getLastPosition() != last || len(pending) > 0 {
-			isSettled = false
-			// The logs of an active group differ at any moment, and its owner tracks them.
-			if answer.isLost() || !hasLeader || s.newest.Configuration.Deleted {
-				isTracked = false
-				s.CompareAgain(answer.peer)
-			}
-			if answer.isLost() || !hasLeader && answer.getLastPosition().IsBefore(last) {
-				s.findings.markDeficient(s.key, answer.member.ReplicaId)
-			}
-		}
-	}
-	if isSettled {
-		s.finish(true)
-		return
-	}
-	s.engine.Wake(s.key, s.state, s.newest, func(member *wire.Member) bool {
-		return slices.ContainsFunc(answers, func(a *answer) bool { return a.member.ReplicaId == member.ReplicaId && a.isLost() })
-	}, func() { s.done(isTracked) })
-	s.release()
 }
 
 func (s *survey) finish(isSettled bool) {

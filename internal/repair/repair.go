@@ -27,7 +27,11 @@ const (
 	closedRepairDelay = 30 * time.Second
 	reviewInterval    = time.Second
 	// maxRepairCount bounds the repairs that a node drives at a time. Admission bounds their bytes.
-	maxRepairCount = 128
+	maxRepairCount   = 128
+	minStartInterval = 500 * time.Microsecond
+	maxStartBurst    = 2 * time.Millisecond
+	// backoffsPerRepair is about the CPU time of a repair on all its nodes, in milliseconds.
+	backoffsPerRepair = 3
 )
 
 // Dependencies are the parts of the node that repair uses.
@@ -53,6 +57,7 @@ type Repairer struct {
 	queue       []*replication.Replica
 	isQueued    map[*replication.Replica]bool
 	activeCount int
+	nextStartAt time.Duration
 	// completedCount is the number of repairs that have succeeded.
 	completedCount uint64
 	closed         closedSweep
@@ -145,23 +150,25 @@ func (r *Repairer) needsReplacement(replica *replication.Replica, member *wire.M
 	return status.Peer.DownDuration() >= closedRepairDelay || replica.IsOpen() && status.Peer.DownDuration() >= openRepairDelay
 }
 
-// startQueued starts a few repairs in each turn, so that edits do not wait behind a burst of them.
+// startQueued starts the next repair. A node that is short of CPU pauses between repairs, so that
+// they do not delay edits.
 func (r *Repairer) startQueued() {
-	const startsPerTurn = 8
-	for range startsPerTurn {
-		if len(r.queue) == 0 || r.activeCount >= maxRepairCount {
+	clock := r.Env.Clock
+	for len(r.queue) > 0 && r.activeCount < maxRepairCount {
+		if delay := r.nextStartAt - clock.Now(); delay > 0 {
+			r.queueTimer.RunWithin(delay)
 			return
 		}
 		replica := r.queue[0]
 		r.queue[0], r.queue = nil, r.queue[1:]
 		delete(r.isQueued, replica)
-		if r.Migrator.CanMove(replica) {
+		if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
+			r.nextStartAt = max(r.nextStartAt, clock.Now()-maxStartBurst) + minStartInterval + backoffsPerRepair*clock.Backoff()
 			r.startRepair(replica)
 		} else {
 			r.HandleOwnerChange(replica)
 		}
 	}
-	r.queueTimer.RunWithin(time.Millisecond)
 }
 
 func (r *Repairer) startRepair(replica *replication.Replica) {

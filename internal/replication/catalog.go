@@ -40,14 +40,22 @@ func (e *Engine) UpdateForwardingPointer(key string, record *wire.Record) {
 }
 
 func (e *Engine) readState(key string) *wire.ReplicaState {
+	if state, isCached := e.states.Get(key); isCached {
+		return state
+	}
 	value, found := e.env.Disk.Get(disk.TableReplicaState.Key(key))
 	if !found {
 		return nil
 	}
-	return disk.Decode[wire.ReplicaState](value)
+	state := disk.Decode[wire.ReplicaState](value)
+	e.states.addState(key, state)
+	return state
 }
 
 func (e *Engine) writeState(key string, state *wire.ReplicaState) {
+	if e.replicas[key] == nil {
+		e.states.addState(key, state)
+	}
 	e.env.Disk.Set(disk.TableReplicaState.Key(key), disk.Encode(state))
 }
 

@@ -75,6 +75,7 @@ type Engine struct {
 	replicas map[string]*Replica
 	// loaded holds the same replicas in a deterministic order.
 	loaded []*Replica
+	states stateCache
 	// tails is keyed by storage ID. Loading a replica removes its entry.
 	tails *simplelru.LRU[uint64, tailSummary]
 	// flushQueue holds the replicas with work for the end of the turn.
@@ -104,6 +105,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 	}
 	engine.retransmitTimer = env.Clock.NewTimer(engine.retransmit)
 	engine.tails, _ = simplelru.NewLRU[uint64, tailSummary](tailCacheSize, nil) // The size is positive.
+	engine.states = newStateCache(env.Clock)
 	engine.linkEvents = env.Clock.NewPacer(linkStepsPerMillisecond)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
 	engine.discardIncompleteTransfers()

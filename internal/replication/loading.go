@@ -24,6 +24,7 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 		engine: e, key: key, state: state, log: openLog(e.env.Disk, state),
 		loadedIndex: len(e.loaded), lastUsedAt: e.now(),
 	}
+	e.states.Remove(key)
 	e.tails.Remove(state.StorageId)
 	e.replicas[key] = replica
 	e.loaded = append(e.loaded, replica)

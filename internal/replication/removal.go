@@ -98,6 +98,7 @@ func (e *Engine) deleteReplica(key string, state *wire.ReplicaState) {
 	if replica := e.replicas[key]; replica != nil {
 		replica.unload()
 	}
+	e.states.Remove(key)
 	e.env.Disk.Delete(disk.TableReplicaState.Key(key))
 	e.env.Disk.DeleteRange(storageID(state.StorageId).getBounds())
 	e.countReplica(state, -1)

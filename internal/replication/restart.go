@@ -57,25 +57,35 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	case state.GetReplicaId() != query.ReplicaId:
 		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}
 	}
-	if replica := e.replicas[query.Key]; replica != nil && query.Recovering {
-		replica.discardAcknowledgements(asker)
+	replica := e.replicas[query.Key]
+	if e.NeedsNewTerm(asker, query) {
+		replica.campaignWithoutPreVote()
 	}
 	last, pending := e.InspectLog(query.Key, state)
 	report := &wire.Report{Term: state.Term, LastTerm: last.Term, LastIndex: last.Index, Pending: pending}
 	if state.Record.Configuration.Index > query.ConfigurationIndex {
 		report.Record = state.Record
 	}
+	if replica != nil && replica.IsLeader() && asker.IsAvailable() {
+		report.Leading = true
+		replica.monitor()
+	}
 	return report
 }
 
-// discardAcknowledgements starts a new term if this one counts on what an earlier boot of restarted
-// acknowledged. A recovering replica acknowledges nothing, so this happens once for each boot.
-func (r *Replica) discardAcknowledgements(restarted *link.Peer) {
-	for _, contact := range r.contacts {
-		if r.leadership != nil && contact.peer == restarted && r.getProgress(contact.replicaID).Match > 0 {
-			r.campaignWithoutPreVote()
+// NeedsNewTerm reports whether query is for a leader that counts on an acknowledgement which the
+// restarted asker's disk may lack. Only a new term resets Match (I8). A last entry of this term proves
+// that the asker's log is a prefix of the leader's, so Match still holds if that entry is not before it.
+// A recovering replica acknowledges nothing, so a new term starts at most once for each boot.
+func (e *Engine) NeedsNewTerm(asker *link.Peer, query *wire.Query) bool {
+	leader := e.replicas[query.Key]
+	return query.Recovering && leader != nil && leader.IsLeader() && slices.ContainsFunc(leader.contacts, func(member *contact) bool {
+		if member.peer != asker {
+			return false
 		}
-	}
+		match := leader.getProgress(member.replicaID).Match
+		return match > 0 && (member.replicaID != query.AskerId || query.LastTerm != leader.Term() || query.LastIndex < match)
+	})
 }
 
 // CompleteRecovery lets the replica of key take part again. Its vote in term is spent, and while its

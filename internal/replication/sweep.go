@@ -67,6 +67,9 @@ func (s *Sweep) visitSlice() {
 	var states []*wire.ReplicaState
 	s.engine.ScanStates(s.nextKey, func(key string, state *wire.ReplicaState) bool {
 		keys, states, s.nextKey = append(keys, key), append(states, state), key+"\x00"
+		if s.engine.IsRecovering(state) && s.engine.Find(key) == nil {
+			s.engine.states.addState(key, state)
+		}
 		return len(keys) < sweepSliceSize
 	})
 	s.isScanned = len(keys) < sweepSliceSize

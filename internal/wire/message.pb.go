@@ -50,6 +50,7 @@ type Message struct {
 	//	*Message_Start
 	//	*Message_QueryBatch
 	//	*Message_ReportBatch
+	//	*Message_ComparisonRequest
 	//	*Message_Reserve
 	//	*Message_Reservation
 	//	*Message_Chunk
@@ -296,6 +297,15 @@ func (x *Message) GetReportBatch() *ReportBatch {
 	return nil
 }
 
+func (x *Message) GetComparisonRequest() *ComparisonRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ComparisonRequest); ok {
+			return x.ComparisonRequest
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetReserve() *Reserve {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Reserve); ok {
@@ -484,6 +494,10 @@ type Message_ReportBatch struct {
 	ReportBatch *ReportBatch `protobuf:"bytes,20,opt,name=report_batch,json=reportBatch,proto3,oneof"`
 }
 
+type Message_ComparisonRequest struct {
+	ComparisonRequest *ComparisonRequest `protobuf:"bytes,35,opt,name=comparison_request,json=comparisonRequest,proto3,oneof"`
+}
+
 type Message_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,21,opt,name=reserve,proto3,oneof"`
 }
@@ -569,6 +583,8 @@ func (*Message_Start) isMessage_Body() {}
 func (*Message_QueryBatch) isMessage_Body() {}
 
 func (*Message_ReportBatch) isMessage_Body() {}
+
+func (*Message_ComparisonRequest) isMessage_Body() {}
 
 func (*Message_Reserve) isMessage_Body() {}
 
@@ -885,7 +901,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf9\x0e\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xcd\x0f\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -910,7 +926,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\x05start\x18\x12 \x01(\v2\x15.bivane.wire.v1.StartH\x00R\x05start\x12=\n" +
 	"\vquery_batch\x18\x13 \x01(\v2\x1a.bivane.wire.v1.QueryBatchH\x00R\n" +
 	"queryBatch\x12@\n" +
-	"\freport_batch\x18\x14 \x01(\v2\x1b.bivane.wire.v1.ReportBatchH\x00R\vreportBatch\x123\n" +
+	"\freport_batch\x18\x14 \x01(\v2\x1b.bivane.wire.v1.ReportBatchH\x00R\vreportBatch\x12R\n" +
+	"\x12comparison_request\x18# \x01(\v2!.bivane.wire.v1.ComparisonRequestH\x00R\x11comparisonRequest\x123\n" +
 	"\areserve\x18\x15 \x01(\v2\x17.bivane.wire.v1.ReserveH\x00R\areserve\x12?\n" +
 	"\vreservation\x18\x16 \x01(\v2\x1b.bivane.wire.v1.ReservationH\x00R\vreservation\x12-\n" +
 	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x12C\n" +
@@ -987,15 +1004,16 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Start)(nil),             // 21: bivane.wire.v1.Start
 	(*QueryBatch)(nil),        // 22: bivane.wire.v1.QueryBatch
 	(*ReportBatch)(nil),       // 23: bivane.wire.v1.ReportBatch
-	(*Reserve)(nil),           // 24: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 25: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 26: bivane.wire.v1.Chunk
-	(*ClusterState)(nil),      // 27: bivane.wire.v1.ClusterState
-	(*OperatorRequest)(nil),   // 28: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 29: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 30: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 31: bivane.wire.v1.SurveyResult
-	(*Node)(nil),              // 32: bivane.wire.v1.Node
+	(*ComparisonRequest)(nil), // 24: bivane.wire.v1.ComparisonRequest
+	(*Reserve)(nil),           // 25: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 26: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 27: bivane.wire.v1.Chunk
+	(*ClusterState)(nil),      // 28: bivane.wire.v1.ClusterState
+	(*OperatorRequest)(nil),   // 29: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 30: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 31: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 32: bivane.wire.v1.SurveyResult
+	(*Node)(nil),              // 33: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	6,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1017,26 +1035,27 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	21, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
 	22, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
 	23, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	24, // 19: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	25, // 20: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	26, // 21: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	27, // 22: bivane.wire.v1.Message.cluster_state:type_name -> bivane.wire.v1.ClusterState
-	2,  // 23: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	3,  // 24: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	4,  // 25: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	28, // 26: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	29, // 27: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	30, // 28: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	31, // 29: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	5,  // 30: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	0,  // 31: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	32, // 32: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	3,  // 33: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
+	25, // 20: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	26, // 21: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	27, // 22: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	28, // 23: bivane.wire.v1.Message.cluster_state:type_name -> bivane.wire.v1.ClusterState
+	2,  // 24: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	3,  // 25: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	4,  // 26: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	29, // 27: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	30, // 28: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	31, // 29: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	32, // 30: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	5,  // 31: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
+	0,  // 32: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	33, // 33: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	3,  // 34: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1074,6 +1093,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Start)(nil),
 		(*Message_QueryBatch)(nil),
 		(*Message_ReportBatch)(nil),
+		(*Message_ComparisonRequest)(nil),
 		(*Message_Reserve)(nil),
 		(*Message_Reservation)(nil),
 		(*Message_Chunk)(nil),

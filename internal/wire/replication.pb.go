@@ -620,8 +620,12 @@ type Query struct {
 	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The asker's applied configuration. The report omits one that is not newer.
 	ConfigurationIndex uint64 `protobuf:"varint,4,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
-	// The asker has restarted, so an owner starts a new term.
-	Recovering    bool `protobuf:"varint,5,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// The asker has restarted, so an owner starts a new term if the asker's log, which ends at
+	// (last_term, last_index), may lack an entry that it acknowledged.
+	Recovering    bool   `protobuf:"varint,5,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	LastTerm      uint64 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	AskerId       uint64 `protobuf:"varint,8,opt,name=asker_id,json=askerId,proto3" json:"asker_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,7 +695,28 @@ func (x *Query) GetRecovering() bool {
 	return false
 }
 
-// QueryBatch holds the queries for one peer. An empty one asks the peer to send its own.
+func (x *Query) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Query) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Query) GetAskerId() uint64 {
+	if x != nil {
+		return x.AskerId
+	}
+	return 0
+}
+
+// QueryBatch holds the queries for one peer.
 type QueryBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Queries []*Query               `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
@@ -745,6 +770,43 @@ func (x *QueryBatch) GetUrgent() bool {
 	return false
 }
 
+// ComparisonRequest tells a peer that it was unavailable to the sender, so it compares the replicas that they share.
+type ComparisonRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComparisonRequest) Reset() {
+	*x = ComparisonRequest{}
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComparisonRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComparisonRequest) ProtoMessage() {}
+
+func (x *ComparisonRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComparisonRequest.ProtoReflect.Descriptor instead.
+func (*ComparisonRequest) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{9}
+}
+
 // Report answers a Query with synced state.
 type Report struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -755,14 +817,16 @@ type Report struct {
 	// Holds the newest committed configuration, if that is newer than the asker's.
 	Record *Record `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
 	// Configurations in the log that are not applied.
-	Pending       []*Configuration `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"`
+	Pending []*Configuration `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"`
+	// The replica leads term, and sends the asker the entries that it lacks.
+	Leading       bool `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +838,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +851,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetStatus() ReplicaStatus {
@@ -832,6 +896,13 @@ func (x *Report) GetPending() []*Configuration {
 	return nil
 }
 
+func (x *Report) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
 // ReportBatch holds one report for each query, in order.
 type ReportBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -842,7 +913,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +925,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +938,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportBatch) GetReports() []*Report {
@@ -917,7 +988,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x05Start\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"#\n" +
 	"\aOutcome\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusal\"\xa4\x01\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\"\xfb\x01\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x1d\n" +
@@ -926,11 +997,16 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x13configuration_index\x18\x04 \x01(\x04R\x12configurationIndex\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x05 \x01(\bR\n" +
-	"recovering\"U\n" +
+	"recovering\x12\x1b\n" +
+	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x19\n" +
+	"\basker_id\x18\b \x01(\x04R\aaskerId\"U\n" +
 	"\n" +
 	"QueryBatch\x12/\n" +
 	"\aqueries\x18\x01 \x03(\v2\x15.bivane.wire.v1.QueryR\aqueries\x12\x16\n" +
-	"\x06urgent\x18\x02 \x01(\bR\x06urgent\"\xf8\x01\n" +
+	"\x06urgent\x18\x02 \x01(\bR\x06urgent\"\x13\n" +
+	"\x11ComparisonRequest\"\x92\x02\n" +
 	"\x06Report\x125\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1d.bivane.wire.v1.ReplicaStatusR\x06status\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -938,7 +1014,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12.\n" +
 	"\x06record\x18\x05 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x127\n" +
-	"\apending\x18\x06 \x03(\v2\x1d.bivane.wire.v1.ConfigurationR\apending\"?\n" +
+	"\apending\x18\x06 \x03(\v2\x1d.bivane.wire.v1.ConfigurationR\apending\x12\x18\n" +
+	"\aleading\x18\a \x01(\bR\aleading\"?\n" +
 	"\vReportBatch\x120\n" +
 	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports*\xca\x01\n" +
 	"\n" +
@@ -968,36 +1045,37 @@ func file_bivane_wire_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_bivane_wire_v1_replication_proto_goTypes = []any{
-	(SignalKind)(0),       // 0: bivane.wire.v1.SignalKind
-	(ReplicaStatus)(0),    // 1: bivane.wire.v1.ReplicaStatus
-	(*Entry)(nil),         // 2: bivane.wire.v1.Entry
-	(*RaftMessage)(nil),   // 3: bivane.wire.v1.RaftMessage
-	(*Signal)(nil),        // 4: bivane.wire.v1.Signal
-	(*Removal)(nil),       // 5: bivane.wire.v1.Removal
-	(*Prepare)(nil),       // 6: bivane.wire.v1.Prepare
-	(*Start)(nil),         // 7: bivane.wire.v1.Start
-	(*Outcome)(nil),       // 8: bivane.wire.v1.Outcome
-	(*Query)(nil),         // 9: bivane.wire.v1.Query
-	(*QueryBatch)(nil),    // 10: bivane.wire.v1.QueryBatch
-	(*Report)(nil),        // 11: bivane.wire.v1.Report
-	(*ReportBatch)(nil),   // 12: bivane.wire.v1.ReportBatch
-	(*Record)(nil),        // 13: bivane.wire.v1.Record
-	(*KeyedRecord)(nil),   // 14: bivane.wire.v1.KeyedRecord
-	(*Configuration)(nil), // 15: bivane.wire.v1.Configuration
+	(SignalKind)(0),           // 0: bivane.wire.v1.SignalKind
+	(ReplicaStatus)(0),        // 1: bivane.wire.v1.ReplicaStatus
+	(*Entry)(nil),             // 2: bivane.wire.v1.Entry
+	(*RaftMessage)(nil),       // 3: bivane.wire.v1.RaftMessage
+	(*Signal)(nil),            // 4: bivane.wire.v1.Signal
+	(*Removal)(nil),           // 5: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 6: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 7: bivane.wire.v1.Start
+	(*Outcome)(nil),           // 8: bivane.wire.v1.Outcome
+	(*Query)(nil),             // 9: bivane.wire.v1.Query
+	(*QueryBatch)(nil),        // 10: bivane.wire.v1.QueryBatch
+	(*ComparisonRequest)(nil), // 11: bivane.wire.v1.ComparisonRequest
+	(*Report)(nil),            // 12: bivane.wire.v1.Report
+	(*ReportBatch)(nil),       // 13: bivane.wire.v1.ReportBatch
+	(*Record)(nil),            // 14: bivane.wire.v1.Record
+	(*KeyedRecord)(nil),       // 15: bivane.wire.v1.KeyedRecord
+	(*Configuration)(nil),     // 16: bivane.wire.v1.Configuration
 }
 var file_bivane_wire_v1_replication_proto_depIdxs = []int32{
 	2,  // 0: bivane.wire.v1.RaftMessage.entries:type_name -> bivane.wire.v1.Entry
 	0,  // 1: bivane.wire.v1.Signal.kind:type_name -> bivane.wire.v1.SignalKind
-	13, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
-	14, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
-	14, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
+	14, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
+	15, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
+	15, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
 	9,  // 5: bivane.wire.v1.QueryBatch.queries:type_name -> bivane.wire.v1.Query
 	1,  // 6: bivane.wire.v1.Report.status:type_name -> bivane.wire.v1.ReplicaStatus
-	13, // 7: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
-	15, // 8: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
-	11, // 9: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
+	14, // 7: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
+	16, // 8: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
+	12, // 9: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1017,7 +1095,7 @@ func file_bivane_wire_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_replication_proto_rawDesc), len(file_bivane_wire_v1_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
