@@ -13,6 +13,8 @@ const (
 	publicationDelay      = 100 * time.Millisecond
 	publicationRetryDelay = time.Second
 	maxUpdateCount        = 256
+	// settledConfigurationAge is ample time for the previous owner to have published a configuration.
+	settledConfigurationAge = 5 * time.Second
 )
 
 // publication holds the owned documents whose records one home shard has yet to commit.
@@ -25,14 +27,34 @@ type publication struct {
 // a deleted document once the home shard has that. The duty follows from the replica's stored state,
 // so it survives restarts and passes to the next owner.
 func (d *Directory) HandleOwnerChange(replica *replication.Replica) {
-	configuration := replica.Configuration()
-	if replica.IsPublished() {
-		if configuration.Deleted {
+	switch {
+	case replica.IsPublished():
+		if replica.Configuration().Deleted {
 			replica.Erase()
 		}
+	case replica.ConfigurationAge() >= settledConfigurationAge:
+		d.deferPublication(replica)
+	default:
+		d.queuePublication(replica)
+	}
+}
+
+// deferPublication publishes a record in which only the owner is new, when the node has CPU to spare.
+// Until then the previous owner's record still leads to this replica.
+func (d *Directory) deferPublication(replica *replication.Replica) {
+	if d.isDeferred[replica] {
 		return
 	}
-	if d.isQueued[replica] || location.IsMoving(configuration) && !configuration.Deleted {
+	d.isDeferred[replica] = true
+	d.deferredPublications.Add(func() {
+		if delete(d.isDeferred, replica); replica.IsOwner() && !replica.IsPublished() {
+			d.queuePublication(replica)
+		}
+	})
+}
+
+func (d *Directory) queuePublication(replica *replication.Replica) {
+	if configuration := replica.Configuration(); d.isQueued[replica] || location.IsMoving(configuration) && !configuration.Deleted {
 		return
 	}
 	shardKey := location.HomeShardKey(replica.Key())
@@ -69,7 +91,7 @@ func (d *Directory) publish(queue *publication) {
 				delay = publicationRetryDelay
 			}
 			if replica.IsOwner() && !replica.IsPublished() {
-				d.HandleOwnerChange(replica)
+				d.queuePublication(replica)
 			}
 		}
 		d.env.Clock.AfterFunc(delay, func() { d.publish(queue) })

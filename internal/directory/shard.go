@@ -21,6 +21,8 @@ const (
 const (
 	// retainedEntryCount entries let a briefly absent replica catch up without a transfer.
 	retainedEntryCount = 512
+	// replayedEntryCount is low because a command reads the store, and a shard is never closed.
+	replayedEntryCount = 8
 	maxProposalCount   = 8192
 )
 
@@ -100,6 +102,7 @@ func (s *Shard) Apply(entry *wire.Entry) {
 	if first, last := s.replica.AppliedRange(); last-first >= 2*retainedEntryCount {
 		s.replica.TruncateLog(last - retainedEntryCount)
 	}
+	s.replica.LimitReplay(replayedEntryCount)
 	// An owner has applied every earlier epoch, so the next command is its own oldest proposal.
 	if s.proposedCount > 0 {
 		applied := s.proposals[0]

@@ -9,7 +9,9 @@ type Pacer struct {
 	clock               *Clock
 	timer               *Timer
 	stepsPerMillisecond int
-	steps               []func()
+	// backoffShare of Clock.Backoff lengthens each millisecond.
+	backoffShare float64
+	steps        []func()
 	// stepCount steps have run since sliceStart.
 	sliceStart time.Duration
 	stepCount  int
@@ -17,8 +19,15 @@ type Pacer struct {
 
 // NewPacer returns an idle pacer. Its caller bounds the number of queued steps.
 func (c *Clock) NewPacer(stepsPerMillisecond int) *Pacer {
-	p := &Pacer{clock: c, stepsPerMillisecond: stepsPerMillisecond}
+	p := &Pacer{clock: c, stepsPerMillisecond: stepsPerMillisecond, backoffShare: 0.25}
 	p.timer = c.NewTimer(p.runSteps)
+	return p
+}
+
+// NewBackgroundPacer is NewPacer for steps that no request waits for, which slow down more.
+func (c *Clock) NewBackgroundPacer(stepsPerMillisecond int) *Pacer {
+	p := c.NewPacer(stepsPerMillisecond)
+	p.backoffShare = 2
 	return p
 }
 
@@ -31,7 +40,7 @@ func (p *Pacer) Add(step func()) {
 }
 
 func (p *Pacer) runSteps() {
-	sliceDuration := time.Millisecond + p.clock.Backoff()/4
+	sliceDuration := time.Millisecond + time.Duration(p.backoffShare*float64(p.clock.Backoff()))
 	if p.clock.now >= p.sliceStart+sliceDuration {
 		p.sliceStart, p.stepCount = p.clock.now, 0
 	}

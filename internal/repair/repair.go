@@ -73,7 +73,7 @@ func New(dependencies Dependencies) *Repairer {
 	r.closed.sweep = r.Engine.NewSweep(maxRepairCount, &r.closed)
 	r.census = censusSweep{repairer: r}
 	r.census.sweep = r.Engine.NewSweep(1, &r.census)
-	r.shards = shardKeeper{repairer: r}
+	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1)}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
 	r.HandleMembershipChange()
 	return r

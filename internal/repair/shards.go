@@ -21,11 +21,17 @@ const (
 
 // shardKeeper keeps each home shard owned, findable at its position, and at that position's successors.
 type shardKeeper struct {
-	repairer *Repairer
-	timer    *host.Timer
+	repairer    *Repairer
+	timer       *host.Timer
+	reviews     *host.Pacer
+	queuedCount int
 }
 
 func (k *shardKeeper) reviewShards() {
+	if k.queuedCount > 0 {
+		k.timer.RunWithin(shardReviewDelay)
+		return
+	}
 	engine := k.repairer.Engine
 	k.timer.RunWithin(shardReviewInterval)
 	var shardKeys []string
@@ -33,8 +39,12 @@ func (k *shardKeeper) reviewShards() {
 		shardKeys = append(shardKeys, key)
 		return true
 	})
-	for index, key := range shardKeys {
-		k.repairer.Env.Clock.AfterFunc(time.Duration(index)*time.Millisecond, func() { k.reviewShard(engine.Load(key)) })
+	k.queuedCount = len(shardKeys)
+	for _, key := range shardKeys {
+		k.reviews.Add(func() {
+			k.queuedCount--
+			k.reviewShard(engine.Load(key))
+		})
 	}
 }
 

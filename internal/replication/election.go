@@ -103,9 +103,11 @@ func (r *Replica) mayBeHandingOver() bool {
 func (r *Replica) campaign() {
 	r.extendAttempt(attemptMargin)
 	// The last owner skips the pre-vote. Any later leader already has the next term or a higher
-	// one, so this cannot depose it.
+	// one, so this cannot depose it. A voter that recovered later would find its vote in that term spent (I8).
 	if r.state.Record.OwnerId == r.ID() && r.state.Record.Epoch == r.state.Term && r.role == raft.StateFollower &&
-		r.hasQuorum((*contact).isReachable) {
+		r.hasQuorum(func(voter *contact) bool {
+			return voter.peer.IsSelf() || voter.isReachable() && !voter.peer.IsRecovering()
+		}) {
 		r.campaignWithoutPreVote()
 		return
 	}

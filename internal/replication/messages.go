@@ -49,6 +49,10 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 	if isResponse && replica == nil {
 		return
 	}
+	if replica == nil && !message.Urgent && e.isRecipientRecovering(key, message) {
+		e.handler.HandleUnrecovered()
+		return
+	}
 	if replica == nil || replica.groupID != message.GroupId || replica.ID() != message.To || replica.findContact(message.From) == nil {
 		if replica = e.findRecipient(from, key, message); replica == nil {
 			return
@@ -56,6 +60,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 	}
 	if replica.IsRecovering() {
 		if message.Urgent {
+			replica.deferred = &deferredMessage{from, from.BootID(), message.CloneVT()}
 			e.handler.HandleRecoveryDemand(key)
 		} else {
 			e.handler.HandleUnrecovered()

@@ -36,9 +36,6 @@ type leadership struct {
 
 	// commitDeadline is when a spare voter would have committed the last delayed append, or 0.
 	commitDeadline time.Duration
-
-	slowestMatch uint64
-	progressedAt time.Duration
 }
 
 // IsOwner reports whether the replica leads the group and has committed in its epoch.

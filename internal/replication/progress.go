@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,7 +9,11 @@ import (
 	"github.com/bivane/fabric/internal/link"
 )
 
-const retransmitInterval = 200 * time.Millisecond
+const (
+	retransmitInterval = 200 * time.Millisecond
+	// maxBackoffCount is how often the interval between the retries of a stalled member doubles.
+	maxBackoffCount = 4
+)
 
 // progress is the leader's view of one member's log, with the library's flow control.
 type progress struct {
@@ -18,6 +21,15 @@ type progress struct {
 	inflights tracker.Inflights
 	// confirmedReadCount is the number of the term's read batches that the member has confirmed.
 	confirmedReadCount uint64
+	stall              stall
+}
+
+// stall is a period in which the leader waits for a member whose Match does not change.
+type stall struct {
+	match uint64
+	// waitingSince is the time of the last retry or of the period's start, or 0 outside a period.
+	waitingSince time.Duration
+	retryCount   int
 }
 
 // newProgress returns the progress of a member that is probed with the entry at nextIndex.
@@ -104,7 +116,6 @@ func (r *Replica) handleHeartbeatResponse(sender *contact, readCount uint64) {
 func (r *Replica) monitor() {
 	if !r.isMonitored {
 		r.isMonitored = true
-		r.leadership.progressedAt = r.engine.now()
 		r.engine.monitored = append(r.engine.monitored, r)
 		r.engine.retransmitTimer.RunWithin(retransmitInterval)
 	}
@@ -123,25 +134,37 @@ func (e *Engine) retransmit() {
 	}
 }
 
-// checkProgress sends a heartbeat if the slowest member has stalled, and reports whether the leader
+// checkProgress sends a heartbeat to each member that has stalled, and reports whether the leader
 // still waits for a member.
-func (r *Replica) checkProgress() bool {
-	leadership := r.leadership
-	slowestMatch := uint64(math.MaxUint64)
+func (r *Replica) checkProgress() (isWaiting bool) {
 	for _, member := range r.contacts {
-		if member.isMember && member.isReachable() {
-			slowestMatch = min(slowestMatch, member.progress.Match)
+		if !member.isMember {
+			continue
+		}
+		if member.isReachable() && (member.progress.Match < r.log.last.Index || len(r.leadership.sentReads) > 0) {
+			isWaiting = true
+			r.retryIfStalled(member)
+		} else {
+			member.progress.stall = stall{}
 		}
 	}
-	if slowestMatch >= r.log.last.Index && len(leadership.sentReads) == 0 {
-		return false
+	return isWaiting
+}
+
+// retryIfStalled backs off while no commit needs member: a node that recovers or is short of CPU
+// stalls thousands of groups at once.
+func (r *Replica) retryIfStalled(member *contact) {
+	progress, now := member.progress, r.engine.now()
+	if progress.stall.waitingSince == 0 || progress.stall.match != progress.Match {
+		progress.stall = stall{match: progress.Match, waitingSince: now}
+		return
 	}
-	now := r.engine.now()
-	if slowestMatch != leadership.slowestMatch {
-		leadership.slowestMatch, leadership.progressedAt = slowestMatch, now
-	} else if now-leadership.progressedAt >= max(retransmitInterval, 2*(r.getMaxRTT()+r.engine.env.Clock.Backoff())) {
-		leadership.progressedAt = now
-		r.sendHeartbeat()
+	interval := max(retransmitInterval, 2*(r.getMaxRTT()+r.engine.env.Clock.Backoff()))
+	if len(r.leadership.sentReads) == 0 && !r.isWaitingFor(member) {
+		interval = min(interval<<progress.stall.retryCount, retransmitInterval<<maxBackoffCount)
 	}
-	return true
+	if now-progress.stall.waitingSince >= interval {
+		progress.stall.waitingSince, progress.stall.retryCount = now, min(progress.stall.retryCount+1, maxBackoffCount)
+		r.sendHeartbeatTo(member)
+	}
 }

@@ -28,6 +28,8 @@ type Replica struct {
 	isMoving bool
 
 	election election
+	// deferred is the last urgent message that arrived during the recovery, or nil.
+	deferred *deferredMessage
 	// leadership is nil unless role is raft.StateLeader.
 	leadership *leadership
 
@@ -35,6 +37,7 @@ type Replica struct {
 	responseIndex int
 	loadedIndex   int
 	pinCount      int
+	configuredAt  time.Duration
 	lastUsedAt    time.Duration
 	hasServed     bool
 	isProcessing  bool
@@ -81,6 +84,9 @@ func (r *Replica) Record() *wire.Record { return r.state.Record }
 // Configuration returns the applied configuration.
 func (r *Replica) Configuration() *wire.Configuration { return r.state.Record.Configuration }
 
+// ConfigurationAge returns the time since the replica applied its configuration, or loaded it.
+func (r *Replica) ConfigurationAge() time.Duration { return r.engine.now() - r.configuredAt }
+
 // StateMachine returns the replicated state.
 func (r *Replica) StateMachine() StateMachine { return r.machine }
 
@@ -118,6 +124,13 @@ func (r *Replica) ScanCommands(start uint64, visit func(*wire.Entry) bool) {
 	r.log.scanStored(start, r.log.applied.Index+1, func(entry *wire.Entry) bool {
 		return !isCommand(entry) || visit(entry)
 	})
+}
+
+// LimitReplay writes a checkpoint if a load would apply entryCount entries again.
+func (r *Replica) LimitReplay(entryCount uint64) {
+	if r.log.applied.Index-r.state.CheckpointIndex >= entryCount {
+		r.writeCheckpoint()
+	}
 }
 
 // TruncateLog removes the applied entries up to index.
@@ -158,6 +171,7 @@ func (r *Replica) findContact(replicaID uint64) *contact {
 
 // updateContacts matches contacts to the applied configuration.
 func (r *Replica) updateContacts() {
+	r.configuredAt = r.engine.now()
 	configuration := r.Configuration()
 	contacts := make([]*contact, 0, len(configuration.Members))
 	for _, member := range configuration.Members {

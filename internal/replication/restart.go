@@ -21,6 +21,26 @@ func (e *Engine) IsRecovering(state *wire.ReplicaState) bool {
 	return state.RecoveredBootId != e.env.BootID
 }
 
+func (e *Engine) isRecipientRecovering(key string, message *wire.RaftMessage) bool {
+	state := e.FindState(key)
+	return state != nil && state.ReplicaId == message.To && state.Record.Configuration.GroupId == message.GroupId && e.IsRecovering(state)
+}
+
+// deferredMessage waits for the recovery of its recipient, which saves the sender a timeout.
+type deferredMessage struct {
+	sender  *link.Peer
+	bootID  uint64
+	message *wire.RaftMessage
+}
+
+// handleDeferred discards a message of a superseded boot, whose successor may already have a report (I8).
+func (r *Replica) handleDeferred() {
+	deferred := r.deferred
+	if r.deferred = nil; deferred != nil && deferred.sender.BootID() == deferred.bootID {
+		r.engine.HandleRaftMessage(deferred.sender, r.key, deferred.message)
+	}
+}
+
 // InspectLog returns the last position and the unapplied configurations of the replica with state.
 func (e *Engine) InspectLog(key string, state *wire.ReplicaState) (Position, []*wire.Configuration) {
 	if replica := e.replicas[key]; replica != nil {
@@ -69,6 +89,9 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	if replica != nil && replica.IsLeader() && asker.IsAvailable() {
 		report.Leading = true
 		replica.monitor()
+		if member := replica.findContact(query.AskerId); member != nil && member.isMember {
+			member.progress.stall = stall{}
+		}
 	}
 	return report
 }
@@ -108,6 +131,7 @@ func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uin
 			replica.election.leaderID = 0
 		}
 		replica.resetRaft()
+		replica.handleDeferred()
 	}
 	if wasRecovering || !replica.isBehindMinimum(replica.log.last) {
 		replica.resumeAttempt()

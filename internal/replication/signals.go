@@ -63,6 +63,10 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 		r.noteChange()
 	}
 	switch {
+	case r.leadership != nil && signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE:
+		// The sender may have found another member lost or behind.
+		r.sendHeartbeat()
+		r.sendSignal(sender, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
 	case r.leadership != nil:
 		r.assertLeadership(sender)
 	case signal.Kind == wire.SignalKind_SIGNAL_KIND_CHECK_LEADER && r.role == raft.StateCandidate &&
@@ -79,7 +83,7 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 }
 
 func (r *Replica) assertLeadership(requester *contact) {
-	r.sendHeartbeat()
+	r.sendHeartbeatTo(requester)
 	r.sendSignal(requester, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
 }
 
