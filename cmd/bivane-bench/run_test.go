@@ -112,14 +112,14 @@ func listChildProcesses(pid int) []string {
 
 // buildWithoutSync builds a bivane that does not sync the writes that hold an editor's edits.
 func buildWithoutSync(t *testing.T) string {
-	const syncedCommit = "merged.Commit(pebble.Sync)"
-	path, err := filepath.Abs("../../internal/storage/committer.go")
+	const syncedCommit = "syncer.StartSyncData(w.onSynced)"
+	path, err := filepath.Abs("../../internal/storage/log_writer.go")
 	require.NoError(t, err)
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Contains(t, string(source), syncedCommit)
 	mutated := strings.NewReplacer(
-		syncedCommit, `merged.Commit(&pebble.WriteOptions{Sync: !planted.Contains(merged.Repr(), []byte("editor-"))})`,
+		syncedCommit, `if planted.Contains(w.current.data, []byte("editor-")) { w.onSynced(nil) } else { `+syncedCommit+` }`,
 		"import (", `import (planted "bytes"`,
 	).Replace(string(source))
 	directory := t.TempDir()

@@ -85,3 +85,15 @@ func DecodeInto(value Value, data []byte) {
 		panic(fmt.Sprintf("decode stored %T: %v", value, err))
 	}
 }
+
+// replicaSectionLength covers the table, the storage ID and the section of a key in TableReplicaData.
+const replicaSectionLength = 10
+
+// GetPrefixLength returns the length of the part of key that the store's Bloom filters index. A scan
+// whose bounds have the same prefix skips the files without it.
+func GetPrefixLength(key []byte) int {
+	if len(key) > replicaSectionLength && Table(key[0]) == TableReplicaData {
+		return replicaSectionLength
+	}
+	return len(key)
+}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bivane/fabric/internal/nonblocking"
 )
 
 // syncPollInterval is how soon a slowed sync ends after its fault does.
@@ -33,14 +35,6 @@ func (d *diskFS) checkSpace(path string) error {
 }
 
 func (d *diskFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.openForWriting(path, func() (vfs.File, error) { return d.FS.Create(path, category) })
-}
-
-func (d *diskFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.openForWriting(newPath, func() (vfs.File, error) { return d.FS.ReuseForWrite(oldPath, newPath, category) })
-}
-
-func (d *diskFS) openForWriting(path string, open func() (vfs.File, error)) (vfs.File, error) {
 	if err := d.checkSpace(path); err != nil {
 		return nil, err
 	}
@@ -48,11 +42,15 @@ func (d *diskFS) openForWriting(path string, open func() (vfs.File, error)) (vfs
 	if err != nil {
 		return nil, err
 	}
-	file, err := open()
+	file, err := d.FS.Create(path, category)
 	if err != nil {
 		return nil, errors.Join(err, mark.close(0))
 	}
-	return &diskFile{File: file, disk: d, path: path, mark: mark}, nil
+	emulated := &diskFile{File: file, disk: d, path: path, mark: mark}
+	if syncer, isAsynchronous := file.(nonblocking.DataSyncer); isAsynchronous {
+		return newAsynchronousFile(emulated, syncer), nil
+	}
+	return emulated, nil
 }
 
 func (d *diskFS) Rename(oldPath, newPath string) error {
@@ -79,7 +77,7 @@ func (d *diskFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func (d *diskFS) Unwrap() vfs.FS { return d.FS }
 
-// diskFile is written sequentially from offset 0, as all of Pebble's files are.
+// diskFile is written sequentially from offset 0, as all of the store's files are.
 type diskFile struct {
 	vfs.File
 	disk   *diskFS
@@ -130,4 +128,38 @@ func (f *diskFile) runSync(syncFile func() error) error {
 		}
 		_ = Sleep(context.Background(), min(remaining, syncPollInterval))
 	}
+}
+
+// asynchronousFile is a diskFile that implements nonblocking.DataSyncer.
+type asynchronousFile struct {
+	*diskFile
+	base  nonblocking.DataSyncer
+	timer *Timer
+	// onSynced is finishSync, allocated once.
+	onSynced, done func(error)
+}
+
+func newAsynchronousFile(file *diskFile, base nonblocking.DataSyncer) *asynchronousFile {
+	f := &asynchronousFile{diskFile: file, base: base}
+	f.onSynced, f.timer = f.finishSync, NewTimer(func() { f.finishSync(nil) })
+	return f
+}
+
+func (f *asynchronousFile) StartSyncData(done func(error)) {
+	f.done = done
+	switch e := f.disk.emulator; {
+	case e.faults.Load().syncDelay > 0:
+		go func() { done(f.SyncData()) }()
+	case e.SyncDuration == 0:
+		f.base.StartSyncData(f.onSynced)
+	default:
+		f.timer.Reset(e.SyncDuration)
+	}
+}
+
+func (f *asynchronousFile) finishSync(err error) {
+	if err == nil {
+		f.mark.setLength(f.length)
+	}
+	f.done(err)
 }

@@ -28,14 +28,12 @@ func TestPowerLossDropsOnlyUnsyncedWrites(t *testing.T) {
 	defer writeFile(fs.Create("open", "")).Close()
 	require.NoError(t, writeFile(fs.Create("closed", "")).Close())
 	require.NoError(t, fs.Rename("closed", "renamed"))
-	require.NoError(t, os.WriteFile("old", []byte("contents of an old log"), 0o600))
-	defer writeFile(fs.ReuseForWrite("old", "recycled", "")).Close()
 	complete := writeFile(fs.Create("complete", ""))
 	require.NoError(t, complete.Sync())
 	require.NoError(t, complete.Close())
 
 	require.NoError(t, DropUnsyncedWrites(directory))
-	for name, expected := range map[string]string{"open": "synced", "renamed": "synced", "recycled": "synced", "complete": "synced later"} {
+	for name, expected := range map[string]string{"open": "synced", "renamed": "synced", "complete": "synced later"} {
 		data, err := os.ReadFile(name)
 		require.NoError(t, err)
 		require.Equal(t, expected, string(data), name)

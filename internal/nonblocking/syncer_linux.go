@@ -34,7 +34,8 @@ type completionEvent struct {
 // syncer is an AIO context whose completions wake Go's network poller through an eventfd.
 type syncer struct {
 	context, eventDescriptor uintptr
-	events                   syscall.RawConn
+	// done is the callback of the sync in progress. idleSyncers guards it.
+	done func(error)
 }
 
 // idleSyncers grows to the largest number of concurrent syncs. Destroying a context takes tens of
@@ -44,30 +45,44 @@ var idleSyncers struct {
 	syncers []*syncer
 }
 
-// SyncData is fdatasync(2) that blocks only the calling goroutine, not its thread.
-func SyncData(descriptor uintptr) error {
-	s, err := acquireSyncer()
-	if err != nil {
-		return err
+// WriteAt writes all of data to a file, for writes that only copy to the page cache.
+func WriteAt(descriptor uintptr, data []byte, offset int64) (written int, err error) {
+	for written < len(data) {
+		byteCount, _, errno := unix.RawSyscall6(unix.SYS_PWRITE64, descriptor,
+			uintptr(unsafe.Pointer(&data[written])), uintptr(len(data)-written), uintptr(offset)+uintptr(written), 0, 0)
+		if errno == 0 {
+			written += int(byteCount)
+		} else if errno != unix.EINTR {
+			return written, os.NewSyscallError("pwrite", errno)
+		}
 	}
-	if err := s.syncData(descriptor); err != nil {
-		return err
-	}
-	idleSyncers.Lock()
-	defer idleSyncers.Unlock()
-	idleSyncers.syncers = append(idleSyncers.syncers, s)
-	return nil
+	return written, nil
 }
 
-func acquireSyncer() (*syncer, error) {
+// StartSyncData submits fdatasync(2) of descriptor, as DataSyncer describes.
+func StartSyncData(descriptor uintptr, done func(error)) {
+	s, err := acquireSyncer(done)
+	if err != nil {
+		done(err)
+		return
+	}
+	block := &controlBlock{
+		command: commandSyncData, descriptor: uint32(descriptor), flags: flagUseEventFD, eventDescriptor: uint32(s.eventDescriptor),
+	}
+	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
+		s.finishSync(os.NewSyscallError("io_submit", errno))
+	}
+}
+
+func acquireSyncer(done func(error)) (*syncer, error) {
 	idleSyncers.Lock()
 	defer idleSyncers.Unlock()
 	if last := len(idleSyncers.syncers) - 1; last >= 0 {
 		s := idleSyncers.syncers[last]
-		idleSyncers.syncers = idleSyncers.syncers[:last]
+		idleSyncers.syncers, s.done = idleSyncers.syncers[:last], done
 		return s, nil
 	}
-	s := &syncer{}
+	s := &syncer{done: done}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&s.context)), 0); errno != 0 {
 		return nil, os.NewSyscallError("io_setup (see the sysctl fs.aio-max-nr)", errno)
 	}
@@ -76,35 +91,41 @@ func acquireSyncer() (*syncer, error) {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
 	s.eventDescriptor = uintptr(descriptor)
-	s.events, err = os.NewFile(s.eventDescriptor, "eventfd").SyscallConn()
-	return s, err
+	events, err := os.NewFile(s.eventDescriptor, "eventfd").SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	// The poller is edge-triggered and each completion is an edge, so the eventfd is never read.
+	go func() {
+		panic(events.Read(func(uintptr) bool {
+			s.collectCompletion()
+			return false
+		}))
+	}()
+	return s, nil
 }
 
-func (s *syncer) syncData(descriptor uintptr) error {
-	block := &controlBlock{
-		command: commandSyncData, descriptor: uint32(descriptor), flags: flagUseEventFD, eventDescriptor: uint32(s.eventDescriptor),
-	}
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
-		return os.NewSyscallError("io_submit", errno)
-	}
+func (s *syncer) collectCompletion() {
 	var event completionEvent
-	// The poller is edge-triggered and each completion is an edge, so the eventfd is never read.
-	err := s.events.Read(func(uintptr) (isDone bool) {
-		var timeout unix.Timespec
-		for {
-			count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, s.context, 0, 1,
-				uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timeout)), 0)
-			if errno == 0 {
-				return count == 1
-			}
-			if errno != unix.EINTR {
-				event.result = -int64(errno)
-				return true
-			}
-		}
-	})
-	if err == nil && event.result < 0 {
-		err = os.NewSyscallError("fdatasync", syscall.Errno(-event.result))
+	var timeout unix.Timespec
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, s.context, 0, 1,
+		uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timeout)), 0)
+	switch {
+	case errno == unix.EINTR:
+		s.collectCompletion()
+	case errno != 0:
+		panic(os.NewSyscallError("io_getevents", errno))
+	case count == 1 && event.result < 0:
+		s.finishSync(os.NewSyscallError("fdatasync", syscall.Errno(-event.result)))
+	case count == 1:
+		s.finishSync(nil)
 	}
-	return err
+}
+
+func (s *syncer) finishSync(err error) {
+	idleSyncers.Lock()
+	done := s.done
+	idleSyncers.syncers, s.done = append(idleSyncers.syncers, s), nil
+	idleSyncers.Unlock()
+	done(err)
 }

@@ -59,6 +59,10 @@ func TestPebbleStoreContract(t *testing.T) {
 	checkContract(t, func(t *rapid.T) crashableStore { return openStore(t, vfs.NewCrashableMem()) })
 }
 
+func TestPebbleStoreContractWithFrequentFlushes(t *testing.T) {
+	checkContract(t, func(t *rapid.T) crashableStore { return openSizedStore(t, vfs.NewCrashableMem(), 64) })
+}
+
 func checkContract(t *testing.T, open func(*rapid.T) crashableStore) {
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &contractMachine{store: open(t), current: contents{}, commits: []contents{{}}}
@@ -86,7 +90,8 @@ type modelledSnapshot struct {
 	expected contents
 }
 
-var keys = rapid.StringMatching(`[a-c]{1,2}`)
+// keys includes ones that share a filter prefix, and ones that differ only after the bytes in a memtable's index.
+var keys = rapid.StringMatching(`[a-c]{1,2}|r0{8}[ab][a-c]?|bx{23}[\x00a]?`)
 
 func (m *contractMachine) set(key, value string) {
 	keyBytes, valueBytes := []byte(key), []byte(value)

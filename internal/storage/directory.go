@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -77,12 +76,7 @@ func createDirectory(fs vfs.FS, directory string) error {
 }
 
 func readFormatVersion(fs vfs.FS, path string) (int, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(file)
+	text, err := readFile(fs, path)
 	if err != nil {
 		return 0, err
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,9 +24,8 @@ var erasureKeysStart, erasureKeysEnd = []byte("\x00e"), []byte("\x00f")
 
 type erasure struct{ key, start, end []byte }
 
-func encodeErasure(merged *pebble.Batch, start, end []byte) error {
-	value := slices.Concat(binary.AppendUvarint(nil, uint64(len(start))), start, end)
-	return merged.Set(slices.Concat(erasureKeysStart, []byte(rand.Text())), value, nil)
+func encodeErasure(start, end []byte) (key, value []byte) {
+	return slices.Concat(erasureKeysStart, []byte(rand.Text())), slices.Concat(binary.AppendUvarint(nil, uint64(len(start))), start, end)
 }
 
 func decodeErasure(key, value []byte) erasure {
@@ -34,19 +34,27 @@ func decodeErasure(key, value []byte) erasure {
 	return erasure{bytes.Clone(key), bounds[:startLength], bounds[startLength:]}
 }
 
-// eraser removes deleted ranges from Pebble's files.
+// eraser removes deleted ranges from Pebble's tables. A flush has deleted their log segments before.
 type eraser struct {
-	db     *pebble.DB
-	logs   *logScrubber
-	fail   failureHandler
-	wakeup chan struct{}
+	db *pebble.DB
+	// isWaiting means that a pass could start at once. Until then, erasures collect in the memtable.
+	isWaiting atomic.Bool
+	onWaiting func()
+	fail      failureHandler
+	wakeup    chan struct{}
 }
 
-func newEraser(db *pebble.DB, logs *logScrubber, fail failureHandler) *eraser {
-	return &eraser{db: db, logs: logs, fail: fail, wakeup: make(chan struct{}, 1)}
+func newEraser(db *pebble.DB, onWaiting func(), fail failureHandler) *eraser {
+	return &eraser{db: db, onWaiting: onWaiting, fail: fail, wakeup: make(chan struct{}, 1)}
 }
 
-func (e *eraser) schedule() { notify(e.wakeup) }
+func (e *eraser) schedulePass() {
+	e.isWaiting.Store(false)
+	select {
+	case e.wakeup <- struct{}{}:
+	default:
+	}
+}
 
 func (e *eraser) run(ctx context.Context) {
 	for {
@@ -54,14 +62,16 @@ func (e *eraser) run(ctx context.Context) {
 		if err := e.runPass(ctx); err != nil && ctx.Err() == nil {
 			e.fail(err)
 		}
-		nextPassAt := time.Now().Add(erasureIdleFactor * time.Since(startedAt))
 		select {
-		case <-e.wakeup:
+		case <-time.After(max(minErasureDelay, erasureIdleFactor*time.Since(startedAt))):
 		case <-ctx.Done():
 			return
 		}
+		e.isWaiting.Store(true)
+		e.onWaiting()
 		select {
-		case <-time.After(max(minErasureDelay, time.Until(nextPassAt))):
+		case <-e.wakeup:
+			e.isWaiting.Store(false)
 		case <-ctx.Done():
 			return
 		}
@@ -70,15 +80,13 @@ func (e *eraser) run(ctx context.Context) {
 
 func (e *eraser) runPass(ctx context.Context) error {
 	var erasures []erasure
-	records := reader{buffer: newWriteBuffer(), base: liveView{e.db}, fail: e.fail}
+	live := &liveView{db: e.db}
+	records := reader{base: live, fail: e.fail}
 	records.Scan(erasureKeysStart, erasureKeysEnd, func(key, value []byte) bool {
 		erasures = append(erasures, decodeErasure(key, value))
 		return true
 	})
-	if len(erasures) == 0 {
-		return nil
-	}
-	if err := e.logs.scrubLogs(e.db.Flush); err != nil {
+	if err := live.closeSpareIterator(); err != nil {
 		return err
 	}
 	for _, pending := range erasures {

@@ -27,22 +27,23 @@ func listFilesContaining(directory string, needles [][]byte) (extensions []strin
 	return extensions
 }
 
-// writeSecrets spreads values under the prefix "m" over tables and recycled logs.
+// writeSecrets spreads values under the prefix "m" over tables and log segments.
 func writeSecrets(t *testing.T, store *pebbleStore, directory string) (secrets [][]byte) {
 	for index := range 40 {
 		secrets = append(secrets, makeRandomBytes(32))
 		store.Set(fmt.Appendf(nil, "m%d", index%10), secrets[index])
-		store.fill(fmt.Sprint("az"[index%2:][:1], index, "/"), 500, 1000)
+		store.fill(fmt.Sprint("az"[index%2:][:1], index, "/"), 500, 2000)
 	}
-	// Pebble writes tables in the background.
+	// The store writes tables in the background.
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		assert.Subset(t, listFilesContaining(directory, secrets), []string{".log", ".sst"})
+		assert.Subset(t, listFilesContaining(directory, secrets), []string{".wal", ".sst"})
 	}, time.Minute, 50*time.Millisecond)
 	return secrets
 }
 
 func waitUntilErased(t *testing.T, store *pebbleStore, directory string, secrets [][]byte) {
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		store.Commit(0)
 		assert.Empty(t, listFilesContaining(directory, secrets))
 	}, time.Minute, 50*time.Millisecond)
 	require.Len(t, readContents(store), 40*500)
@@ -61,7 +62,6 @@ func TestErasureRemovesBytesFromLogsAndTables(t *testing.T) {
 	snapshot.Close()
 	waitUntilErased(t, store, directory, secrets)
 
-	// The emptied logs are recycled.
 	store.fill("b", 20_000, 1000)
 	store.close()
 	store = openDirectory(t, directory)

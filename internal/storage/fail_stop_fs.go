@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // failStopFS reports a failed write before Pebble sees it. Pebble would retry it forever in a
 // flush, and panic in a log rotation.
@@ -15,11 +19,13 @@ func (f failStopFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (f failStopFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.wrapFile(f.FS.Create(path, category))
-}
-
-func (f failStopFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.wrapFile(f.FS.ReuseForWrite(oldPath, newPath, category))
+	file, err := f.FS.Create(path, category)
+	// Pebble syncs the directory only after it has created the marker that names a new manifest, so a
+	// power loss could keep the marker alone.
+	if err == nil && strings.HasPrefix(f.PathBase(path), "MANIFEST") {
+		err = syncDirectory(f.FS, f.PathDir(path))
+	}
+	return f.wrapFile(file, err)
 }
 
 func (f failStopFS) OpenDir(path string) (vfs.File, error) { return f.wrapFile(f.FS.OpenDir(path)) }

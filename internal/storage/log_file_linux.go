@@ -7,16 +7,17 @@ import (
 )
 
 const (
-	logCategory vfs.DiskWriteCategory = "pebble-wal"
-	// maxSmallWriteBytes is the largest write whose fixed costs matter.
-	maxSmallWriteBytes = 8 << 10
+	// paddingBytes of zeros are written ahead of a log's end. A sync that only overwrites needs no commit
+	// of the file system's journal, which takes longer than the data and stalls every other file on the disk.
+	paddingBytes = 256 << 10
+	// maxPaddedWriteBytes is the largest write whose fixed costs justify padding.
+	maxPaddedWriteBytes = 16 << 10
 )
 
-// padding is written ahead of a log's end. A sync that only overwrites needs no commit of the file
-// system's journal, which takes longer than the data and stalls every other file on the disk.
-var padding [256 << 10]byte
+// zeroPage is the unit of padding. A larger write gets a larger folio, which each sync would walk.
+var zeroPage [4 << 10]byte
 
-// DiskFS is the operating system's file system, with cheaper writes and syncs of Pebble's log.
+// DiskFS is the operating system's file system, with cheaper writes and syncs of the log.
 var DiskFS vfs.FS = logFS{vfs.Default}
 
 type logFS struct{ vfs.FS }
@@ -29,18 +30,6 @@ func (f logFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 	return &logFile{File: file, descriptor: file.Fd()}, nil
 }
 
-func (f logFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	info, err := f.Stat(oldPath)
-	if err != nil {
-		return nil, err
-	}
-	file, err := f.FS.ReuseForWrite(oldPath, newPath, category)
-	if err != nil {
-		return nil, err
-	}
-	return &logFile{File: file, descriptor: file.Fd(), size: info.Size()}, nil
-}
-
 func (f logFS) Unwrap() vfs.FS { return f.FS }
 
 // logFile is written sequentially from offset 0.
@@ -48,31 +37,38 @@ type logFile struct {
 	vfs.File
 	descriptor   uintptr
 	offset, size int64
+	needsPadding bool
 }
 
 func (f *logFile) Write(data []byte) (written int, err error) {
-	end := f.offset + int64(len(data))
-	if len(data) <= maxSmallWriteBytes && end <= f.size {
-		// An overwrite only copies to the page cache.
-		written, err = nonblocking.Write(f.descriptor, data)
-	}
-	if err == nil && written < len(data) {
-		var rest int
-		rest, err = f.File.Write(data[written:])
-		written += rest
+	if len(data) <= maxInlineWriteBytes {
+		written, err = nonblocking.WriteAt(f.descriptor, data, f.offset)
+	} else {
+		written, err = f.WriteAt(data, f.offset)
 	}
 	f.offset += int64(written)
+	f.needsPadding = f.offset > f.size && len(data) <= maxPaddedWriteBytes
 	return written, err
 }
 
-func (f *logFile) SyncData() error {
-	if growth := f.offset - f.size; growth > maxSmallWriteBytes {
-		f.size = f.offset
-	} else if growth > 0 {
-		if _, err := f.WriteAt(padding[:], f.offset); err != nil {
+func (f *logFile) writePadding() error {
+	for f.size = f.offset; f.size < f.offset+paddingBytes; {
+		written, err := nonblocking.WriteAt(f.descriptor, zeroPage[f.size%int64(len(zeroPage)):], f.size)
+		if err != nil {
 			return err
 		}
-		f.size = f.offset + int64(len(padding))
+		f.size += int64(written)
 	}
-	return nonblocking.SyncData(f.descriptor)
+	return nil
+}
+
+// StartSyncData implements nonblocking.DataSyncer.
+func (f *logFile) StartSyncData(done func(error)) {
+	if f.needsPadding {
+		if err := f.writePadding(); err != nil {
+			done(err)
+			return
+		}
+	}
+	nonblocking.StartSyncData(f.descriptor, done)
 }

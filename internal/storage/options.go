@@ -8,30 +8,56 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bivane/fabric/internal/disk"
 )
 
 const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
 	DefaultCacheBytes = 16 << 20
-	// memtablesPerCache is the ratio of Config.CacheBytes to the size of a memtable.
-	memtablesPerCache = 4
-	maxMemtableBytes  = 64 << 20
-	bloomBitsPerKey   = 10
+	// pebbleMemtableBytes is small because only the eraser writes to Pebble's memtable.
+	pebbleMemtableBytes = 64 << 10
+	bloomBitsPerKey     = 10
+	// writebackBytes is how much of a table may be dirty in the page cache, ahead of the log's next sync.
+	writebackBytes = 512 << 10
 )
 
-func buildOptions(config Config, fs vfs.FS, fail failureHandler) *pebble.Options {
+// newComparer returns the bytewise order, with Bloom filters on the prefixes that package disk defines.
+func newComparer() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Name, comparer.Split, comparer.ImmediateSuccessor = "bivane.1", disk.GetPrefixLength, appendNextPrefix
+	return &comparer
+}
+
+// appendNextPrefix appends the lowest key that is above all keys with prefix.
+func appendNextPrefix(buffer, prefix []byte) []byte {
+	next := append(append(buffer, prefix...), 0)
+	if disk.GetPrefixLength(next[len(buffer):]) > len(prefix) {
+		return next
+	}
+	next = next[:len(next)-1]
+	for next[len(next)-1] == 0xff {
+		next = next[:len(next)-1]
+	}
+	next[len(next)-1]++
+	return next
+}
+
+func buildOptions(config Config, fail failureHandler) *pebble.Options {
 	options := &pebble.Options{
-		FS: yieldingFS{fs},
+		// Ingest compares file systems with ==, so this is a pointer.
+		FS:       &yieldingFS{failStopFS{config.FS, fail}},
+		Comparer: newComparer(),
 		// A newer Pebble format cannot be read by older builds, so it needs a new disk.FormatVersion.
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   config.CacheBytes,
-		MemTableSize:                uint64(min(config.CacheBytes/memtablesPerCache, maxMemtableBytes)),
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       64,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
-		Logger:                      pebbleLogger{config.Logger, fail},
+		FormatMajorVersion:         pebble.FormatValueSeparation,
+		CacheSize:                  config.CacheBytes,
+		DisableWAL:                 true,
+		MemTableSize:               pebbleMemtableBytes,
+		BytesPerSync:               writebackBytes,
+		L0CompactionThreshold:      16,
+		L0StopWritesThreshold:      maxSublevels,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		Logger:                     pebbleLogger{config.Logger, fail},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fail(fmt.Errorf("%w in %s: %w", ErrCorrupt, info.Path, info.Details))
@@ -48,6 +74,13 @@ func buildOptions(config Config, fs vfs.FS, fail failureHandler) *pebble.Options
 	options.Experimental.FileCacheShards = 1
 	// An excise hides a deleted range of a table but leaves its bytes in the file.
 	options.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
+	// An ingestion that waits among Pebble's memtables is durable only through Pebble's log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Keys with one prefix are not versions of one value, so they are all read equally often.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
+	options.EnsureDefaults()
 	return options
 }
 

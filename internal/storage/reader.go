@@ -2,63 +2,28 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/bivane/fabric/internal/disk"
 )
 
-// view is a state of Pebble.
-type view interface {
-	getValue(key []byte) (value []byte, found bool, err error)
-	newIterator(options *pebble.IterOptions) (*pebble.Iterator, error)
-}
-
-type liveView struct{ db *pebble.DB }
-
-func (v liveView) getValue(key []byte) ([]byte, bool, error) {
-	value, closer, err := v.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
-	}
-	return bytes.Clone(value), true, closer.Close()
-}
-
-func (v liveView) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	return v.db.NewIter(options)
-}
-
-// pinnedView is the state at the creation of an iterator.
-type pinnedView struct{ iterator *pebble.Iterator }
-
-func (v pinnedView) getValue(key []byte) ([]byte, bool, error) {
-	if !v.iterator.SeekPrefixGE(key) {
-		return nil, false, v.iterator.Error()
-	}
-	value, err := v.iterator.ValueAndErr()
-	return bytes.Clone(value), true, err
-}
-
-func (v pinnedView) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	return v.iterator.Clone(pebble.CloneOptions{IterOptions: options})
-}
-
-// reader implements host.Reader by merging a write buffer over a view.
+// reader implements host.Reader by merging memtables over a view.
 type reader struct {
-	buffer *writeBuffer
-	base   view
-	fail   failureHandler
+	// memtables is ordered from the newest. The view may already have the writes of the oldest ones.
+	memtables []*memtable
+	base      view
+	fail      failureHandler
 }
 
 // Get implements host.Reader.
 func (r *reader) Get(key []byte) ([]byte, bool) {
-	point := r.buffer.findPoint(key)
-	if point != nil && point.kind == kindSet {
-		return bytes.Clone(point.value), true
-	}
-	if point != nil || r.buffer.findRange(key) != nil {
-		return nil, false
+	for _, table := range r.memtables {
+		if write, found := table.findRecord(key); found && write.kind == kindSet {
+			return bytes.Clone(write.value), true
+		} else if found {
+			return nil, false
+		}
 	}
 	value, found, err := r.base.getValue(key)
 	r.fail.check(err)
@@ -70,38 +35,96 @@ func (r *reader) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(start, end) >= 0 {
 		return
 	}
-	iterator, err := r.base.newIterator(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	iterator, err := r.base.acquireIterator(keyRange{start, end})
 	r.fail.check(err)
-	iterator.First()
-	proceed := true
-	r.buffer.scanPoints(start, end, func(point *write) bool {
-		proceed = r.visitStored(iterator, point.key, visit) && (point.kind == kindDelete || visit(point.key, point.value))
-		if proceed && iterator.Valid() && bytes.Equal(iterator.Key(), point.key) {
-			iterator.Next()
-		}
-		return proceed
-	})
-	if proceed {
-		r.visitStored(iterator, end, visit)
+	prefixLength := disk.GetPrefixLength(start)
+	stored := storedScan{r, iterator, end, prefixLength == disk.GetPrefixLength(end) && bytes.HasPrefix(end, start[:prefixLength]), false}
+	stored.seekKey(start)
+	cursors := make([]cursor, 0, 2)
+	for _, table := range r.memtables {
+		cursors = append(cursors, table.newCursor(keyRange{start, end}))
 	}
-	r.fail.check(iterator.Close())
+	r.mergeScans(cursors, &stored, visit)
+	r.fail.check(r.base.releaseIterator(iterator))
 }
 
-// visitStored visits the iterator's keys below end that no buffered range deletes. It returns false
-// if visit did.
-func (r *reader) visitStored(iterator *pebble.Iterator, end []byte, visit func(key, value []byte) bool) bool {
-	for iterator.Valid() && bytes.Compare(iterator.Key(), end) < 0 {
-		if deletion := r.buffer.findRange(iterator.Key()); deletion != nil {
-			iterator.SeekGE(deletion.value)
+func (r *reader) mergeScans(cursors []cursor, stored *storedScan, visit func(key, value []byte) bool) {
+	for index := findLowestCursor(cursors); index >= 0; index = findLowestCursor(cursors) {
+		write := cursors[index].record
+		if !stored.visitBelow(write.key, visit) {
+			return
+		}
+		if write.kind == kindSet && findDeletedEnd(r.memtables[:index], write.key) == nil && !visit(write.key, write.value) {
+			return
+		}
+		for older := index; older < len(cursors); older++ {
+			if cursors[older].isValid && bytes.Equal(cursors[older].key, write.key) {
+				cursors[older].advance()
+			}
+		}
+		if stored.isValid && bytes.Equal(stored.iterator.Key(), write.key) {
+			stored.isValid = stored.iterator.Next()
+		}
+	}
+	stored.visitBelow(stored.end, visit)
+}
+
+// findLowestCursor returns the index of the first cursor at the lowest key, or -1 if all have ended.
+func findLowestCursor(cursors []cursor) int {
+	lowest := -1
+	for index := range cursors {
+		if cursors[index].isValid && (lowest < 0 || bytes.Compare(cursors[index].key, cursors[lowest].key) < 0) {
+			lowest = index
+		}
+	}
+	return lowest
+}
+
+// findDeletedEnd returns the end of a range deletion in memtables that covers key, or nil.
+func findDeletedEnd(memtables []*memtable, key []byte) []byte {
+	for _, table := range memtables {
+		if end := table.deleted.findEnd(key); end != nil {
+			return end
+		}
+	}
+	return nil
+}
+
+// storedScan is the part of a scan that reads Pebble.
+type storedScan struct {
+	*reader
+	iterator *pebble.Iterator
+	end      []byte
+	// hasOnePrefix means that all keys of the scan share a prefix, so Bloom filters apply.
+	hasOnePrefix bool
+	isValid      bool
+}
+
+func (s *storedScan) seekKey(key []byte) {
+	switch {
+	case bytes.Compare(key, s.end) >= 0:
+		s.isValid = false
+	case s.hasOnePrefix:
+		s.isValid = s.iterator.SeekPrefixGE(key)
+	default:
+		s.isValid = s.iterator.SeekGE(key)
+	}
+}
+
+// visitBelow visits the keys below end that no memtable's range deletes. It returns false if visit did.
+func (s *storedScan) visitBelow(end []byte, visit func(key, value []byte) bool) bool {
+	for s.isValid && bytes.Compare(s.iterator.Key(), end) < 0 {
+		if deletedEnd := findDeletedEnd(s.memtables, s.iterator.Key()); deletedEnd != nil {
+			s.seekKey(deletedEnd)
 			continue
 		}
-		value, err := iterator.ValueAndErr()
-		r.fail.check(err)
-		if !visit(iterator.Key(), value) {
+		value, err := s.iterator.ValueAndErr()
+		s.fail.check(err)
+		if !visit(s.iterator.Key(), value) {
 			return false
 		}
-		iterator.Next()
+		s.isValid = s.iterator.Next()
 	}
-	r.fail.check(iterator.Error())
+	s.fail.check(s.iterator.Error())
 	return true
 }

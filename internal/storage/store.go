@@ -1,14 +1,17 @@
-// Package storage implements host.Store on Pebble.
+// Package storage implements host.Store as a write-ahead log and memtables in front of Pebble.
 //
-// Pebble's Apply blocks when it rotates its log or stalls writes, even without a sync, so the event
-// loop never calls it. Writes go to a write buffer, which reads consult first. A committer goroutine
-// applies all queued batches as one Pebble batch with one sync, while the loop builds the next ones.
+// A write goes to the active memtable, and Commit appends it to that memtable's log segment. A full
+// memtable becomes a sorted table that Pebble ingests, after which its segment is deleted. Pebble
+// reads and compacts the tables. Its own write path is unused, because it can block its caller, and
+// costs two goroutine switches for each sync and a skiplist insertion for each key.
 package storage
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,10 +26,11 @@ type Config struct {
 	Directory string
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
-	// CacheBytes bounds the block cache and the memtables together. 0 selects DefaultCacheBytes.
+	// CacheBytes bounds the block cache, and determines the size of a memtable. 0 selects DefaultCacheBytes.
 	CacheBytes int64
-	// OnSync runs on the committer goroutine after each sync. syncID is the highest one that the
-	// sync covers, or 0 if no Commit requested it. duration is 0 if there was nothing to write.
+	// OnSync runs after each sync, on any goroutine or inside Commit, and must not block. syncID is the
+	// highest one that the sync covers, or 0 if no Commit requested it. duration is 0 if there was nothing
+	// to write. Both are 0 after background work that the next Commit continues.
 	OnSync func(syncID uint64, duration time.Duration)
 	// OnFailure runs once, on any goroutine, after an I/O error or corruption. The operation that
 	// failed never returns, so the process must end.
@@ -37,15 +41,27 @@ type Config struct {
 // Store implements host.Store. Keys that start with byte 0 are reserved.
 type Store struct {
 	reader
-	db        *pebble.DB
-	committer *committer
-	// open is the batch that writes are added to.
-	open *batch
-	// buffered holds the committed batches whose writes are still in the write buffer.
-	buffered []*batch
+	db      *pebble.DB
+	live    *liveView
+	log     *logWriter
+	flusher *flusher
+	eraser  *eraser
 
-	stopEraser context.CancelFunc
-	goroutines sync.WaitGroup
+	// active is the first of memtables, and segment is its part of the log.
+	active  *memtable
+	segment segment
+	// flushAt is the time to flush the active memtable, or zero while it is small.
+	flushAt       time.Time
+	hasErasure    bool
+	memtableLimit int
+	// uncommitted holds the records since the last Commit.
+	uncommitted []byte
+	// flushes has a channel for each other memtable, oldest first, that is closed when Pebble has it.
+	flushes []chan struct{}
+
+	draining       <-chan struct{}
+	stopGoroutines context.CancelFunc
+	goroutines     sync.WaitGroup
 }
 
 // Open opens or creates the store in config.Directory.
@@ -56,34 +72,42 @@ func Open(config Config) (*Store, error) {
 		return nil, describeFailure(config.Directory, err)
 	}
 	fail := newFailureHandler(config)
-	logs := &logScrubber{FS: failStopFS{config.FS, fail}, directory: config.Directory}
-	db, err := pebble.Open(config.Directory, buildOptions(config, logs, fail))
+	options := buildOptions(config, fail)
+	db, err := pebble.Open(config.Directory, options)
 	if err != nil {
 		return nil, describeFailure(config.Directory, err)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	eraser := newEraser(db, logs, fail)
+	live := &liveView{db: db}
 	s := &Store{
-		reader: reader{buffer: newWriteBuffer(), base: liveView{db}, fail: fail},
-		db:     db, open: &batch{number: 1}, stopEraser: cancel,
-		committer: newCommitter(db, config.OnSync, eraser.schedule, fail),
+		reader: reader{base: live, fail: fail}, db: db, live: live, log: newLogWriter(config, fail),
+		flusher:       newFlusher(db, options, config.Directory),
+		memtableLimit: int(min(memtableCacheRatio*config.CacheBytes, maxMemtableBytes)),
 	}
-	s.goroutines.Go(s.committer.run)
-	s.goroutines.Go(func() { eraser.run(ctx) })
+	flushedNumber, err := s.flusher.recoverSegments()
+	if err != nil {
+		return nil, errors.Join(describeFailure(config.Directory, err), db.Close())
+	}
+	s.startSegment(flushedNumber + 1)
+	ctx, cancel := context.WithCancel(context.Background())
+	s.draining, s.stopGoroutines, s.eraser = ctx.Done(), cancel, newEraser(db, s.requestCommit, fail)
+	s.goroutines.Go(func() { s.eraser.run(ctx) })
 	return s, nil
 }
+
+// requestCommit makes an idle event loop run a turn.
+func (s *Store) requestCommit() { s.log.config.OnSync(0, 0) }
 
 // Close makes the committed writes durable. Every snapshot must be closed before.
 func (s *Store) Close() error {
 	s.Drain()
-	return s.db.Close()
+	return errors.Join(s.live.closeSpareIterator(), s.db.Close())
 }
 
 // Drain makes the committed writes durable and stops the store's goroutines. It suffices before
 // the process ends.
 func (s *Store) Drain() {
-	s.committer.stop()
-	s.stopEraser()
+	s.stopGoroutines()
+	s.log.drain()
 	s.goroutines.Wait()
 }
 
@@ -103,57 +127,42 @@ func (s *Store) DeleteRange(start, end []byte) {
 // EraseRange implements host.Store.
 func (s *Store) EraseRange(start, end []byte) {
 	if string(start) < string(end) {
-		s.addWrite(kindEraseRange, start, end)
+		s.addWrite(kindDeleteRange, start, end)
+		s.Set(encodeErasure(start, end))
+		s.hasErasure = true
 	}
 }
 
-func (s *Store) addWrite(kind writeKind, key, value []byte) {
-	w := newWrite(kind, key, value)
-	s.open.writes = append(s.open.writes, w)
-	s.open.byteCount += writeOverheadBytes + len(key) + len(value)
-	s.buffer.add(w, s.markSuperseded)
+func (s *Store) addWrite(kind recordKind, key, value []byte) {
+	s.uncommitted = appendRecord(s.uncommitted, record{kind, key, value})
+	s.active.applyRecord(record{kind, key, value})
 }
 
-func (s *Store) markSuperseded(w *write) { w.supersededIn.Store(s.open.number) }
-
-// Commit implements host.Store. It blocks only while maxQueuedBytes wait for the disk.
+// Commit implements host.Store. It blocks only while maxSealedBytes wait for the disk.
 func (s *Store) Commit(syncID uint64) {
-	s.releaseAppliedBatches()
-	if len(s.open.writes) == 0 && syncID == 0 {
-		return
+	s.fail.check(s.live.closeSpareIterator())
+	s.releaseFlushedMemtables()
+	s.active.markCommitted()
+	target := s.segment
+	var onSealed func()
+	if s.isRotationDue() {
+		s.uncommitted, onSealed = appendRecord(s.uncommitted, record{kind: kindSeal}), s.rotateSegment()
 	}
-	committed := s.open
-	committed.syncID = syncID
-	s.open = &batch{number: committed.number + 1}
-	s.buffered = append(s.buffered, committed)
-	s.committer.enqueue(committed)
-}
-
-func (s *Store) releaseAppliedBatches() {
-	appliedNumber := s.committer.appliedNumber.Load()
-	for len(s.buffered) > 0 && s.buffered[0].number <= appliedNumber {
-		for _, w := range s.buffered[0].writes {
-			s.buffer.removeOldest(w)
-		}
-		s.buffered[0], s.buffered = nil, s.buffered[1:]
+	if len(s.uncommitted) > 0 || syncID != 0 {
+		s.log.appendCommit(target, s.uncommitted, syncID, onSealed)
+		s.uncommitted = resetBuffer(s.uncommitted)
 	}
 }
 
 // NewSnapshot implements host.Store.
 //
 // It holds an iterator and not a pebble.Snapshot, which would make compactions keep erased values.
-// The iterator sees a prefix of the buffered batches, and replaying all of them over it is idempotent.
 func (s *Store) NewSnapshot() host.Snapshot {
-	s.releaseAppliedBatches()
 	iterator, err := s.db.NewIter(nil)
 	s.fail.check(err)
-	buffer := newWriteBuffer()
-	for _, committed := range s.buffered {
-		for _, w := range committed.writes {
-			buffer.add(w, func(*write) {})
-		}
-	}
-	return &snapshot{reader{buffer: buffer, base: pinnedView{iterator}, fail: s.fail}, iterator}
+	memtables := slices.Clone(s.memtables)
+	memtables[0] = s.active.copyCommitted()
+	return &snapshot{reader{memtables: memtables, base: pinnedView{iterator}, fail: s.fail}, iterator}
 }
 
 // Metrics returns Pebble's metrics. It is safe for concurrent use.
@@ -169,5 +178,5 @@ func (s *snapshot) Close() {
 		return
 	}
 	s.fail.check(s.iterator.Close())
-	s.iterator, s.base = nil, nil
+	s.iterator, s.base, s.memtables = nil, nil, nil
 }

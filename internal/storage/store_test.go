@@ -34,15 +34,16 @@ type pebbleStore struct {
 	*storage.Store
 	t          require.TestingT
 	fs         vfs.FS
+	cacheBytes int64
 	lastSyncID uint64
 	syncIDs    chan uint64
 	failures   chan error
 }
 
-func tryOpenStore(t require.TestingT, fs vfs.FS, directory string) (s *pebbleStore, err error) {
-	s = &pebbleStore{t: t, fs: fs, syncIDs: make(chan uint64, 1<<12), failures: make(chan error, 1)}
+func tryOpenStore(t require.TestingT, fs vfs.FS, directory string, cacheBytes int64) (s *pebbleStore, err error) {
+	s = &pebbleStore{t: t, fs: fs, cacheBytes: cacheBytes, syncIDs: make(chan uint64, 1<<12), failures: make(chan error, 1)}
 	s.Store, err = storage.Open(storage.Config{
-		Directory: directory, FS: sizedFS{fs, 1 << 30}, Logger: slog.New(slog.DiscardHandler),
+		Directory: directory, FS: sizedFS{fs, 1 << 30}, CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler),
 		OnFailure: func(err error) { s.failures <- err },
 		OnSync: func(syncID uint64, _ time.Duration) {
 			if syncID != 0 {
@@ -53,14 +54,16 @@ func tryOpenStore(t require.TestingT, fs vfs.FS, directory string) (s *pebbleSto
 	return s, err
 }
 
-func openStore(t require.TestingT, fs vfs.FS) *pebbleStore {
-	s, err := tryOpenStore(t, fs, "/data")
+func openStore(t require.TestingT, fs vfs.FS) *pebbleStore { return openSizedStore(t, fs, 0) }
+
+func openSizedStore(t require.TestingT, fs vfs.FS, cacheBytes int64) *pebbleStore {
+	s, err := tryOpenStore(t, fs, "/data", cacheBytes)
 	require.NoError(t, err)
 	return s
 }
 
 func openDirectory(t testing.TB, directory string) *pebbleStore {
-	s, err := tryOpenStore(t, storage.DiskFS, directory)
+	s, err := tryOpenStore(t, storage.DiskFS, directory, 0)
 	require.NoError(t, err)
 	return s
 }
@@ -86,7 +89,7 @@ func (s *pebbleStore) commitAndSync() {
 func (s *pebbleStore) cutPower() crashableStore {
 	image := s.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 	s.close()
-	return openStore(s.t, image)
+	return openSizedStore(s.t, image, s.cacheBytes)
 }
 
 func (s *pebbleStore) close() { require.NoError(s.t, s.Close()) }
@@ -154,7 +157,8 @@ func TestHungDiskBlocksNoCallAndWaitingCommitsShareASync(t *testing.T) {
 	}
 	require.Empty(t, store.syncIDs)
 	disk.Unlock()
-	require.LessOrEqual(t, store.waitForSyncs(), 2)
+	// One sync was in progress, and the other commits fill two log segments.
+	require.LessOrEqual(t, store.waitForSyncs(), 3)
 }
 
 func TestFailedWriteIsReportedAndNeverAcknowledged(t *testing.T) {
@@ -202,29 +206,27 @@ func TestCorruptTableStopsTheReadAndLaterStarts(t *testing.T) {
 	store = openDirectory(t, directory)
 	go func() { t.Errorf("the read returned %d keys", len(readContents(store))) }()
 	require.ErrorIs(t, <-store.failures, storage.ErrCorrupt)
-	_, err := tryOpenStore(t, storage.DiskFS, directory)
+	_, err := tryOpenStore(t, storage.DiskFS, directory, 0)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
 }
 
 func TestCorruptLogIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	// Pebble writes the first log of a store without the sync offsets that tell corruption from a torn tail.
-	openDirectory(t, directory).close()
 	store := openDirectory(t, directory)
 	for index := range 100 {
 		store.fill(fmt.Sprint("k", index), 1, 1000)
 	}
 	store.close()
-	corruptLargestFile(t, filepath.Join(directory, "*.log"))
+	corruptLargestFile(t, filepath.Join(directory, "*.wal"))
 
-	_, err := tryOpenStore(t, storage.DiskFS, directory)
+	_, err := tryOpenStore(t, storage.DiskFS, directory, 0)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
 }
 
 func TestNewerFormatIsRefusedUnchanged(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "BIVANE_FORMAT"), []byte("999\n"), 0o600))
-	_, err := tryOpenStore(t, storage.DiskFS, directory)
+	_, err := tryOpenStore(t, storage.DiskFS, directory, 0)
 	require.ErrorContains(t, err, "disk format 999 is newer")
 	entries, _ := os.ReadDir(directory)
 	require.Len(t, entries, 1)

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bufio"
+	"errors"
 	"runtime"
 	"strings"
 	"time"
@@ -10,9 +12,10 @@ import (
 
 const (
 	// maxTableWriters is one flush and two compactions.
-	maxTableWriters = 3
-	tableWorkSlice  = time.Millisecond
-	tableWorkPause  = 100 * time.Microsecond
+	maxTableWriters  = 3
+	tableWorkSlice   = time.Millisecond
+	tableBufferBytes = 128 << 10
+	tableWorkPause   = 100 * time.Microsecond
 )
 
 // yieldingFS makes flushes and compactions pause between writes. While they occupy every processor,
@@ -21,23 +24,41 @@ type yieldingFS struct{ vfs.FS }
 
 func (f yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
-	if err != nil || !strings.HasSuffix(path, ".sst") || runtime.GOMAXPROCS(0) > maxTableWriters {
+	if err != nil || !strings.HasSuffix(path, ".sst") {
 		return file, err
 	}
-	return &yieldingFile{File: file, resumedAt: time.Now()}, nil
+	return &tableFile{
+		File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes),
+		isYielding: runtime.GOMAXPROCS(0) <= maxTableWriters, resumedAt: time.Now(),
+	}, nil
 }
 
 func (f yieldingFS) Unwrap() vfs.FS { return f.FS }
 
-type yieldingFile struct {
+// tableFile also merges the writes of blocks, each of which would be a system call.
+type tableFile struct {
 	vfs.File
-	resumedAt time.Time
+	buffer     *bufio.Writer
+	isYielding bool
+	resumedAt  time.Time
 }
 
-func (f *yieldingFile) Write(data []byte) (int, error) {
-	if time.Since(f.resumedAt) >= tableWorkSlice {
+func (f *tableFile) Write(data []byte) (int, error) {
+	if f.isYielding && time.Since(f.resumedAt) >= tableWorkSlice {
 		time.Sleep(tableWorkPause)
 		f.resumedAt = time.Now()
 	}
-	return f.File.Write(data)
+	return f.buffer.Write(data)
 }
+
+func (f *tableFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+
+func (f *tableFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+
+// SyncTo only starts writeback, so it leaves the buffer, and never reports a full sync.
+func (f *tableFile) SyncTo(length int64) (bool, error) {
+	_, err := f.File.SyncTo(length)
+	return false, err
+}
+
+func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }

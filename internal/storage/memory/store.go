@@ -6,7 +6,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/google/btree"
+	"github.com/tidwall/btree"
 
 	"github.com/bivane/fabric/internal/host"
 )
@@ -19,7 +19,7 @@ type entry struct{ key, value []byte }
 // view is a copy-on-write tree. The entries are immutable, so clones share them.
 type view struct{ tree *btree.BTreeG[*entry] }
 
-func (v view) clone() view { return view{v.tree.Clone()} }
+func (v view) clone() view { return view{v.tree.Copy()} }
 
 // Get implements host.Reader.
 func (v view) Get(key []byte) ([]byte, bool) {
@@ -33,7 +33,10 @@ func (v view) Get(key []byte) ([]byte, bool) {
 // Scan implements host.Reader. It overwrites the slices after each visit, as a real store may.
 func (v view) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	var key, value []byte
-	v.tree.AscendRange(&entry{key: start}, &entry{key: end}, func(stored *entry) bool {
+	v.tree.Ascend(&entry{key: start}, func(stored *entry) bool {
+		if bytes.Compare(stored.key, end) >= 0 {
+			return false
+		}
 		key, value = append(key[:0], stored.key...), append(value[:0], stored.value...)
 		proceed := visit(key, value)
 		clear(key)
@@ -64,7 +67,7 @@ type Store struct {
 // later calls CompleteSync and then host.Disk.HandleSynced.
 func New(startSync func(syncID uint64)) *Store {
 	isLess := func(a, b *entry) bool { return bytes.Compare(a.key, b.key) < 0 }
-	return newStore(view{btree.NewG(treeDegree, isLess)}, startSync)
+	return newStore(view{btree.NewBTreeGOptions(isLess, btree.Options{Degree: treeDegree, NoLocks: true})}, startSync)
 }
 
 func newStore(state view, startSync func(syncID uint64)) *Store {
@@ -73,7 +76,7 @@ func newStore(state view, startSync func(syncID uint64)) *Store {
 
 // Set implements host.Store.
 func (s *Store) Set(key, value []byte) {
-	s.tree.ReplaceOrInsert(&entry{bytes.Clone(key), append([]byte{}, value...)})
+	s.tree.Set(&entry{bytes.Clone(key), append([]byte{}, value...)})
 	s.isDirty = true
 }
 
@@ -86,8 +89,8 @@ func (s *Store) Delete(key []byte) {
 // DeleteRange implements host.Store.
 func (s *Store) DeleteRange(start, end []byte) {
 	var keys [][]byte
-	s.tree.AscendRange(&entry{key: start}, &entry{key: end}, func(stored *entry) bool {
-		keys = append(keys, stored.key)
+	s.Scan(start, end, func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
 		return true
 	})
 	for _, key := range keys {

@@ -1,0 +1,173 @@
+package storage
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bivane/fabric/internal/nonblocking"
+)
+
+const (
+	logCategory vfs.DiskWriteCategory = "write-ahead-log"
+	// Commits that need no sync wait for one that does, up to maxIdleBytes and maxIdleDelay.
+	maxIdleBytes = 256 << 10
+	maxIdleDelay = time.Second
+	// maxInlineWriteBytes is the largest frame that is copied to the page cache without a goroutine.
+	maxInlineWriteBytes = 512 << 10
+)
+
+// frame collects the commits that share one write and one sync.
+type frame struct {
+	segment segment
+	// data is a header and records.
+	data []byte
+	// syncID is the highest one that its commits requested.
+	syncID uint64
+	isDue  bool
+	// onSealed is set in the last frame of a segment, and runs when its file is closed.
+	onSealed func()
+}
+
+// logWriter appends commits to the write-ahead log, one frame at a time.
+//
+// It has no goroutine of its own. The caller of appendCommit writes a small frame and submits its
+// sync, and the completion of a sync starts the next frame.
+type logWriter struct {
+	config Config
+	fail   failureHandler
+	// onSynced is finishFrame, allocated once.
+	onSynced func(error)
+
+	// These belong to whoever set isWriting.
+	file      vfs.File
+	offset    int
+	current   frame
+	startedAt time.Time
+
+	mutex          sync.Mutex
+	isIdle         sync.Cond
+	isWriting      bool
+	queue          []frame
+	spareBuffer    []byte
+	isTimerPending bool
+}
+
+func newLogWriter(config Config, fail failureHandler) *logWriter {
+	w := &logWriter{config: config, fail: fail}
+	w.onSynced, w.isIdle.L = w.finishFrame, &w.mutex
+	return w
+}
+
+// appendCommit copies records to the end of target. onSealed is not nil if they are its last.
+func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, onSealed func()) {
+	w.mutex.Lock()
+	if len(w.queue) == 0 || w.queue[len(w.queue)-1].segment != target {
+		w.queue = append(w.queue, frame{segment: target, data: append(w.spareBuffer, make([]byte, frameHeaderBytes)...)})
+		w.spareBuffer = nil
+	}
+	last := &w.queue[len(w.queue)-1]
+	last.data, last.syncID, last.onSealed = append(last.data, records...), max(last.syncID, syncID), onSealed
+	last.isDue = last.isDue || syncID != 0 || onSealed != nil || len(last.data) > maxIdleBytes
+	if !last.isDue && !w.isTimerPending {
+		w.isTimerPending = true
+		time.AfterFunc(maxIdleDelay, w.expireIdleDelay)
+	}
+	w.unlockAndWrite()
+}
+
+func (w *logWriter) expireIdleDelay() {
+	w.mutex.Lock()
+	w.isTimerPending = false
+	if len(w.queue) > 0 {
+		w.queue[len(w.queue)-1].isDue = true
+	}
+	w.unlockAndWrite()
+}
+
+// unlockAndWrite releases the mutex, and starts the next frame if it is due and none is in progress.
+func (w *logWriter) unlockAndWrite() {
+	if w.isWriting || len(w.queue) == 0 || !w.queue[0].isDue {
+		w.mutex.Unlock()
+		return
+	}
+	w.isWriting, w.current = true, w.queue[0]
+	w.queue = slices.Delete(w.queue, 0, 1)
+	w.mutex.Unlock()
+
+	syncer, isAsynchronous := w.file.(nonblocking.DataSyncer)
+	switch {
+	case len(w.current.data) == frameHeaderBytes:
+		// Every earlier frame is synced.
+		w.reportFrame(0)
+	case isAsynchronous && len(w.current.data) <= maxInlineWriteBytes && w.current.onSealed == nil:
+		w.writeFrame()
+		syncer.StartSyncData(w.onSynced)
+	default:
+		go w.writeBlocking()
+	}
+}
+
+func (w *logWriter) writeBlocking() {
+	if fs := w.config.FS; w.file == nil {
+		file, err := fs.Create(fs.PathJoin(w.config.Directory, w.current.segment.getName()), logCategory)
+		w.fail.check(err)
+		w.fail.check(syncDirectory(fs, w.config.Directory))
+		w.file, w.offset = file, 0
+	}
+	w.writeFrame()
+	w.finishFrame(w.file.SyncData())
+}
+
+func (w *logWriter) writeFrame() {
+	w.startedAt = time.Now()
+	w.current.segment.encodeFrameHeader(w.current.data, w.offset)
+	w.offset += len(w.current.data)
+	_, err := w.file.Write(w.current.data)
+	w.fail.check(err)
+}
+
+func (w *logWriter) finishFrame(syncError error) {
+	w.fail.check(syncError)
+	if w.current.onSealed != nil {
+		w.closeFile()
+		w.current.onSealed()
+	}
+	w.reportFrame(time.Since(w.startedAt))
+}
+
+func (w *logWriter) reportFrame(duration time.Duration) {
+	w.config.OnSync(w.current.syncID, duration)
+	w.mutex.Lock()
+	w.spareBuffer, w.current, w.isWriting = resetBuffer(w.current.data), frame{}, false
+	w.isIdle.Signal()
+	w.unlockAndWrite()
+}
+
+// resetBuffer returns buffer emptied, or nil if it is too large to keep.
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxInlineWriteBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+func (w *logWriter) closeFile() {
+	if w.file != nil {
+		w.fail.check(w.file.Close())
+		w.file = nil
+	}
+}
+
+// drain returns when every commit is durable.
+func (w *logWriter) drain() {
+	w.expireIdleDelay()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.isWriting || len(w.queue) > 0 {
+		w.isIdle.Wait()
+	}
+	w.closeFile()
+}

@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// A memtable is flushed at memtableCacheRatio times Config.CacheBytes, up to maxMemtableBytes.
+	// Large ones save compactions, and only a busy node fills them.
+	memtableCacheRatio = 2
+	maxMemtableBytes   = 64 << 20
+	// It is also flushed maxMemtableAge after it has passed smallMemtableBytes.
+	smallMemtableBytes = 1 << 20
+	maxMemtableAge     = 20 * time.Second
+	// maxSealedBytes bounds the memtables that wait for a slow disk, apart from the last one.
+	maxSealedBytes = 256 << 20
+	// Flushes wait for compactions at maxSublevels in level 0, which Pebble does not do for ingestions.
+	maxSublevels         = 64
+	sublevelPollInterval = 10 * time.Millisecond
+)
+
+// startSegment makes a new memtable the target of writes.
+func (s *Store) startSegment(number uint64) {
+	s.segment, s.active = segment{number, rand.Uint32()}, newMemtable()
+	s.memtables = slices.Insert(s.memtables, 0, s.active)
+	s.flushAt, s.hasErasure = time.Time{}, false
+}
+
+func (s *Store) isRotationDue() bool {
+	switch byteCount := s.active.countBytes(); {
+	case byteCount >= s.memtableLimit:
+		return true
+	case len(s.flushes) > 0:
+		return false
+	case s.hasErasure && s.eraser.isWaiting.Load():
+		return true
+	case byteCount < smallMemtableBytes:
+		return false
+	case s.flushAt.IsZero():
+		s.flushAt = time.Now().Add(maxMemtableAge)
+	}
+	return time.Until(s.flushAt) <= 0
+}
+
+// rotateSegment seals the active memtable. Its flush starts when the log calls onSealed.
+func (s *Store) rotateSegment() (onSealed func()) {
+	table, source, hasErasure := s.active, s.segment, s.hasErasure
+	sealed, flushed := make(chan struct{}), make(chan struct{})
+	prerequisites := append(slices.Clone(s.flushes), sealed)
+	s.goroutines.Go(func() {
+		if !s.waitUntilFlushable(prerequisites) {
+			return
+		}
+		s.fail.check(s.flusher.flushMemtable(table, source))
+		if hasErasure {
+			s.eraser.schedulePass()
+		}
+		close(flushed)
+		s.requestCommit()
+	})
+	s.flushes = append(s.flushes, flushed)
+	s.startSegment(source.number + 1)
+	return func() { close(sealed) }
+}
+
+// waitUntilFlushable returns false if the store is draining. The next Open then does the flush.
+func (s *Store) waitUntilFlushable(prerequisites []chan struct{}) bool {
+	for _, prerequisite := range prerequisites {
+		select {
+		case <-prerequisite:
+		case <-s.draining:
+			return false
+		}
+	}
+	for s.db.Metrics().Levels[0].Sublevels >= maxSublevels {
+		select {
+		case <-time.After(sublevelPollInterval):
+		case <-s.draining:
+			return false
+		}
+	}
+	return true
+}
+
+// releaseFlushedMemtables waits for flushes only while the sealed memtables exceed maxSealedBytes.
+func (s *Store) releaseFlushedMemtables() {
+	for len(s.flushes) > 0 {
+		var sealedBytes int
+		for _, table := range s.memtables[2:] {
+			sealedBytes += table.countBytes()
+		}
+		if sealedBytes > maxSealedBytes {
+			<-s.flushes[0]
+		}
+		select {
+		case <-s.flushes[0]:
+			s.flushes = s.flushes[1:]
+			s.memtables = slices.Delete(s.memtables, len(s.memtables)-1, len(s.memtables))
+		default:
+			return
+		}
+	}
+}
