@@ -64,7 +64,7 @@ func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wir
 			w.moveCount++
 		}
 	}
-	w.placer.HandleOwnershipStart(replica, cause == CauseMove, cause == CauseFailover)
+	w.placer.HandleOwnershipStart(replica, location.Owner(previous).Site, cause == CauseMove, cause == CauseFailover)
 }
 
 // HandleOwnershipStop implements replication.Handler.

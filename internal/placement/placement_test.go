@@ -200,6 +200,29 @@ func TestReplicasReturnAfterAFault(t *testing.T) {
 	require.Equal(t, original, c.listReplicaSites())
 }
 
+func TestIdleDocumentReturnsWithItsEditorsAfterAFailover(t *testing.T) {
+	const home = west + 3
+	c := startCluster(t, placement.Config{})
+	for site := range home + 1 {
+		for other := range site {
+			c.extraRTTs[[2]int{other, site}] = 15 * time.Millisecond
+		}
+	}
+	c.RunFor(time.Minute)
+	editor := c.openSession(home, true)
+	c.waitForOwner(home, 3*time.Second)
+	c.RunFor(3 * time.Second)
+	c.Nodes()[home].Crash()
+	editor.connectAt(west, true)
+	c.RunFor(4 * time.Second)
+	require.NotEqual(t, home, c.owner)
+	c.Nodes()[home].Start()
+	c.RunFor(5 * time.Second)
+	editor.closeSession()
+	editor.connectAt(home, true)
+	c.waitForOwner(home, 3*time.Second)
+}
+
 func TestOperatorMoveHoldsForAMinute(t *testing.T) {
 	c := startCluster(t, placement.Config{})
 	editor := c.openSession(west, true)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/overlay"
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -143,8 +144,8 @@ func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, loca
 		!t.hasSessions() && t.replica.StateMachine().SizeBytes() > maxSessionlessFollowBytes {
 		return false
 	}
-	// A failed site displaces all its editors at once, and they soon return. Idle documents wait.
-	if t.isFailover && t.editCount == 0 && localCost-target.cost < minDisplacedGain {
+	// A failed site displaces all its editors at once, and they soon return. Idle documents wait for that.
+	if t.isFailover && t.editCount == 0 && localCost-target.cost < minDisplacedGain && !t.canReturnTo(target.site) {
 		return false
 	}
 	// The same editors brought the document here, so only measurements have changed, for example
@@ -153,6 +154,18 @@ func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, loca
 		return false
 	}
 	return !slices.ContainsFunc(entries, func(entry weightedSite) bool { return p.estimateGain(entry.Site, target.site) < -minFollowGain })
+}
+
+// canReturnTo reports whether site lost the document in the failover and has recovered since.
+func (t *tracker) canReturnTo(site *overlay.Site) bool {
+	if site.Name() != t.previousSite {
+		return false
+	}
+	isRecovering := t.placer.overlay.HostPeer(site, location.Position(t.replica.Key())).IsRecovering()
+	if isRecovering {
+		t.scheduleReview(reviewInterval)
+	}
+	return !isRecovering
 }
 
 func (t *tracker) isSignificant(gain, cost time.Duration) bool {

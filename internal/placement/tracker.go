@@ -40,17 +40,19 @@ type tracker struct {
 	// failureCount moves in a row have failed, the last one to failedSite.
 	failureCount int
 	failedSite   string
+	// previousSite is the site of the previous owner.
+	previousSite string
 	isFailover   bool
 	isStable     bool
 }
 
 // HandleOwnershipStart notes that this node has become the owner of a document. After a move
 // or a failover, the subscribers have yet to find it.
-func (p *Placer) HandleOwnershipStart(replica *replication.Replica, isMove, isFailover bool) {
+func (p *Placer) HandleOwnershipStart(replica *replication.Replica, previousSite string, isMove, isFailover bool) {
 	if p.config.Mode == ModeStatic {
 		return
 	}
-	t := &tracker{placer: p, replica: replica, isFailover: isFailover}
+	t := &tracker{placer: p, replica: replica, previousSite: previousSite, isFailover: isFailover}
 	t.timer = p.env.Clock.NewTimer(t.reviewPlacement)
 	p.trackers[replica] = t
 	if isMove || isFailover {
