@@ -25,6 +25,7 @@ var (
 	startOverFlag = flag.Duration("start-over", 0, "time over which the benchmark starts nodes in random order; default: all at once")
 	churnFlag     = flag.Float64("churn", 0.05, "fraction of the sites that crash or pause in the benchmark's last phase")
 	warmupFlag    = flag.Duration("warmup", time.Minute, "time between the last join and the first phase of BenchmarkLookups")
+	lookupsFlag   = flag.Int("lookups", 20000, "lookups in each phase of BenchmarkLookups")
 	phaseFlag     = flag.Duration("phase", time.Minute, "duration of each phase of BenchmarkLookups")
 )
 
@@ -132,8 +133,7 @@ func measureMaintenanceRate(cluster *overlaytest.Cluster, duration time.Duration
 }
 
 func reportLookups(b *testing.B, cluster *overlaytest.Cluster, phase string, origins []*overlaytest.Node) {
-	// One lookup for each site and second.
-	lookupCount := int(phaseFlag.Seconds()) * len(cluster.Sites)
+	lookupCount := *lookupsFlag
 	var hopCounts, stretches []float64
 	misroutedCount := 0
 	// A site that has just returned is bypassed until its neighbours have redialled it.

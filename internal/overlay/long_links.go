@@ -52,18 +52,21 @@ func (r ring) selectHolders(origin *Site, idealIDs []uint64, getRTT func(*Site) 
 		var fastest, closest *Site
 		for _, step := range directions {
 			for site := range r.iterateFrom(idealID, step) {
-				if site == origin || !site.IsLive() {
+				isOutside := computeRingDistance(site.ringID, idealID) > tolerance
+				if isOutside && fastest != nil {
+					break
+				}
+				// IsLive comes last, because it misses the CPU cache.
+				if site == origin || fastest != nil && getRTT(site) >= getRTT(fastest) || !site.IsLive() {
 					continue
 				}
-				if computeRingDistance(site.ringID, idealID) > tolerance {
+				if isOutside {
 					if closest == nil || isCloser(site, closest, idealID) {
 						closest = site
 					}
 					break
 				}
-				if fastest == nil || getRTT(site) < getRTT(fastest) {
-					fastest = site
-				}
+				fastest = site
 			}
 		}
 		if fastest == nil {

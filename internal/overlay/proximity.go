@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/bivane/fabric/internal/coordinate"
@@ -17,6 +18,8 @@ const (
 	// The shortlist is longer than the measured set, because coordinates misorder sites.
 	shortlistCount       = 14
 	shortlistDomainCount = 8
+	// innerHintCount exceeds 1, because two nearby sites share only about half of their nearest 8.
+	innerHintCount = 3
 	// unknownRTT stands for the RTT to a site with neither a measurement nor a coordinate.
 	unknownRTT = 300 * time.Millisecond
 	// convergedError is the coordinate error below which a prediction is taken at face value.
@@ -31,19 +34,20 @@ const (
 // of 6 other failure domains, are ordered by measured RTT. Unreachable sites keep their rank.
 func (o *Overlay) NearestSites() []*Site { return o.table.nearest }
 
-// HintHolders returns the live site closest to position on the ring among the local site and its
-// nearest 8, and then, if it is another one, among the local site and its nearest 48.
+// HintHolders returns the innerHintCount live sites closest to position on the ring among the local
+// site and its nearest 8, and then, if it is another one, the closest among its nearest 48.
 func (o *Overlay) HintHolders(position uint64) []*Site {
-	inner, outer := o.local, o.local
+	inner, outer := append(make([]*Site, 0, innerHintCount+1), o.local), o.local
 	for index, site := range o.table.nearest {
 		if isCloser(site, outer, position) && site.IsLive() {
 			outer = site
-			if index < measuredCount {
-				inner = site
-			}
+		}
+		if index < measuredCount && site.IsLive() {
+			rank := sort.Search(len(inner), func(rank int) bool { return isCloser(site, inner[rank], position) })
+			inner = slices.Insert(inner, rank, site)[:min(len(inner)+1, innerHintCount)]
 		}
 	}
-	return appendUnique(make([]*Site, 0, 2), inner, outer)
+	return appendUnique(inner, outer)
 }
 
 // EstimateRTT returns the measured RTT if one site is the local one and the other has been
@@ -131,6 +135,7 @@ func (o *Overlay) selectNearest() {
 	if len(nearest) > 0 {
 		measuredRadius = nearest[len(nearest)-1].rtt
 	}
+	o.handleMeasuredRadius(measuredRadius)
 	for index := 0; index < len(byRTT) && len(nearest) < nearestCount; index++ {
 		nearest = appendUnique(nearest, byRTT[index])
 	}

@@ -154,5 +154,5 @@ func TestNearbySitesMostlyShareHintHolder(t *testing.T) {
 			}
 		}
 	}
-	require.Greater(t, float64(sharedCount)/800, 0.85)
+	require.Greater(t, float64(sharedCount)/800, 0.97)
 }

@@ -66,8 +66,8 @@ func (r *Router) listShardCandidates(shardKey string, known *wire.Record) []*lin
 	return peers
 }
 
-// PushRecord sends an owner's record to the hint holders and to the recent former owners, which
-// keeps forwarding chains short.
+// PushRecord sends an owner's record to the hint holders that are not voters, and to the recent
+// former owners, which keeps forwarding chains short.
 func (r *Router) PushRecord(key string, record *wire.Record) {
 	hint, position := newHint(key, record), location.Position(key)
 	for _, node := range record.Configuration.FormerOwners {
@@ -78,7 +78,11 @@ func (r *Router) PushRecord(key string, record *wire.Record) {
 		return
 	}
 	for _, site := range r.overlay.HintHolders(position) {
-		if peer := r.overlay.RangePeer(site, position); peer != nil && !peer.IsSelf() {
+		peer := r.overlay.RangePeer(site, position)
+		isPeer := func(member *wire.Member) bool {
+			return location.IsVoter(member) && member.Node.Name == peer.Node().Name
+		}
+		if peer != nil && !slices.ContainsFunc(record.Configuration.Members, isPeer) {
 			peer.Send(hint)
 		}
 	}
