@@ -27,9 +27,9 @@ type Config struct {
 	URLs []string
 	// Sites lists the sites to use, nearest first. The Client keeps the slice and does not modify it.
 	Sites []Site
-	// DocumentID optionally names the one document that the Client edits. It then prefers, in each site,
-	// the node that routes that document, which saves a hop. A crowd of viewers leaves it empty, and so
-	// spreads over the nodes.
+	// DocumentID names the Client's main document. In each site it prefers the node that routes that
+	// document, which saves a hop. The default is the document of an editor's session, at the cost of one
+	// reconnect. A crowd of viewers leaves it empty, and so spreads over the nodes.
 	DocumentID string
 	// Token returns a JWT for a document. It is called for each request, and for a session whenever
 	// its token is about to expire or was refused. A session retries after an error.
@@ -68,6 +68,8 @@ type Client struct {
 	// connected is closed while connection is not nil.
 	connected chan struct{}
 	sessions  map[*Session]struct{}
+	// mainSession is the editor whose document is the default of Config.DocumentID, or nil.
+	mainSession *Session
 	failover
 
 	callbacks   []func()

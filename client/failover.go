@@ -29,7 +29,7 @@ const (
 // Causes of a disconnect.
 var (
 	errSilent        = errors.New("the node did not answer a ping")
-	errNearerSite    = errors.New("a nearer site is available")
+	errNearerSite    = errors.New("a nearer site or node is available")
 	errSitesReplaced = errors.New("the list of sites was replaced")
 )
 
@@ -51,8 +51,8 @@ func (c *Client) startFirstRace() {
 }
 
 func (c *Client) newCandidate(site Site) candidate {
-	if c.config.DocumentID != "" {
-		return candidate{urls: site.URLs, nextIndex: protocol.SelectNodeIndex(c.config.DocumentID, len(site.URLs))}
+	if index := c.findDocumentNode(site); index >= 0 {
+		return candidate{urls: site.URLs, nextIndex: index}
 	}
 	return candidate{urls: site.URLs, nextIndex: rand.N(max(1, len(site.URLs)))}
 }
@@ -200,7 +200,8 @@ func (c *Client) learnSites(conn *connection) {
 	c.sites, conn.hello.Sites = sites, nil
 }
 
-// seekNearerSite replaces the current race with a slow one among the sites before the current one.
+// seekNearerSite replaces the current race with a slow one among the sites before the current one, and
+// the main document's node.
 func (c *Client) seekNearerSite() {
 	c.stopRace()
 	const maxNearerSites = 3
@@ -208,6 +209,7 @@ func (c *Client) seekNearerSite() {
 	for _, site := range c.sites[:min(max(0, c.findSite(c.connection)), maxNearerSites)] {
 		candidates = append(candidates, c.newCandidate(site))
 	}
+	candidates = append(candidates, c.listDocumentCandidates()...)
 	interval := c.config.ReturnInterval << min(max(0, c.unstableCount-1), maxReturnDoublings)
 	delay := drawProbeDelay(interval)
 	if !c.hasFailed {

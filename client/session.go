@@ -93,6 +93,7 @@ func (c *Client) Open(documentID string, options SessionOptions) (*Session, erro
 		return nil, ErrClosed
 	}
 	c.sessions[s] = struct{}{}
+	c.updateMainSession(s)
 	c.expediteReconnect()
 	s.sendOpen()
 	return s, nil

@@ -155,7 +155,9 @@ func (p *connectionPool) getSharedClient(site int) *client.Client {
 	index := p.sharedUses[site] % max(1, min(2*world.NodeCounts[site], maxSharedConnections/len(world.Sites)))
 	p.sharedUses[site]++
 	if index == len(p.shared[site]) {
-		p.shared[site] = append(p.shared[site], p.newConnection(world.DrawUser(p.random, site, 0), ""))
+		// An arbitrary main document keeps the client on one node, whichever documents it writes.
+		user, documentID := world.DrawUser(p.random, site, 0), strconv.Itoa(rand.Int())
+		p.shared[site] = append(p.shared[site], p.newConnection(user, documentID))
 	}
 	return p.shared[site][index].getClient()
 }

@@ -22,7 +22,7 @@ export interface ClientOptions {
   urls?: string[];
   /** The only sites to use, nearest first. Empty starts offline. */
   sites?: Site[];
-  /** The main document, if there is one. Within a site, the client prefers that document's node. */
+  /** Within a site, the client prefers this document's node. Default: the first that it edits. */
   documentId?: string;
   /** The longest delay before the client tries to return to a nearer site. Default: 30 s. */
   returnIntervalMs?: number;
@@ -59,6 +59,7 @@ export interface ReadOptions extends RequestOptions {
 /** One connection to the fabric, with failover, for any number of documents. */
 export class Client extends Emitter<ClientEvents> {
   private readonly context: SessionContext;
+  private readonly ranking: SiteRanking;
 
   /** Connects in the background. */
   constructor(options: ClientOptions) {
@@ -69,8 +70,8 @@ export class Client extends Emitter<ClientEvents> {
     if (!Array.isArray(urls) || (sites ? urls.length > 0 : urls.length === 0)) {
       throw new BivaneError("invalid_request", "expected either urls, a non-empty array, or sites");
     }
-    const ranking = new SiteRanking(urls.map(validation.normalizeUrl), documentId);
-    const connector = new Connector(ranking, returnIntervalMs, {
+    this.ranking = new SiteRanking(urls.map(validation.normalizeUrl), documentId);
+    const connector = new Connector(this.ranking, returnIntervalMs, {
       handleConnect: (connection) => this.emit("connect", getEndpoint(connection)),
       handleDisconnect: (error) => this.emit("disconnect", error),
       handleDialFailure: (error) => this.emit("warning", error),
@@ -88,7 +89,9 @@ export class Client extends Emitter<ClientEvents> {
   /** Opens a document, and creates it unless the session is read-only. No event is synchronous. */
   open(documentId: string, options: SessionOptions = {}): Session {
     this.context.connector.expediteReconnect();
-    return new Session(this.context, documentId, options);
+    const session = new Session(this.context, documentId, options);
+    if (!options.readOnly) this.ranking.documentId ??= documentId;
+    return session;
   }
 
   /** Reads one page, linearizably. More edits exist if the page ends before its `seq`. */

@@ -30,7 +30,8 @@ export function listAdvertisedSites(connection: Connection): protocol.Site[] {
 
 /**
  * Resolves with a connection to a nearer site: by measurement if the client has seeds, and by the
- * application's order otherwise. Rejects when `current` closes.
+ * application's order otherwise. Without one, the main document's node in the current site counts
+ * as nearer. Rejects when `current` closes.
  */
 export async function waitForNearerSite(
   current: Connection,
@@ -47,10 +48,21 @@ export async function waitForNearerSite(
   for (;;) {
     const fraction = MIN_DELAY_FRACTION + (1 - MIN_DELAY_FRACTION) * Math.random();
     await sleep(fraction * intervalMs, current.signal);
-    const nearer = await dialSite(current, ranking).catch(() => undefined);
+    const nearer =
+      (await dialSite(current, ranking).catch(() => undefined)) ??
+      (await dialDocumentNode(current, ranking).catch(() => undefined));
     if (nearer) return nearer;
     intervalMs = Math.min(2 * intervalMs || Infinity, maxIntervalMs);
   }
+}
+
+async function dialDocumentNode(
+  current: Connection,
+  ranking: SiteRanking,
+): Promise<Connection | undefined> {
+  const site = ranking.sites.find(({ name }) => name === current.hello.site);
+  const url = site && site.urls.length > 1 && ranking.findDocumentUrl(site);
+  return dialProbe(url && url !== current.url ? [url] : [], current, ranking);
 }
 
 async function dialPreferredSite(
@@ -62,6 +74,14 @@ async function dialPreferredSite(
     Math.min(ranking.findSiteIndex(current.url), MAX_PREFERRED_SITE_COUNT),
   );
   const urls = sites.flatMap((site) => ranking.selectUrl(site) ?? []);
+  return dialProbe(urls, current, ranking);
+}
+
+async function dialProbe(
+  urls: string[],
+  current: Connection,
+  ranking: SiteRanking,
+): Promise<Connection | undefined> {
   const options = { firstCount: 1, timeoutMs: PROBE_TIMEOUT_MS, signal: current.signal };
   return urls.length > 0 ? dialAnyNode(urls, ranking, options) : undefined;
 }

@@ -21,7 +21,7 @@ export class SiteRanking {
 
   constructor(
     public seedUrls: string[],
-    private readonly documentId?: string,
+    public documentId?: string,
   ) {}
 
   /** Returns the index in `sites` of the site with the node `url`, or -1. */
@@ -58,10 +58,14 @@ export class SiteRanking {
 
   /** Returns a node of `site` that has not failed recently: that of the document, or a random one. */
   selectUrl(site: Site): string | undefined {
-    const documentUrl =
-      this.documentId && site.urls[selectNodeIndex(this.documentId, site.urls.length)];
+    const documentUrl = this.findDocumentUrl(site);
     if (documentUrl && !this.hasFailed(documentUrl)) return documentUrl;
     return selectRandomUrl(site.urls.filter((url) => !this.hasFailed(url)));
+  }
+
+  /** Returns the node of `site` that routes the main document, if there is one. */
+  findDocumentUrl({ urls }: Site): string | undefined {
+    return this.documentId ? urls[selectNodeIndex(this.documentId, urls.length)] : undefined;
   }
 
   hasFailed(url: string): boolean {

@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { Backoff } from "../src/backoff.ts";
 import { BivaneError, Client } from "../src/index.ts";
+import { selectNodeIndex } from "../src/node-index.ts";
 import { SiteRanking } from "../src/sites.ts";
 import { createClient } from "./fixtures.ts";
 import { MockNode } from "./mock-node.ts";
@@ -24,6 +25,18 @@ test("reaches the nearest site from a distant seed by measurement, and closes it
   await expect
     .poll(() => [seed, middle, opposite, nearest].map(({ server }) => server.clients.size))
     .toEqual([0, 0, 0, 1]);
+});
+
+test("moves from the seed to the node of the document that it edits", async () => {
+  const nodes = await Promise.all([MockNode.start("paris"), MockNode.start("paris")]);
+  const urls = nodes.flatMap((node) => node.describeSite().urls);
+  for (const node of nodes) node.sites = [{ ...node.describeSite(), urls }];
+  const index = selectNodeIndex("document", urls.length);
+
+  const client = createClient({ urls: [urls[1 - index]!] });
+  client.open("document");
+  await expect.poll(() => nodes[index]!.opens).toMatchObject([{ documentId: "document" }]);
+  expect(client.endpoint?.url).toBe(urls[index]);
 });
 
 test("leaves a site that is isolated from a document, and names it with the route token", async () => {
