@@ -38,15 +38,23 @@ func (s *Split) confirmRead(request *wire.Read, reply func(*wire.Response), buil
 }
 
 func (s *Split) needsSnapshot(request *wire.Read) bool {
-	return request.After < s.state.SnapshotSeq && (request.Limit == nil || *request.Limit > 0)
+	return request.After < s.state.SnapshotSeq && s.getEditLimit(request) > 0
+}
+
+func (s *Split) getEditLimit(request *wire.Read) int {
+	switch {
+	case request.SkipOpaque && s.state.IsSnapshotOpaque:
+		return 0
+	case request.Limit != nil:
+		return min(maxPageEditCount, int(*request.Limit))
+	default:
+		return maxPageEditCount
+	}
 }
 
 func (s *Split) readPage(request *wire.Read, assembled *snapshotReader) *wire.Page {
 	page := &wire.Page{Seq: s.state.Seq, Epoch: s.log.Term(), Owner: s.site}
-	after, limit := request.After, maxPageEditCount
-	if request.Limit != nil {
-		limit = min(limit, int(*request.Limit))
-	}
+	after, limit := request.After, s.getEditLimit(request)
 	if s.needsSnapshot(request) {
 		page.Snapshot, after = s.readSnapshot(assembled), s.state.SnapshotSeq
 	}

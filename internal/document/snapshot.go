@@ -60,7 +60,7 @@ func (s *Split) compactState(state *wire.DocumentState, snapshot *wire.Snapshot)
 }
 
 func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
-	s.state.SnapshotIndex = index
+	s.state.SnapshotIndex, s.state.IsSnapshotOpaque = index, command.Snapshot.IsOpaque
 	firstNeededIndex := s.compactState(&s.state, command.Snapshot)
 	if len(command.PartIndexes) > 0 {
 		s.state.SnapshotBytes, firstNeededIndex = command.PartBytes, min(firstNeededIndex, command.PartIndexes[0])

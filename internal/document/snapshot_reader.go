@@ -26,6 +26,7 @@ type snapshotWaiter struct {
 
 func (s *Split) newSnapshotReader() *snapshotReader {
 	_, command := s.readCommand(s.state.SnapshotIndex)
+	command.Snapshot.IsOpaque = false
 	if len(command.PartIndexes) > 0 {
 		command.Snapshot.Data = make([]byte, 0, command.PartBytes)
 	}

@@ -142,3 +142,17 @@ func TestConcurrentReadsShareOneCopyOfALargeSnapshot(t *testing.T) {
 	require.Same(t, snapshots[0], snapshots[1])
 	readTwice(getFabric(owner).HandOver)
 }
+
+func TestReadSkipsOnlyAnOpaqueSnapshot(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a", "b", "c")
+	for index, size := range []int{10, 2 << 20, 10} {
+		expected := &wire.Snapshot{Seq: uint64(index + 1), Data: make([]byte, size)}
+		isOpaque := index < 2
+		c.startSnapshots(0, &wire.Snapshot{Seq: expected.Seq, Data: expected.Data, IsOpaque: isOpaque})()
+		page := c.submitRequest(3, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{SkipOpaque: true}}}).Page
+		require.Equal(t, isOpaque, page.Snapshot == nil)
+		require.Empty(t, page.Edits)
+		require.True(t, proto.Equal(expected, c.submitRead(3, 0).Page.Snapshot))
+	}
+}

@@ -314,7 +314,8 @@ type DocumentState struct {
 	// Epoch of the last edit.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Bytes of all edits up to snapshot_seq.
-	CompactedBytes uint64 `protobuf:"varint,7,opt,name=compacted_bytes,json=compactedBytes,proto3" json:"compacted_bytes,omitempty"`
+	CompactedBytes   uint64 `protobuf:"varint,7,opt,name=compacted_bytes,json=compactedBytes,proto3" json:"compacted_bytes,omitempty"`
+	IsSnapshotOpaque bool   `protobuf:"varint,14,opt,name=is_snapshot_opaque,json=isSnapshotOpaque,proto3" json:"is_snapshot_opaque,omitempty"`
 	// If bit n is set, no window is stored for a client whose ID hashes to n modulo 64.
 	AbsentClientMask uint64 `protobuf:"fixed64,8,opt,name=absent_client_mask,json=absentClientMask,proto3" json:"absent_client_mask,omitempty"`
 	// The last part that was restored, without its content.
@@ -400,6 +401,13 @@ func (x *DocumentState) GetCompactedBytes() uint64 {
 		return x.CompactedBytes
 	}
 	return 0
+}
+
+func (x *DocumentState) GetIsSnapshotOpaque() bool {
+	if x != nil {
+		return x.IsSnapshotOpaque
+	}
+	return false
 }
 
 func (x *DocumentState) GetAbsentClientMask() uint64 {
@@ -610,7 +618,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\fpart_indexes\x18\r \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18\x0e \x01(\x04R\tpartBytes\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xd1\x02\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xff\x02\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -620,6 +628,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytes\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fcompacted_bytes\x18\a \x01(\x04R\x0ecompactedBytes\x12,\n" +
+	"\x12is_snapshot_opaque\x18\x0e \x01(\bR\x10isSnapshotOpaque\x12,\n" +
 	"\x12absent_client_mask\x18\b \x01(\x06R\x10absentClientMask\x121\n" +
 	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"A\n" +
 	"\n" +

@@ -125,6 +125,7 @@ func (m *DocumentState) CloneVT() *DocumentState {
 	r.SnapshotBytes = m.SnapshotBytes
 	r.Epoch = m.Epoch
 	r.CompactedBytes = m.CompactedBytes
+	r.IsSnapshotOpaque = m.IsSnapshotOpaque
 	r.AbsentClientMask = m.AbsentClientMask
 	if rhs := m.Restore; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *Restore }); ok {
@@ -550,6 +551,16 @@ func (m *DocumentState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.IsSnapshotOpaque {
+		i--
+		if m.IsSnapshotOpaque {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.AbsentClientMask != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbsentClientMask))
@@ -949,6 +960,9 @@ func (m *DocumentState) SizeVT() (n int) {
 	}
 	if m.AbsentClientMask != 0 {
 		n += 9
+	}
+	if m.IsSnapshotOpaque {
+		n += 2
 	}
 	if m.Restore != nil {
 		if size, ok := interface{}(m.Restore).(interface {
@@ -1929,6 +1943,26 @@ func (m *DocumentState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AbsentClientMask = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSnapshotOpaque", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSnapshotOpaque = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)

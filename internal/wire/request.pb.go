@@ -575,7 +575,9 @@ type Read struct {
 	// If set, the sender also subscribes.
 	Subscribe *Interest `protobuf:"bytes,4,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
 	// The sender knows that later edits exist and needs only those, not the document's last seq.
-	IsCatchUp     bool `protobuf:"varint,15,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	IsCatchUp bool `protobuf:"varint,15,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	// The limit is 0 if the stored snapshot is opaque.
+	SkipOpaque    bool `protobuf:"varint,14,opt,name=skip_opaque,json=skipOpaque,proto3" json:"skip_opaque,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,11 +647,20 @@ func (x *Read) GetIsCatchUp() bool {
 	return false
 }
 
+func (x *Read) GetSkipOpaque() bool {
+	if x != nil {
+		return x.SkipOpaque
+	}
+	return false
+}
+
 // Snapshot is the application's replacement for the edits up to seq.
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// The gateway did not recognise data, so it will not check the next snapshot against it. Never set in a Page.
+	IsOpaque      bool `protobuf:"varint,3,opt,name=is_opaque,json=isOpaque,proto3" json:"is_opaque,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +707,13 @@ func (x *Snapshot) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Snapshot) GetIsOpaque() bool {
+	if x != nil {
+		return x.IsOpaque
+	}
+	return false
 }
 
 // Create creates the document if it does not exist.
@@ -2039,17 +2057,20 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
 	"\x05edits\x18\x03 \x03(\fR\x05edits\x12&\n" +
 	"\fexpected_seq\x18\x04 \x01(\x04H\x00R\vexpectedSeq\x88\x01\x01B\x0f\n" +
-	"\r_expected_seq\"\xb1\x01\n" +
+	"\r_expected_seq\"\xd2\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x16\n" +
 	"\x06create\x18\x03 \x01(\bR\x06create\x126\n" +
 	"\tsubscribe\x18\x04 \x01(\v2\x18.bivane.wire.v1.InterestR\tsubscribe\x12\x1e\n" +
-	"\vis_catch_up\x18\x0f \x01(\bR\tisCatchUpB\b\n" +
-	"\x06_limit\"0\n" +
+	"\vis_catch_up\x18\x0f \x01(\bR\tisCatchUp\x12\x1f\n" +
+	"\vskip_opaque\x18\x0e \x01(\bR\n" +
+	"skipOpaqueB\b\n" +
+	"\x06_limit\"M\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\b\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
+	"\tis_opaque\x18\x03 \x01(\bR\bisOpaque\"\b\n" +
 	"\x06Create\"\b\n" +
 	"\x06Delete\"\b\n" +
 	"\x06Locate\"\x1a\n" +

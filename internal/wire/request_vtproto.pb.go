@@ -201,6 +201,7 @@ func (m *Read) CloneVT() *Read {
 	r.Create = m.Create
 	r.Subscribe = m.Subscribe.CloneVT()
 	r.IsCatchUp = m.IsCatchUp
+	r.SkipOpaque = m.SkipOpaque
 	if rhs := m.Limit; rhs != nil {
 		tmpVal := *rhs
 		r.Limit = &tmpVal
@@ -222,6 +223,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	}
 	r := new(Snapshot)
 	r.Seq = m.Seq
+	r.IsOpaque = m.IsOpaque
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1131,6 +1133,16 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.SkipOpaque {
+		i--
+		if m.SkipOpaque {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Subscribe != nil {
 		size, err := m.Subscribe.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1193,6 +1205,16 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOpaque {
+		i--
+		if m.IsOpaque {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Data) > 0 {
 		i -= len(m.Data)
@@ -2663,6 +2685,9 @@ func (m *Read) SizeVT() (n int) {
 		l = m.Subscribe.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SkipOpaque {
+		n += 2
+	}
 	if m.IsCatchUp {
 		n += 2
 	}
@@ -2682,6 +2707,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsOpaque {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4145,6 +4173,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipOpaque", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipOpaque = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchUp", wireType)
@@ -4269,6 +4317,26 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				m.Data = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOpaque", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOpaque = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

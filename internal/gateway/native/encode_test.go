@@ -14,6 +14,9 @@ import (
 func describeFields(message protoreflect.MessageDescriptor) (description []any) {
 	for index := range message.Fields().Len() {
 		field := message.Fields().Get(index)
+		if field.FullName() == "bivane.wire.v1.Snapshot.is_opaque" {
+			continue // It is never set in a page.
+		}
 		description = append(description, field.Name(), field.Number(), field.Kind(), field.Cardinality())
 		if field.Message() != nil {
 			description = append(description, describeFields(field.Message()))

@@ -69,10 +69,12 @@ func (h *Handler) loadHistory(ctx context.Context, documentID string) (*history,
 // CheckSnapshot refuses an application's snapshot that lacks part of a Yjs document up to seq. A
 // Yjs document is one that starts with a Yjs v1 update that inserts something; any other is opaque.
 // Committed edits never change, so the result stays true until the snapshot is written.
+//
+// It sets snapshot.IsOpaque if the document will be opaque, so that the next check does not read the snapshot.
 func (h *Handler) CheckSnapshot(ctx context.Context, documentID string, snapshot *wire.Snapshot) *protocol.Error {
-	page, failure := h.readPage(ctx, documentID, &wire.Read{Limit: new(uint32(1))})
+	page, failure := h.readPage(ctx, documentID, &wire.Read{Limit: new(uint32(1)), SkipOpaque: true})
 	// The owner refuses a snapshot beyond the last seq, and ignores one before its own.
-	if failure != nil || snapshot.Seq > page.Seq || snapshot.Seq < page.Snapshot.GetSeq() || !startsWithInsertion(page) {
+	if failure != nil || snapshot.Seq > page.Seq || snapshot.Seq < page.Snapshot.GetSeq() {
 		return failure
 	}
 	if failure := h.admitHistoryRead(); failure != nil {
@@ -80,6 +82,10 @@ func (h *Handler) CheckSnapshot(ctx context.Context, documentID string, snapshot
 	}
 	defer func() { <-h.historyReads }()
 	update, err := yjs.ParseUpdate(snapshot.Data)
+	snapshot.IsOpaque = err != nil || !update.HasInsertions()
+	if !startsWithInsertion(page) {
+		return nil
+	}
 	if err != nil {
 		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the document holds Yjs updates, and the snapshot is an %v", err)
 	}
