@@ -156,7 +156,7 @@ func (p *connectionPool) getSharedClient(site int) *client.Client {
 	p.sharedUses[site]++
 	if index == len(p.shared[site]) {
 		// An arbitrary main document keeps the client on one node, whichever documents it writes.
-		user, documentID := world.DrawUser(p.random, site, 0), strconv.Itoa(rand.Int())
+		user, documentID := world.DrawUser(p.random, site, 0), fmt.Sprint(rand.Int())
 		p.shared[site] = append(p.shared[site], p.newConnection(user, documentID))
 	}
 	return p.shared[site][index].getClient()
