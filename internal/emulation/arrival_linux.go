@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxPollInterval bounds the lateness of a message that a client reads together with a later one.
+const maxPollInterval = time.Millisecond
+
 // enableArrivalTimes makes the kernel record when each segment reaches the socket. It fails only on a
 // closed socket.
 func enableArrivalTimes(socket syscall.RawConn) {

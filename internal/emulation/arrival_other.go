@@ -9,6 +9,9 @@ import (
 	"github.com/bivane/fabric/internal/nonblocking"
 )
 
+// maxPollInterval bounds the lateness of every message to a client.
+const maxPollInterval = 250 * time.Microsecond
+
 func enableArrivalTimes(syscall.RawConn) {}
 
 // readWithArrivalTime reads without blocking. Only Linux has arrival times for TCP, so the read counts as the arrival.

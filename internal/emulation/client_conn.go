@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bivane/fabric/internal/nonblocking"
 )
 
 const (
@@ -36,44 +41,72 @@ func DialClient(ctx context.Context, address string, path Path) (net.Conn, error
 	if err != nil {
 		return nil, err
 	}
-	c := &clientConn{}
-	c.initialize(socket)
-	c.incoming.route, c.outgoing.route = path, path
-	c.writeTimer = NewTimer(c.sendDueSegments)
+	defer socket.Close()
+	pollers, err := getClientPollers()
+	if err != nil {
+		return nil, err
+	}
+	c := &clientConn{poller: pollers[rand.N(len(pollers))], localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
+	c.incoming.route, c.outgoing.route, c.readStateChanged.L = path, path, &c.mutex
+	s := c.poller.scheduler
+	c.readTimer, c.deadlineTimer, c.writeTimer = s.newTimer(c.wakeReader), s.newTimer(c.wakeReader), s.newTimer(c.sendDueSegments)
+	if c.descriptor, err = duplicateDescriptor(socket); err != nil {
+		return nil, err
+	}
+	if err := c.poller.addConn(c, path.RTT); err != nil {
+		return nil, errors.Join(err, unix.Close(c.descriptor))
+	}
 	return c, nil
 }
 
-// clientConn also delays what it sends, because a node's client port is not emulated.
-type clientConn struct {
-	delayedConn
-	writeTimer *Timer
+// duplicateDescriptor returns a descriptor of socket that records arrival times and is not in Go's network poller.
+func duplicateDescriptor(socket *net.TCPConn) (duplicate int, err error) {
+	// Both calls fail only for a closed socket.
+	raw, _ := socket.SyscallConn()
+	enableArrivalTimes(raw)
+	_ = raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	return duplicate, os.NewSyscallError("fcntl", err)
+}
 
-	writeMutex    sync.Mutex
-	outgoing      delayQueue
-	writeDeadline time.Time
+// clientConn delays both directions, because a node's client port is not emulated.
+type clientConn struct {
+	poller *clientPoller
+	// descriptor is open until the end of the outgoing stream, which Close queues.
+	descriptor                           int
+	localAddress, remoteAddress          net.Addr
+	readTimer, deadlineTimer, writeTimer *Timer
+
+	mutex                       sync.Mutex
+	readStateChanged            sync.Cond
+	incoming, outgoing          delayQueue
+	readDeadline, writeDeadline time.Time
 	// lingerUntil is 0 until Close.
 	lingerUntil time.Duration
 }
 
+func (c *clientConn) LocalAddr() net.Addr { return c.localAddress }
+
+func (c *clientConn) RemoteAddr() net.Addr { return c.remoteAddress }
+
 func (c *clientConn) Write(data []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for written := 0; ; {
 		switch {
 		case c.lingerUntil != 0:
 			return written, net.ErrClosed
 		case written == len(data):
 			return written, nil
-		case !c.writeDeadline.IsZero() && time.Until(c.writeDeadline) <= 0:
+		case hasPassed(c.writeDeadline):
 			return written, os.ErrDeadlineExceeded
 		case c.outgoing.byteCount < windowBytes:
 			part := data[written:min(len(data), written+segmentBytes)]
 			c.enqueueSegment(bytes.Clone(part), nil)
 			written += len(part)
 		default:
-			c.writeMutex.Unlock()
+			c.mutex.Unlock()
 			time.Sleep(writeRetryDelay)
-			c.writeMutex.Lock()
+			c.mutex.Lock()
 		}
 	}
 }
@@ -85,24 +118,26 @@ func (c *clientConn) enqueueSegment(data []byte, err error) {
 }
 
 func (c *clientConn) sendDueSegments() {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	for {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.outgoing.segments) > 0 {
 		head := c.outgoing.peekDue()
 		if head != nil && head.err != nil || c.lingerUntil != 0 && getNow() > c.lingerUntil {
 			c.outgoing.segments = nil
-			// Close waits for the reader, which a timer callback must not do.
-			go c.Conn.Close()
+			_ = unix.Close(c.descriptor)
 			return
 		}
 		if head == nil {
 			c.outgoing.scheduleHead(c.writeTimer)
 			return
 		}
-		written := c.writeAvailable(head.data)
-		if written == 0 {
+		written, err := nonblocking.Write(uintptr(c.descriptor), head.data)
+		if errors.Is(err, unix.EAGAIN) {
 			c.writeTimer.Reset(writeRetryDelay)
 			return
+		}
+		if err != nil {
+			written = len(head.data) // Read reports the failure.
 		}
 		c.outgoing.consume(written)
 	}
@@ -110,19 +145,20 @@ func (c *clientConn) sendDueSegments() {
 
 // Close ends the stream after the bytes in flight.
 func (c *clientConn) Close() error {
-	c.stopReading()
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.lingerUntil == 0 {
 		c.lingerUntil = getNow() + lingerTimeout
+		c.poller.removeConn(c)
+		c.readStateChanged.Broadcast()
 		c.enqueueSegment(nil, net.ErrClosed)
 	}
 	return nil
 }
 
 func (c *clientConn) SetWriteDeadline(deadline time.Time) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.writeDeadline = deadline
 	return nil
 }

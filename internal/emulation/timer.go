@@ -11,8 +11,8 @@ import (
 	"github.com/bivane/fabric/internal/nonblocking"
 )
 
-// processorsPerScheduler spreads a load generator's delayed writes over several goroutines.
-const processorsPerScheduler = 4
+// processorsPerScheduler spreads a load generator's delayed reads and writes over several goroutines.
+const processorsPerScheduler = 2
 
 var (
 	processStart = time.Now()
@@ -75,7 +75,10 @@ type Timer struct {
 // NewTimer returns a stopped timer. callback shares a goroutine with other timers and must not block.
 func NewTimer(callback func()) *Timer {
 	schedulers := getSchedulers()
-	s := schedulers[timerCount.Add(1)%uint64(len(schedulers))]
+	return schedulers[timerCount.Add(1)%uint64(len(schedulers))].newTimer(callback)
+}
+
+func (s *scheduler) newTimer(callback func()) *Timer {
 	return &Timer{s, s.clock.NewTimer(func() { s.due = append(s.due, callback) })}
 }
 

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -91,6 +92,7 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(job); err != nil {
 		return fmt.Errorf("read the generator's job: %w", err)
 	}
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), job.Processors)) // The emulation sizes itself at the first dial.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	g, err := newGenerator(ctx, job)
