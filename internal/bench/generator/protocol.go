@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
@@ -92,7 +91,6 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(job); err != nil {
 		return fmt.Errorf("read the generator's job: %w", err)
 	}
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), job.Processors)) // The emulation sizes itself at the first dial.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	g, err := newGenerator(ctx, job)

@@ -29,8 +29,11 @@ const (
 	maxClusterConcurrency = 16384
 )
 
-// generatorEnvironment trades memory for fewer collections, and keeps idle threads from spinning.
-var generatorEnvironment = []string{"GOMAXPROCS=2", "GOGC=400"}
+// getGeneratorEnvironment trades memory for fewer collections, each of which stalls all of a generator's
+// clients, and keeps idle threads from spinning.
+func getGeneratorEnvironment(processorCount int) []string {
+	return []string{fmt.Sprint("GOMAXPROCS=", max(2, processorCount)), fmt.Sprint("GOGC=", 100*min(max(4, processorCount), 16))}
+}
 
 // generatorSet is the generator processes of one host.
 type generatorSet struct {
@@ -67,7 +70,7 @@ func (r *runner) startGenerators() error {
 	job.Concurrency = 1 + min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, maxClusterConcurrency/max(1, len(r.Hosts)))/job.Count
 	for job.Index = range job.Count {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
-		command.Env, command.Stderr = append(generatorEnvironment, os.Environ()...), os.Stderr
+		command.Env, command.Stderr = append(getGeneratorEnvironment(job.Processors), os.Environ()...), os.Stderr
 		if err := r.generators.startProcess(command, job); err != nil {
 			return fmt.Errorf("start a generator: %w", err)
 		}
