@@ -1,10 +1,12 @@
 /*
  * I8 during a reconfiguration from ABC to ABD. One replica is copied at any time and rolled back to
  * that copy at any later time. The properties are Raft's: one leader in a term, and every committed
- * entry in the log of every later leader.
+ * entry in the log of every later leader. In addition, a recovered replica supports no log that is
+ * behind an entry which was committed before its rollback.
  *
  * A request and its answer are one step. What a leader or a candidate remembers of the answers
- * outlives the rollback, as a message in flight would. A leads term 1.
+ * outlives the rollback, as a message in flight would, so no new term is needed for these properties.
+ * Either A leads term 1, or C, which the move removes, leads the last term.
  */
 #define REPLICAS 4
 #ifndef MAX_TERM
@@ -31,7 +33,8 @@
 typedef Disk { byte term; bool voted; byte applied; byte length; byte log[MAX_LENGTH + 1] }
 #define last_entry(replica) disks[replica].log[disks[replica].length]
 #define logged(replica) (last_entry(replica) % 4)
-#define position(replica) (last_entry(replica) / 4 * 8 + disks[replica].length)
+#define position_at(disk, index) (disk.log[index] / 4 * 8 + index)
+#define position(replica) position_at(disks[replica], disks[replica].length)
 
 Disk disks[REPLICAS];
 bool is_leader[REPLICAS];
@@ -43,6 +46,7 @@ mtype phase = BEFORE_ROLLBACK;
 byte victim = NOBODY;
 Disk copy;
 byte reported[REPLICAS], reporters, newest_committed, newest_pending, highest_term, minimum;
+byte committed_before_rollback;
 hidden byte cursor;
 hidden Disk empty_disk;
 
@@ -160,12 +164,23 @@ inline step_node(node) {
 #define is_exempt !contains(voters(disks[victim].applied), victim)
 #endif
 
-init {
-  d_step {
-    is_leader[0] = true; committed.term = 1;
-    for (cursor : 0 .. REPLICAS - 1) { disks[cursor].term = 1; disks[cursor].voted = true }
-    skip
+inline start_group(leader, first_term) {
+  for (cursor : 0 .. REPLICAS - 1) { disks[cursor].term = first_term; disks[cursor].voted = true }
+  is_leader[leader] = true; committed.term = first_term
+}
+
+/* A configuration that commits during the recovery may postdate the reports of all its voters. */
+inline raise_minimum_to_configuration() {
+  for (cursor : 1 .. committed.length) {
+    minimum = max(minimum, (committed.log[cursor - 1] % 4 < newest_committed) * position_at(committed, cursor))
   }
+}
+
+init {
+  if
+  :: d_step { start_group(2, MAX_TERM) }
+  :: d_step { start_group(0, 1) }
+  fi;
 end:
   do
   :: step_node(0)
@@ -176,6 +191,7 @@ end:
        copy_disk(disks[victim], copy); copy_disk(copy, empty_disk);
        is_leader[victim] = false; answered[victim] = 0;
        reporters = 1 << victim; newest_committed = disks[victim].applied; newest_pending = logged(victim);
+       committed_before_rollback = position_at(committed, committed.length);
        phase = RECOVERING }
   :: d_step { phase == RECOVERING && (has_reports || is_exempt) ->
 #ifndef WITHOUT_SPENT_VOTE
@@ -185,6 +201,11 @@ end:
          minimum = max(minimum, contains(voters(newest_committed), cursor) * reported[cursor]);
          reported[cursor] = 0
        }
+#ifndef WITHOUT_CONFIGURATION_MINIMUM
+       raise_minimum_to_configuration();
+#endif
+       assert(max(position(victim), minimum) >= committed_before_rollback);
+       committed_before_rollback = 0;
        reporters = 0; newest_committed = 0; newest_pending = 0; highest_term = 0;
        phase = RECOVERED }
   od
