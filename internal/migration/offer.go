@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/link"
+	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -26,6 +27,10 @@ type offer struct {
 // SendOffer tells owner that this node and companionCount others admit key if it is small. Under
 // load it sends nothing, and a move waits in the admission queue instead.
 func (m *Migrator) SendOffer(key string, owner *link.Peer, companionCount int) {
+	if replica := m.engine.Find(key); replica != nil && location.IsMoving(replica.Configuration()) {
+		// The handover has released the subscription, which is opening again.
+		return
+	}
 	if m.handler.CheckCapacity() != nil || !m.ingress.admitIfIdle(maxInlineBytes, maxOfferDebt) {
 		return
 	}

@@ -77,7 +77,7 @@ func (t *tracker) reviewOwner() {
 	localCost := p.scoreSite(entries, p.overlay.LocalSite())
 	target := p.chooseTarget(entries, candidates, localCost)
 	if target != nil && t.haveEditorsLeft(entries, *target, localCost) {
-		if !t.deferUntil(t.getReconnectDeadline(p.env.Clock.Now())) {
+		if !t.deferUntil(t.computeFollowTime(localCost - target.cost)) {
 			t.startMove(target.site, wire.MoveReason_MOVE_REASON_EDITORS_LEFT, localCost-target.cost)
 		}
 		return
@@ -154,6 +154,17 @@ func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, loca
 		return false
 	}
 	return !slices.ContainsFunc(entries, func(entry weightedSite) bool { return p.estimateGain(entry.Site, target.site) < -minFollowGain })
+}
+
+// computeFollowTime returns when an immediate move may start. A node that is short of CPU does not
+// start a move of little gain for a session that may be about to close.
+func (t *tracker) computeFollowTime(gain time.Duration) time.Duration {
+	clock := t.placer.env.Clock
+	followAt := t.getReconnectDeadline(clock.Now())
+	if gain < minDisplacedGain && clock.Backoff() > 0 {
+		return max(followAt, t.changedAt+reviewInterval)
+	}
+	return followAt
 }
 
 // canReturnTo reports whether site lost the document in the failover and has recovered since.

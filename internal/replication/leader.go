@@ -30,10 +30,16 @@ func (r *Replica) broadcastAppend(allowsEmpty bool) {
 	}
 }
 
+// replicatesTo reports whether the leader sends its log to recipient. A retired member needs none of
+// the next owner's entries, which saves that owner the dials to the old region.
+func (r *Replica) replicatesTo(recipient *contact) bool {
+	return recipient.progress != nil && recipient.replicaID != r.ID() && recipient.role != wire.Role_ROLE_RETIRED
+}
+
 // sendAppend sends the next entries that flow control allows, and reports whether it sent any.
 func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 	progress := recipient.progress
-	if progress == nil || recipient.replicaID == r.ID() || progress.IsPaused() {
+	if !r.replicatesTo(recipient) || progress.IsPaused() {
 		return false
 	}
 	if progress.Next <= r.log.truncated.Index {

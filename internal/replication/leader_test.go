@@ -59,6 +59,23 @@ func TestJointConfigurationNeedsAMajorityOfEachHalf(t *testing.T) {
 	}
 }
 
+func TestRetiredMemberReceivesNoAppendOrHeartbeat(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.ProposeConfiguration(func(next *wire.Configuration) {
+		next.Members, next.NextReplicaId = append(next.Members, newMember(4, wire.Role_ROLE_RETIRED)), 5
+	}, nil)
+	f.syncDisk()
+	f.receiveAcknowledgement(2, f.log.last.Index)
+	f.endTurn()
+	f.Propose([]byte("command"))
+	f.sendHeartbeat()
+	recipients := map[uint64]bool{}
+	for _, message := range f.endTurn() {
+		recipients[message.To] = true
+	}
+	require.Equal(t, map[uint64]bool{2: true, 3: true}, recipients)
+}
+
 func TestVotersChangeOnlyThroughAJointConfiguration(t *testing.T) {
 	f := newOwnerFixture(t)
 	require.Panics(t, func() {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/bivane/fabric/internal/link"
+	"github.com/bivane/fabric/internal/wire"
 )
 
 const (
@@ -93,7 +94,7 @@ func (r *Replica) sendHeartbeat() {
 
 // sendHeartbeatTo is sendHeartbeat for one member, so that trouble on one link loads no other.
 func (r *Replica) sendHeartbeatTo(recipient *contact) {
-	if r.leadership == nil || recipient.progress == nil || recipient.replicaID == r.ID() {
+	if r.leadership == nil || !r.replicatesTo(recipient) {
 		return
 	}
 	r.monitor()
@@ -138,7 +139,7 @@ func (e *Engine) retransmit() {
 // still waits for a member.
 func (r *Replica) checkProgress() (isWaiting bool) {
 	for _, member := range r.contacts {
-		if !member.isMember {
+		if !member.isMember || member.role == wire.Role_ROLE_RETIRED {
 			continue
 		}
 		if member.isReachable() && (member.progress.Match < r.log.last.Index || len(r.leadership.sentReads) > 0) {
