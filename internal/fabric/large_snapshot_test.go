@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -155,4 +156,26 @@ func TestReadSkipsOnlyAnOpaqueSnapshot(t *testing.T) {
 		require.Empty(t, page.Edits)
 		require.True(t, proto.Equal(expected, c.submitRead(3, 0).Page.Snapshot))
 	}
+}
+
+func TestReadReturnsTheSnapshotThatReplacedOneAtTheSameSeq(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	writeSnapshot := func(content string) {
+		snapshot := &wire.Snapshot{Seq: 1, Data: bytes.Repeat([]byte(content), 200_000)}
+		require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}).Error)
+	}
+	writeSnapshot("a")
+	node := c.getSiteNodes(5)[0]
+	for index := range 200 {
+		c.AfterFunc(time.Duration(index)*farRTT/2, func() {
+			node.Do(func() {
+				getFabric(node).Service().Submit(documentID, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}, func(*wire.Response) {})
+			})
+		})
+	}
+	c.RunFor(2 * time.Second)
+	writeSnapshot("b")
+	c.RunFor(2 * time.Second)
+	require.Equal(t, "b", string(c.submitRead(5, 0).Page.Snapshot.Data[:1]))
 }

@@ -171,3 +171,26 @@ func TestDistantSiteReattachesWhileEditsArrive(t *testing.T) {
 	require.Equal(t, 1, readCount)
 	require.Equal(t, map[string]string{"near": "3"}, distant.states)
 }
+
+func TestReleaseForAnEarlierBootDoesNotDetachAFeed(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 200 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint(downtime), func(t *testing.T) {
+			c := newCluster(t)
+			near := c.openWithPresence(0, "near", "1")
+			for range 200 { // Each open raises Manager.interestVersion.
+				c.openSession(5, service.OpenOptions{})
+			}
+			for _, node := range c.getSiteNodes(5) {
+				node.CutPower()
+			}
+			c.RunFor(downtime)
+			for _, node := range c.getSiteNodes(5) {
+				node.Start()
+			}
+			distant := c.openWithPresence(5, "distant", "2")
+			c.RunFor(15 * time.Second)
+			require.Equal(t, map[string]string{"near": "1"}, distant.states)
+			require.Equal(t, map[string]string{"distant": "2"}, near.states)
+		})
+	}
+}

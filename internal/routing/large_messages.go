@@ -14,11 +14,21 @@ const backlogPollInterval = 10 * time.Millisecond
 // readBatch lets the concurrent reads of a route share one transfer of a large snapshot. The owner
 // still confirms each of them, so each is linearizable (I3).
 type readBatch struct {
-	id       uint64
-	snapshot *wire.Snapshot
+	id         uint64
+	snapshot   *wire.Snapshot
+	snapshotID snapshotID
 }
 
-type sentSnapshot struct{ readBatchID, seq uint64 }
+type snapshotID struct{ epoch, index uint64 }
+
+type sentSnapshot struct {
+	readBatchID uint64
+	snapshotID
+}
+
+func getSnapshotID(response *wire.Response) snapshotID {
+	return snapshotID{response.Page.GetEpoch(), response.SnapshotIndex}
+}
 
 // IsBacklogged reports whether a request of sizeBytes must wait until the link to peer has drained.
 // An overflow would discard every queued request, and the retries would overflow it again.
@@ -53,10 +63,10 @@ func LimitBacklog(peer *link.Peer, response *wire.Response) *wire.Response {
 // reducePage omits a large snapshot that the sender already gets, and applies LimitBacklog.
 func (a *arrival) reducePage(response *wire.Response) *wire.Response {
 	page := response.Page
-	sent := sentSnapshot{a.request.ReadBatchId, page.GetSnapshot().GetSeq()}
+	sent := sentSnapshot{a.request.ReadBatchId, getSnapshotID(response)}
 	isShared := sent.readBatchID != 0 && len(page.GetSnapshot().GetData()) > largeSnapshotBytes
 	if isShared && a.router.sentSnapshots[a.from] == sent {
-		page.Snapshot, response.RepeatsSnapshot = &wire.Snapshot{Seq: sent.seq}, true
+		page.Snapshot, response.RepeatsSnapshot = &wire.Snapshot{Seq: page.Snapshot.Seq}, true
 	}
 	if response = LimitBacklog(a.from, response); isShared && response.Error == nil {
 		a.router.sentSnapshots[a.from] = sent
@@ -77,8 +87,8 @@ func (t *route) completePage(response *wire.Response) bool {
 	switch {
 	case snapshot == nil:
 	case !response.RepeatsSnapshot:
-		t.reads.snapshot = snapshot
-	case t.reads.snapshot.GetSeq() == snapshot.Seq:
+		t.reads.snapshot, t.reads.snapshotID = snapshot, getSnapshotID(response)
+	case t.reads.snapshotID == getSnapshotID(response):
 		response.Page.Snapshot, response.RepeatsSnapshot = t.reads.snapshot, false
 	default:
 		return false

@@ -112,6 +112,9 @@ func (f *feed) clearUpstream() {
 
 // handleRelease ends the subscriptions up to version. A later read has subscribed anew.
 func (f *feed) handleRelease(from *link.Peer, version uint64) {
+	if version > f.manager.interestVersion {
+		return
+	}
 	f.releasedVersion = max(f.releasedVersion, version)
 	if f.upstream == from && version >= f.attachedVersion {
 		f.detach()

@@ -19,7 +19,12 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
-const siteRetryDelay = 10 * time.Millisecond
+const (
+	siteRetryDelay = 10 * time.Millisecond
+	// Interest versions count up from the top versionBits of the random boot ID, so a release for an
+	// earlier boot is below every version of this one, or above all so far.
+	versionBits = 48
+)
 
 // Handler connects sessions to the rest of the node.
 type Handler interface {
@@ -49,7 +54,7 @@ type Manager struct {
 // NewManager returns a manager without sessions.
 func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overlay, router *routing.Router, handler Handler) *Manager {
 	return &Manager{
-		env: env, links: links, overlay: ring, router: router, handler: handler,
+		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, attachments: env.Clock.NewPacer(attachmentsPerMillisecond),
 	}
 }

@@ -1357,6 +1357,8 @@ type Response struct {
 	IsCutOff bool `protobuf:"varint,40,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
 	// The page's snapshot has no data, because the answer to another read of the batch had it.
 	RepeatsSnapshot bool `protobuf:"varint,41,opt,name=repeats_snapshot,json=repeatsSnapshot,proto3" json:"repeats_snapshot,omitempty"`
+	// For Read: log index of the current snapshot. Its seq does not identify it, because it may be replaced.
+	SnapshotIndex uint64 `protobuf:"varint,42,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// For ShardList.
 	Listing *ShardListing `protobuf:"bytes,50,opt,name=listing,proto3" json:"listing,omitempty"`
 	// For Backup.
@@ -1485,6 +1487,13 @@ func (x *Response) GetRepeatsSnapshot() bool {
 		return x.RepeatsSnapshot
 	}
 	return false
+}
+
+func (x *Response) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
 }
 
 func (x *Response) GetListing() *ShardListing {
@@ -2106,7 +2115,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xac\x05\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xd3\x05\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -2127,7 +2136,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"registered\x12\x1c\n" +
 	"\n" +
 	"is_cut_off\x18( \x01(\bR\bisCutOff\x12)\n" +
-	"\x10repeats_snapshot\x18) \x01(\bR\x0frepeatsSnapshot\x126\n" +
+	"\x10repeats_snapshot\x18) \x01(\bR\x0frepeatsSnapshot\x12%\n" +
+	"\x0esnapshot_index\x18* \x01(\x04R\rsnapshotIndex\x126\n" +
 	"\alisting\x182 \x01(\v2\x1c.bivane.wire.v1.ShardListingR\alisting\x127\n" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\"\x81\x01\n" +

@@ -504,6 +504,7 @@ func (m *Response) CloneVT() *Response {
 	r.Registered = m.Registered.CloneVT()
 	r.IsCutOff = m.IsCutOff
 	r.RepeatsSnapshot = m.RepeatsSnapshot
+	r.SnapshotIndex = m.SnapshotIndex
 	r.Listing = m.Listing.CloneVT()
 	r.MoreClients = m.MoreClients
 	if rhs := m.Acks; rhs != nil {
@@ -1878,6 +1879,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.SnapshotIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RepeatsSnapshot {
 		i--
 		if m.RepeatsSnapshot {
@@ -2972,6 +2980,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.RepeatsSnapshot {
 		n += 3
+	}
+	if m.SnapshotIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotIndex))
 	}
 	if m.Listing != nil {
 		l = m.Listing.SizeVT()
@@ -6007,6 +6018,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RepeatsSnapshot = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotIndex", wireType)
+			}
+			m.SnapshotIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Listing", wireType)
