@@ -2,6 +2,7 @@ package host
 
 import (
 	"container/heap"
+	"math"
 	"time"
 )
 
@@ -10,7 +11,9 @@ const (
 	idleLag        = 2 * time.Millisecond
 	maxLagSample   = 100 * time.Millisecond
 	lagSampleCount = 16
-	lagLifetime    = time.Second
+	// stallPeriod is the time constant of Clock.meanStall.
+	stallPeriod = time.Second
+	lagLifetime = time.Second
 )
 
 // Clock is a monotonic clock with timers. It moves only when the event loop sets it.
@@ -21,6 +24,9 @@ type Clock struct {
 	sequence  uint64
 	// lag is a moving average of how late timers run.
 	lag, laggedAt time.Duration
+	// meanStall is the lateness beyond idleLag at laggedAt, averaged over time and not over turns: a
+	// long stall delays more events than a short one.
+	meanStall time.Duration
 }
 
 // NewClock returns a clock at time 0, which corresponds to wallStart.
@@ -43,7 +49,9 @@ func (c *Clock) SetNow(now time.Duration) { c.now = max(c.now, now) }
 // RunTimers runs every timer that is due, in deadline order and then in scheduling order.
 func (c *Clock) RunTimers() {
 	if len(c.timers) > 0 && c.timers[0].deadline < c.now {
-		c.lag += (min(c.now-c.timers[0].deadline, maxLagSample) - c.lag) / lagSampleCount
+		sample := min(c.now-c.timers[0].deadline, maxLagSample)
+		c.lag += (sample - c.lag) / lagSampleCount
+		c.meanStall = c.getMeanStall() + max(0, sample-idleLag)*sample/stallPeriod
 		c.laggedAt = c.now
 	}
 	for len(c.timers) > 0 && c.timers[0].deadline <= c.now {
@@ -58,6 +66,17 @@ func (c *Clock) Backoff() time.Duration {
 		return 0
 	}
 	return 4 * max(0, c.lag-idleLag)
+}
+
+// BackgroundPause returns how long work that no request waits for pauses after each step. It grows
+// with the square of the delay that edits suffer, so it is 1 ms at a delay of 1 ms and 25 ms at 5 ms.
+func (c *Clock) BackgroundPause() time.Duration {
+	stall := c.getMeanStall()
+	return stall * stall / time.Millisecond
+}
+
+func (c *Clock) getMeanStall() time.Duration {
+	return time.Duration(float64(c.meanStall) * math.Exp(float64(c.laggedAt-c.now)/float64(stallPeriod)))
 }
 
 // NextDeadline returns the earliest deadline, or false if no timer is pending.

@@ -9,9 +9,8 @@ type Pacer struct {
 	clock               *Clock
 	timer               *Timer
 	stepsPerMillisecond int
-	// backoffShare of Clock.Backoff lengthens each millisecond.
-	backoffShare float64
-	steps        []func()
+	getPause            func() time.Duration
+	steps               []func()
 	// stepCount steps have run since sliceStart.
 	sliceStart time.Duration
 	stepCount  int
@@ -19,15 +18,16 @@ type Pacer struct {
 
 // NewPacer returns an idle pacer. Its caller bounds the number of queued steps.
 func (c *Clock) NewPacer(stepsPerMillisecond int) *Pacer {
-	p := &Pacer{clock: c, stepsPerMillisecond: stepsPerMillisecond, backoffShare: 0.25}
+	p := &Pacer{clock: c, stepsPerMillisecond: stepsPerMillisecond, getPause: func() time.Duration { return c.Backoff() / 4 }}
 	p.timer = c.NewTimer(p.runSteps)
 	return p
 }
 
-// NewBackgroundPacer is NewPacer for steps that no request waits for, which slow down more.
-func (c *Clock) NewBackgroundPacer(stepsPerMillisecond int) *Pacer {
+// NewBackgroundPacer is NewPacer for steps that no edit waits for. Clock.BackgroundPause lengthens
+// each millisecond, by maxPause at most.
+func (c *Clock) NewBackgroundPacer(stepsPerMillisecond int, maxPause time.Duration) *Pacer {
 	p := c.NewPacer(stepsPerMillisecond)
-	p.backoffShare = 2
+	p.getPause = func() time.Duration { return min(c.BackgroundPause(), maxPause) }
 	return p
 }
 
@@ -40,7 +40,7 @@ func (p *Pacer) Add(step func()) {
 }
 
 func (p *Pacer) runSteps() {
-	sliceDuration := time.Millisecond + time.Duration(p.backoffShare*float64(p.clock.Backoff()))
+	sliceDuration := time.Millisecond + p.getPause()
 	if p.clock.now >= p.sliceStart+sliceDuration {
 		p.sliceStart, p.stepCount = p.clock.now, 0
 	}

@@ -30,8 +30,8 @@ const (
 	maxRepairCount   = 128
 	minStartInterval = 500 * time.Microsecond
 	maxStartBurst    = 2 * time.Millisecond
-	// backoffsPerRepair is about the CPU time of a repair on all its nodes, in milliseconds.
-	backoffsPerRepair = 3
+	// maxPause keeps repair going on a node that is always short of CPU.
+	maxPause = 40 * time.Millisecond
 )
 
 // Dependencies are the parts of the node that repair uses.
@@ -73,7 +73,7 @@ func New(dependencies Dependencies) *Repairer {
 	r.closed.sweep = r.Engine.NewSweep(maxRepairCount, &r.closed)
 	r.census = censusSweep{repairer: r}
 	r.census.sweep = r.Engine.NewSweep(1, &r.census)
-	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1)}
+	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1, maxPause)}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
 	r.HandleMembershipChange()
 	return r
@@ -163,7 +163,7 @@ func (r *Repairer) startQueued() {
 		r.queue[0], r.queue = nil, r.queue[1:]
 		delete(r.isQueued, replica)
 		if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
-			r.nextStartAt = max(r.nextStartAt, clock.Now()-maxStartBurst) + minStartInterval + backoffsPerRepair*clock.Backoff()
+			r.nextStartAt = max(r.nextStartAt, clock.Now()-maxStartBurst) + minStartInterval + min(clock.BackgroundPause(), maxPause)
 			r.startRepair(replica)
 		} else {
 			r.HandleOwnerChange(replica)
