@@ -165,7 +165,11 @@ func (f *feed) reattach() {
 }
 
 // HandleRoute moves the site's subscription when record shows that its owner has been replaced.
+// A new record also shows that the document is in use, so its queued sessions open.
 func (m *Manager) HandleRoute(key string, record *wire.Record) {
+	if gatewayFeed := m.feeds[feedID{key, wire.Tier_TIER_GATEWAY}]; gatewayFeed != nil && gatewayFeed.upstream == nil {
+		m.env.Clock.AfterFunc(0, gatewayFeed.startQueuedSessions)
+	}
 	if siteFeed := m.feeds[feedID{key, wire.Tier_TIER_SITE}]; siteFeed != nil &&
 		siteFeed.upstream != nil && record.Epoch > siteFeed.upstreamEpoch {
 		siteFeed.detach()

@@ -47,6 +47,7 @@ type Manager struct {
 	linkCounts      link.WatchCounts
 	interestVersion uint64
 	attachments     *host.Pacer
+	resumptions     *host.Pacer
 	presenceVersion uint64
 	sessionCount    int
 }
@@ -56,6 +57,7 @@ func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overla
 	return &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, attachments: env.Clock.NewPacer(attachmentsPerMillisecond),
+		resumptions: env.Clock.NewBackgroundPacer(1, time.Millisecond),
 	}
 }
 

@@ -24,6 +24,8 @@ type session struct {
 	// isReading is set from the start of a read until the next one may start.
 	isReading                    bool
 	isOpened, isPaused, isClosed bool
+	// isQueued is set while the open waits in Manager.resumptions.
+	isQueued bool
 }
 
 // Open implements service.Service.
@@ -38,13 +40,35 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 		gatewayFeed.editorCount++
 	}
 	m.sessionCount++
+	if len(options.RouteToken) > 0 && gatewayFeed.upstream == nil {
+		// A failed site's clients all reconnect at once, and each open may need an election. Few of
+		// them are typing, so the others wait.
+		opened.isQueued = true
+		m.resumptions.Add(opened.startQueued)
+	}
 	opened.catchUp()
 	return opened
 }
 
+// startQueued starts the open of a queued session, and those of its document's other sessions.
+func (s *session) startQueued() {
+	if s.isQueued {
+		s.feed.startQueuedSessions()
+	}
+}
+
+func (f *feed) startQueuedSessions() {
+	for _, queued := range slices.Clone(f.sessions) {
+		if queued.isQueued {
+			queued.isQueued = false
+			queued.catchUp()
+		}
+	}
+}
+
 // catchUp starts the read that opens the session or that fetches what it has missed.
 func (s *session) catchUp() {
-	if s.isClosed || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.head.Seq {
+	if s.isClosed || s.isQueued || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.head.Seq {
 		return
 	}
 	s.isReading = true
@@ -132,7 +156,10 @@ func (s *session) handleError(failure *wire.Error) {
 }
 
 // Append implements service.Session.
-func (s *session) Append(edits *wire.Append, done func(*wire.Response)) { s.appends.add(edits, done) }
+func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
+	s.startQueued()
+	s.appends.add(edits, done)
+}
 
 // SetPresence implements service.Session.
 func (s *session) SetPresence(data []byte) {
