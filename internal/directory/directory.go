@@ -50,7 +50,7 @@ func (d *Directory) FindRegistered(key string) *wire.Record {
 	if replica == nil {
 		return nil
 	}
-	return replica.StateMachine().(*Shard).FindRecord(key)
+	return replica.StateMachine().(*Shard).FindHint(key)
 }
 
 // ReadHomeShard reads the registered record of key, linearizably. It is nil if there is none. For

@@ -3,6 +3,7 @@
 package directory
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/bivane/fabric/internal/disk"
@@ -57,6 +58,28 @@ func (s *Shard) FindRecord(key string) *wire.Record {
 	return disk.Decode[wire.Record](stored)
 }
 
+// FindHint is FindRecord with the updates that are not applied yet. Their own groups have committed
+// them, so a follower answers lookups with them and needs no notice of the shard's commit.
+func (s *Shard) FindHint(key string) *wire.Record {
+	const maxCommandCount = 16
+	record := s.FindRecord(key)
+	s.replica.ScanUnappliedCommands(maxCommandCount, func(entry *wire.Entry) {
+		if !bytes.Contains(entry.Data, []byte(key)) {
+			return
+		}
+		for _, update := range disk.Decode[wire.ShardCommand](entry.Data).Updates {
+			if update.Key == key && isUpdateOf(update.Record, record) {
+				record = update.Record
+			}
+		}
+	})
+	return record
+}
+
+func isUpdateOf(record, registered *wire.Record) bool {
+	return isSameGroup(record, registered) && location.IsNewer(record, registered)
+}
+
 // Read replies with the registered record of key, linearizably. It is for the owner only.
 func (s *Shard) Read(key string, reply func(*wire.Response)) {
 	s.replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{Registered: s.FindRecord(key)} })
@@ -91,8 +114,12 @@ func (s *Shard) Write(command *wire.ShardCommand, reply func(*wire.Response)) {
 // Flush implements replication.StateMachine.
 func (s *Shard) Flush() {
 	for s.proposedCount < len(s.proposals) {
+		command := s.proposals[s.proposedCount].command
 		s.proposedCount++
-		s.replica.Propose(disk.Encode(s.proposals[s.proposedCount-1].command))
+		s.replica.Propose(disk.Encode(command))
+		if command.Create != nil {
+			s.replica.AnnounceCommit()
+		}
 	}
 }
 
@@ -114,8 +141,7 @@ func (s *Shard) Apply(entry *wire.Entry) {
 
 func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Record) {
 	for _, update := range command.Updates {
-		known := s.FindRecord(update.Key)
-		if known.GetConfiguration().GetGroupId() == update.Record.Configuration.GroupId && location.IsNewer(update.Record, known) {
+		if isUpdateOf(update.Record, s.FindRecord(update.Key)) {
 			s.replica.Values().Set(recordPrefix+update.Key, disk.Encode(update.Record))
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -148,9 +147,11 @@ func (r *Replica) commitAcknowledged() bool {
 	return r.state.Commit > previous
 }
 
+// AnnounceCommit makes the followers learn at once of the commit of the last proposed entry.
+func (r *Replica) AnnounceCommit() { r.leadership.announcedIndex = r.log.last.Index }
+
 // announcesCommits reports whether followers must learn of a commit at once. Otherwise the next append
-// carries the commit index, which halves the messages of an edit. The followers of a home shard need
-// it, because they answer lookups.
+// carries the commit index, which halves the messages of an edit.
 func (r *Replica) announcesCommits() bool {
-	return r.log.applied.Index < r.leadership.announcedIndex || r.isMoving || location.IsShardKey(r.key)
+	return r.log.applied.Index < r.leadership.announcedIndex || r.isMoving
 }

@@ -126,6 +126,15 @@ func (r *Replica) ScanCommands(start uint64, visit func(*wire.Entry) bool) {
 	})
 }
 
+// ScanUnappliedCommands visits the last commands, at most maxCount, that may not have committed.
+func (r *Replica) ScanUnappliedCommands(maxCount int, visit func(*wire.Entry)) {
+	for _, entry := range r.log.unapplied[max(0, len(r.log.unapplied)-maxCount):] {
+		if isCommand(entry) {
+			visit(entry)
+		}
+	}
+}
+
 // LimitReplay writes a checkpoint if a load would apply entryCount entries again.
 func (r *Replica) LimitReplay(entryCount uint64) {
 	if r.log.applied.Index-r.state.CheckpointIndex >= entryCount {
