@@ -135,6 +135,9 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 func (r *Recovery) EndPass() {
 	r.findings.expireEntries()
 	r.current = comparisons{}
+	if r.engine.Statistics().RecoveringReplicas == 0 {
+		r.sweep.DelayNextPass()
+	}
 	if r.isRetryDue || r.engine.Statistics().RecoveringReplicas > 0 {
 		r.sweep.RequestPass(r.retryDelay)
 		r.retryDelay = min(2*r.retryDelay, maxRetryDelay)

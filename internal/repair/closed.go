@@ -12,10 +12,10 @@ const (
 	sweepRetryDelay = 3 * time.Second
 	// rankDelay is how much longer each replica waits than the one ranked before it.
 	rankDelay = 20 * time.Second
-	// queuePollInterval is how often a visit checks whether the repair queue has room again.
-	queuePollInterval = 20 * time.Millisecond
-	// drainInterval paces the requests of a draining node, which do not wait for an answer.
-	drainInterval = 250 * time.Millisecond
+	// pollInterval is how often a visit checks whether its wait has ended.
+	pollInterval = 25 * time.Millisecond
+	// replacementTimeout is how long a draining node waits for one replacement before it asks for the next.
+	replacementTimeout = 3 * time.Second
 )
 
 // closedSweep finds the groups that need an owner although no request asks for one.
@@ -35,6 +35,7 @@ func (c *closedSweep) StartPass() { c.isRetryDue = false }
 
 // EndPass implements replication.SweepHandler.
 func (c *closedSweep) EndPass() {
+	c.sweep.DelayNextPass()
 	if c.isRetryDue {
 		c.sweep.RequestPass(sweepRetryDelay)
 	}
@@ -50,9 +51,13 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 		done()
 	case r.isDraining():
 		c.requestReplacement(key, state)
-		r.Env.Clock.AfterFunc(drainInterval+maxRepairCount*r.Env.Clock.Backoff(), done)
+		clock := r.Env.Clock
+		deadline, pause := clock.Now()+replacementTimeout, maxRepairCount*min(clock.BackgroundPause(), maxPause)
+		clock.AfterFunc(pause, func() {
+			c.waitUntil(func() bool { return r.Engine.FindState(key) == nil || clock.Now() >= deadline }, done)
+		})
 	case hasOwnDuties(state) || downDuration >= closedRepairDelay+time.Duration(rank)*rankDelay:
-		c.electOwner(key, func() { c.awaitQueueRoom(done) })
+		c.electOwner(key, func() { c.waitUntil(func() bool { return len(r.queue) < maxRepairCount }, done) })
 	default:
 		done()
 	}
@@ -89,13 +94,13 @@ func (c *closedSweep) electOwner(key string, done func()) {
 	}
 }
 
-// awaitQueueRoom keeps the sweep from loading groups faster than they are repaired.
-func (c *closedSweep) awaitQueueRoom(done func()) {
-	if len(c.repairer.queue) < maxRepairCount {
+// waitUntil keeps the sweep from loading groups faster than they are repaired.
+func (c *closedSweep) waitUntil(condition func() bool, done func()) {
+	if condition() {
 		done()
 		return
 	}
-	c.repairer.Env.Clock.AfterFunc(queuePollInterval, func() { c.awaitQueueRoom(done) })
+	c.repairer.Env.Clock.AfterFunc(pollInterval, func() { c.waitUntil(condition, done) })
 }
 
 func (c *closedSweep) requestReplacement(key string, state *wire.ReplicaState) {

@@ -128,6 +128,7 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 		r.reviewTimer.RunWithin(reviewInterval)
 	default:
 		r.isQueued[replica] = true
+		replica.Pin()
 		r.queue = append(r.queue, replica)
 		r.queueTimer.RunWithin(0)
 	}
@@ -162,6 +163,7 @@ func (r *Repairer) startQueued() {
 		replica := r.queue[0]
 		r.queue[0], r.queue = nil, r.queue[1:]
 		delete(r.isQueued, replica)
+		replica.Unpin()
 		if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
 			r.nextStartAt = max(r.nextStartAt, clock.Now()-maxStartBurst) + minStartInterval + min(clock.BackgroundPause(), maxPause)
 			r.startRepair(replica)

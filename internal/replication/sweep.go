@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// sweepSliceSize replicas take well under a millisecond of one turn.
-	sweepSliceSize = 64
-	sweepPause     = time.Millisecond
+	// sweepSliceSize replicas take about a millisecond of one turn.
+	sweepSliceSize = 128
+	sweepPause     = 500 * time.Microsecond
+	// passDelayPerReplica is about 20 times the CPU time of reading one replica's metadata.
+	passDelayPerReplica = 100 * time.Microsecond
 )
 
 // SweepHandler is the work of a Sweep.
@@ -33,6 +35,7 @@ type Sweep struct {
 	activeCount           int
 	isRunning, isScanned  bool
 	isRepeatDue           bool
+	earliestStartAt       time.Duration
 }
 
 // NewSweep returns an idle sweep that has about concurrency unfinished visits at most.
@@ -45,7 +48,16 @@ func (e *Engine) NewSweep(concurrency int, handler SweepHandler) *Sweep {
 // RequestPass starts a pass within delay, or when the running pass has ended if that is later.
 func (s *Sweep) RequestPass(delay time.Duration) { s.startTimer.RunWithin(delay) }
 
+// DelayNextPass keeps repeated passes to a small share of the CPU, however many replicas are stored.
+func (s *Sweep) DelayNextPass() {
+	s.earliestStartAt = s.engine.now() + time.Duration(s.engine.statistics.StoredReplicas)*passDelayPerReplica
+}
+
 func (s *Sweep) startPass() {
+	if delay := s.earliestStartAt - s.engine.now(); delay > 0 {
+		s.RequestPass(delay)
+		return
+	}
 	if s.isRepeatDue = s.isRunning; s.isRunning {
 		return
 	}
