@@ -2,29 +2,53 @@ package node
 
 import (
 	"math/bits"
+	"os"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"sync/atomic"
+
+	"github.com/bivane/fabric/internal/storage"
 )
 
-// maxIdleAllocationBytes is what an idle node allocates in a maintenanceInterval at most.
-const maxIdleAllocationBytes = 1 << 20
+const (
+	// garbagePercent halves the collector's CPU time, for a heap of three times the live objects.
+	garbagePercent = 200
+	// An idle node stays within these in a maintenanceInterval.
+	maxIdleAllocationBytes = 1 << 20
+	maxIdleSyncCount       = 5
+	// minReleaseBytes is the runtime's resident memory below which a release is not worth a collection.
+	minReleaseBytes = 24 << 20
+)
+
+// configureCollector leaves a value that the operator has set in GOGC.
+func configureCollector() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
+	}
+}
 
 // idleMemoryReleaser returns the memory of a past load to the operating system. An idle runtime
-// collects only every two minutes, and then keeps twice its live heap.
+// collects only every two minutes, and then keeps a multiple of its live heap.
 type idleMemoryReleaser struct {
+	// syncCount counts the syncs of the current interval. It is safe for concurrent use.
+	syncCount         atomic.Int64
 	allocatedBytes    uint64
 	idleIntervalCount uint
 }
 
 // releaseIfIdle runs once per maintenanceInterval. It repeats the release with doubling delays,
 // because closed splits are unloaded some time after the load ends.
-func (r *idleMemoryReleaser) releaseIfIdle() {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+func (r *idleMemoryReleaser) releaseIfIdle(store *storage.Store) {
+	samples := []runtimemetrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
 	runtimemetrics.Read(samples)
-	previousBytes := r.allocatedBytes
-	if r.allocatedBytes = samples[0].Value.Uint64(); r.allocatedBytes-previousBytes > maxIdleAllocationBytes {
+	intervalBytes, residentBytes := samples[0].Value.Uint64()-r.allocatedBytes, samples[1].Value.Uint64()-samples[2].Value.Uint64()
+	r.allocatedBytes += intervalBytes
+	if r.syncCount.Swap(0) > maxIdleSyncCount || intervalBytes > maxIdleAllocationBytes {
 		r.idleIntervalCount = 0
-	} else if r.idleIntervalCount++; r.idleIntervalCount > 2 && bits.OnesCount(r.idleIntervalCount) == 1 {
+	} else if r.idleIntervalCount++; bits.OnesCount(r.idleIntervalCount) == 1 && residentBytes > minReleaseBytes {
+		store.ReleaseCache()
 		debug.FreeOSMemory()
 	}
 }

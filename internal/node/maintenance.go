@@ -16,7 +16,6 @@ func (n *node) runMaintenance(ctx context.Context) {
 	reloadRequests := make(chan os.Signal, 1)
 	signal.Notify(reloadRequests, syscall.SIGHUP)
 	ticks := time.Tick(maintenanceInterval)
-	var memory idleMemoryReleaser
 	for {
 		n.checkDiskSpace()
 		n.loop.Post(n.updateWallTime)
@@ -26,7 +25,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 		case <-reloadRequests:
 			n.reloadSecrets()
 		case <-ticks:
-			memory.releaseIfIdle()
+			n.idleMemory.releaseIfIdle(n.store)
 			if n.secrets.haveFilesChanged() {
 				n.reloadSecrets()
 			}

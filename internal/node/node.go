@@ -40,14 +40,15 @@ type node struct {
 	emulator  *emulation.Emulator
 	ownership *ownershipLog
 
-	loop      *eventloop.Loop
-	turn      socket.Turn
-	store     *storage.Store
-	transport *transport.Transport
-	env       *host.Environment
-	fabric    *fabric.Fabric
-	gateway   *gateway.Gateway
-	state     publishedState
+	loop       *eventloop.Loop
+	turn       socket.Turn
+	store      *storage.Store
+	idleMemory idleMemoryReleaser
+	transport  *transport.Transport
+	env        *host.Environment
+	fabric     *fabric.Fabric
+	gateway    *gateway.Gateway
+	state      publishedState
 
 	peerListener              net.Listener
 	clientServer, adminServer *httpServer
@@ -60,6 +61,7 @@ type node struct {
 // end, because Run leaves its sockets and files open. If the error wraps storage.ErrDiskFull, a new
 // process waits for free space and serves again.
 func Run(ctx context.Context, config *config.Config, logger *slog.Logger) error {
+	configureCollector()
 	n := &node{config: config, logger: logger, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
 	stopped := make(chan error, 1)
 	// A store operation that fails never returns, so this goroutine only waits for the outcome.

@@ -61,6 +61,7 @@ func (n *node) handleSync(syncID uint64, duration time.Duration) {
 	n.loop.PostUrgent(func() { n.env.Disk.HandleSynced(syncID) })
 	if duration > 0 {
 		n.metrics.recordSync(duration)
+		n.idleMemory.syncCount.Add(1)
 	}
 }
 

@@ -1,9 +1,6 @@
 package routing
 
 import (
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"github.com/bivane/fabric/internal/disk"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -17,24 +14,20 @@ const (
 type cache struct {
 	// shards has at most one record for each home shard, so it needs no eviction.
 	shards map[string]*wire.Record
-	routes *simplelru.LRU[string, *wire.Record]
-	// hints holds the records that owners pushed here. Few are ever read, so they stay encoded.
-	hints *simplelru.LRU[string, []byte]
+	routes *recordCache
+	// hints holds the records that owners pushed here.
+	hints *recordCache
 }
 
 func newCache() *cache {
-	// NewLRU fails only for a capacity that is not positive.
-	routes, _ := simplelru.NewLRU[string, *wire.Record](routeCapacity, nil)
-	hints, _ := simplelru.NewLRU[string, []byte](hintCapacity, nil)
-	return &cache{shards: map[string]*wire.Record{}, routes: routes, hints: hints}
+	return &cache{shards: map[string]*wire.Record{}, routes: newRecordCache(routeCapacity), hints: newRecordCache(hintCapacity)}
 }
 
 func (c *cache) findRoute(key string) *wire.Record {
 	if location.IsShardKey(key) {
 		return c.shards[key]
 	}
-	record, _ := c.routes.Get(key)
-	return record
+	return c.routes.findRecord(key)
 }
 
 func (c *cache) addRoute(key string, record *wire.Record) (isNew bool) {
@@ -44,21 +37,15 @@ func (c *cache) addRoute(key string, record *wire.Record) (isNew bool) {
 	if location.IsShardKey(key) {
 		c.shards[key] = record
 	} else {
-		c.routes.Add(key, record)
+		c.routes.setRecord(key, record)
 	}
 	return true
 }
 
-func (c *cache) findHint(key string) *wire.Record {
-	encoded, found := c.hints.Get(key)
-	if !found {
-		return nil
-	}
-	return disk.Decode[wire.Record](encoded)
-}
+func (c *cache) findHint(key string) *wire.Record { return c.hints.findRecord(key) }
 
 func (c *cache) addHint(key string, record *wire.Record) {
 	if location.IsNewer(record, c.findHint(key)) {
-		c.hints.Add(key, disk.Encode(record))
+		c.hints.setRecord(key, record)
 	}
 }

@@ -49,11 +49,12 @@ func BenchmarkReadAfterRangeDeletion(b *testing.B) {
 	}
 }
 
-// BenchmarkLoadReplica reads what loading a random replica does: its state, a value, and its log's empty tail.
+// BenchmarkLoadReplica reads what loading a random replica after a restart does:
+// its state, a value, and its log's empty tail.
 func BenchmarkLoadReplica(b *testing.B) {
 	const entryCount = 20
-	store, random := openDirectory(b, b.TempDir()), rand.New(rand.NewPCG(1, 1))
-	defer store.close()
+	directory, random := b.TempDir(), rand.New(rand.NewPCG(1, 1))
+	store := openDirectory(b, directory)
 	makeValueKey := func(replica uint64) []byte { return append(makeEntryKey(replica, 0)[:9], "vstate"...) }
 	for index := range uint64(entryCount * benchmarkReplicaCount) {
 		// Each replica is edited in four periods.
@@ -63,7 +64,10 @@ func BenchmarkLoadReplica(b *testing.B) {
 		store.Set(fmt.Append(nil, "m/documents/", replica), append(makeRandomBytes(40), make([]byte, 200)...))
 		store.Commit(0)
 	}
-	for store.commitAndSync(); store.Metrics().Compact.NumInProgress > 0; {
+	store.close()
+	store = openDirectory(b, directory)
+	defer store.close()
+	for store.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
 	for index := 0; b.Loop(); index++ {

@@ -50,7 +50,6 @@ func buildOptions(config Config, fail failureHandler) *pebble.Options {
 		Comparer: newComparer(),
 		// A newer Pebble format cannot be read by older builds, so it needs a new disk.FormatVersion.
 		FormatMajorVersion:         pebble.FormatValueSeparation,
-		CacheSize:                  config.CacheBytes,
 		DisableWAL:                 true,
 		MemTableSize:               pebbleMemtableBytes,
 		BytesPerSync:               writebackBytes,
@@ -71,6 +70,7 @@ func buildOptions(config Config, fail failureHandler) *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].BlockSize = 8 << 10
+	options.Levels[0].IndexBlockSize = 32 << 10
 	options.Experimental.FileCacheShards = 1
 	// An excise hides a deleted range of a table but leaves its bytes in the file.
 	options.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }

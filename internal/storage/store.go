@@ -42,6 +42,7 @@ type Config struct {
 type Store struct {
 	reader
 	db      *pebble.DB
+	cache   *pebble.Cache
 	live    *liveView
 	log     *logWriter
 	flusher *flusher
@@ -73,13 +74,16 @@ func Open(config Config) (*Store, error) {
 	}
 	fail := newFailureHandler(config)
 	options := buildOptions(config, fail)
+	options.Cache = pebble.NewCache(config.CacheBytes)
+	// Pebble holds its own reference.
+	defer options.Cache.Unref()
 	db, err := pebble.Open(config.Directory, options)
 	if err != nil {
 		return nil, describeFailure(config.Directory, err)
 	}
 	live := &liveView{db: db}
 	s := &Store{
-		reader: reader{base: live, fail: fail}, db: db, live: live, log: newLogWriter(config, fail),
+		reader: reader{base: live, fail: fail}, db: db, cache: options.Cache, live: live, log: newLogWriter(config, fail),
 		flusher:       newFlusher(db, options, config.Directory),
 		memtableLimit: int(min(memtableCacheRatio*config.CacheBytes, maxMemtableBytes)),
 	}
@@ -163,6 +167,13 @@ func (s *Store) NewSnapshot() host.Snapshot {
 	memtables := slices.Clone(s.memtables)
 	memtables[0] = s.active.copyCommitted()
 	return &snapshot{reader{memtables: memtables, base: pinnedView{iterator}, fail: s.fail}, iterator}
+}
+
+// ReleaseCache empties the block cache and frees its memory. It is safe for concurrent use.
+func (s *Store) ReleaseCache() {
+	cancelReservation := s.cache.Reserve(int(s.cache.MaxSize()))
+	cancelReservation()
+	trimCacheHeap()
 }
 
 // Metrics returns Pebble's metrics. It is safe for concurrent use.
