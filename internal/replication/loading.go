@@ -32,6 +32,7 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	if state.Record.Epoch == state.Term && state.Record.OwnerId != state.ReplicaId {
 		replica.election.leaderID = state.Record.OwnerId
 	}
+	replica.log.unapplied = append(replica.inlineEntries[:0], replica.log.unapplied...)
 	replica.updateContacts()
 	replica.machine = e.handler.NewStateMachine(replica)
 	replica.processReady()

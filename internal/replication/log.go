@@ -56,7 +56,10 @@ func (l *replicaLog) append(entries []*wire.Entry, buffer []byte) {
 		pair := disk.AppendEncoded(key, entry)
 		l.store.Set(key, pair[len(key):])
 	}
-	l.unapplied = append(l.unapplied[:entries[0].Index-l.applied.Index-1], entries...)
+	previous := l.unapplied
+	if l.unapplied = append(previous[:entries[0].Index-l.applied.Index-1], entries...); len(l.unapplied) > cap(previous) {
+		clear(previous) // An inline array would keep its entries alive.
+	}
 	l.last = Position{lastEntry.Term, lastEntry.Index}
 }
 

@@ -10,6 +10,8 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
+const inlineContactCount = 3
+
 // Replica is a loaded replica. After it is unloaded it is never the owner again.
 type Replica struct {
 	engine *Engine
@@ -46,6 +48,11 @@ type Replica struct {
 	isUnloaded    bool
 	// uncheckpointedBytes is the size of the commands applied since the last checkpoint.
 	uncheckpointedBytes int
+
+	// These back log.unapplied and the first contacts, because an edit costs mostly cache misses.
+	inlineEntries         [2]*wire.Entry
+	inlineContactPointers [inlineContactCount]*contact
+	inlineContacts        [inlineContactCount]contact
 }
 
 // contact is a member of the group, or a sender that a newer configuration must have added.
@@ -182,11 +189,16 @@ func (r *Replica) findContact(replicaID uint64) *contact {
 func (r *Replica) updateContacts() {
 	r.configuredAt = r.engine.now()
 	configuration := r.Configuration()
-	contacts := make([]*contact, 0, len(configuration.Members))
-	for _, member := range configuration.Members {
+	contacts := make([]*contact, 0, inlineContactCount)
+	for index, member := range configuration.Members {
 		known := r.findContact(member.ReplicaId)
 		if known == nil {
-			known = &contact{replicaID: member.ReplicaId, peer: r.engine.links.GetPeer(member.Node), needsState: r.IsOwner()}
+			if r.contacts == nil && index < inlineContactCount {
+				known = &r.inlineContacts[index]
+			} else {
+				known = &contact{}
+			}
+			*known = contact{replicaID: member.ReplicaId, peer: r.engine.links.GetPeer(member.Node), needsState: r.IsOwner()}
 		}
 		// A node repeats its request while it drains, so one that is no longer draining is kept.
 		known.isDraining = known.isDraining && location.IsMoving(configuration)
@@ -201,7 +213,8 @@ func (r *Replica) updateContacts() {
 			contacts = append(contacts, known)
 		}
 	}
-	r.contacts, r.groupID, r.isMoving = contacts, configuration.GroupId, location.IsMoving(configuration)
+	r.contacts = append(r.inlineContactPointers[:0], contacts...)
+	r.groupID, r.isMoving = configuration.GroupId, location.IsMoving(configuration)
 }
 
 func (r *Replica) hasQuorum(counts func(*contact) bool) bool {

@@ -28,6 +28,8 @@ type feed struct {
 	head *wire.Page
 	// presence is nil until the feed sees any.
 	presence *feedPresence
+	// inlineHead backs head, which every edit reads.
+	inlineHead wire.Page
 }
 
 type subscriber struct {
@@ -181,7 +183,7 @@ func (f *feed) publish(page *wire.Page) {
 
 func (f *feed) advanceHead(page *wire.Page) bool {
 	if f.head == nil {
-		f.head = &wire.Page{}
+		f.head = &f.inlineHead
 	}
 	hasAdvanced := page.Seq > f.head.Seq || page.Epoch > f.head.Epoch
 	f.head.Seq = max(f.head.Seq, page.Seq)
