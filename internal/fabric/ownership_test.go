@@ -139,3 +139,18 @@ func TestRequestKeepsItsDeadlineWhenTheRoutingNodeFails(t *testing.T) {
 	c.RunFor(service.RequestTimeout + 100*time.Millisecond)
 	require.True(t, failure.IsRetryable())
 }
+
+func TestDeletionWaitsForAMoveInProgress(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	owner := c.listHolders()[0]
+	move := &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(4)}}}
+	owner.Do(func() { getFabric(owner).Service().Submit(documentID, move, func(*wire.Response) {}) })
+	require.True(t, c.RunUntil(time.Second, func() bool { return getFabric(owner).Statistics().Migration.ActiveMoves == 1 }))
+
+	startedAt := c.Now()
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}).Error)
+	require.Less(t, c.Now()-startedAt, 8*farRTT)
+	require.EqualValues(t, 1, getFabric(owner).Statistics().Migration.CompletedMoves)
+	require.True(t, c.RunUntil(10*time.Second, func() bool { return len(c.listHolders()) == 0 }))
+}

@@ -35,36 +35,46 @@ func (w wiring) HandleApply(replica *replication.Replica, entry *wire.Entry) {
 
 // HandleOwnershipStart implements replication.Handler.
 func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wire.Record) {
-	cause := CauseReopened
-	switch {
-	case previous.Epoch == 1:
-		cause = CauseCreated
-	case previous.OwnerId == replica.ID():
-	case replica.Configuration().TargetOwnerId == replica.ID():
-		cause = CauseMove
-	default:
-		cause = CauseFailover
+	cause, previousSite := findOwnershipCause(replica, previous), location.Owner(previous).Site
+	if cause == CauseFailover {
 		w.failoverCount++
 	}
 	if observe := w.config.Observer.OnOwnership; observe != nil {
-		observe(replica.Key(), replica.Record(), cause, location.Owner(previous).Site)
+		observe(replica.Key(), replica.Record(), cause, previousSite)
 	}
 	if location.IsShardKey(replica.Key()) {
 		// Its voters are far apart, so an election would add much to each creation.
 		replica.Pin()
 		w.repairer.HandleShardOwnership()
-		return
+	} else {
+		w.startDocumentOwnership(replica, cause, previousSite)
 	}
+}
+
+func findOwnershipCause(replica *replication.Replica, previous *wire.Record) string {
+	switch {
+	case previous.Epoch == 1:
+		return CauseCreated
+	case previous.OwnerId == replica.ID():
+		return CauseReopened
+	case replica.Configuration().TargetOwnerId == replica.ID():
+		return CauseMove
+	default:
+		return CauseFailover
+	}
+}
+
+func (w wiring) startDocumentOwnership(replica *replication.Replica, cause, previousSite string) {
 	if replica.IsPublished() {
 		w.router.PushRecord(replica.Key(), replica.Record())
 	}
-	if fromSite := location.Owner(previous).Site; fromSite != w.env.Self.Site && cause != CauseCreated {
-		w.operations.RecordOwnerChange(location.DocumentID(replica.Key()), fromSite, cause == CauseFailover)
+	if previousSite != w.env.Self.Site && cause != CauseCreated {
+		w.operations.RecordOwnerChange(location.DocumentID(replica.Key()), previousSite, cause == CauseFailover)
 		if cause == CauseMove {
 			w.moveCount++
 		}
 	}
-	w.placer.HandleOwnershipStart(replica, location.Owner(previous).Site, cause == CauseMove, cause == CauseFailover)
+	w.placer.HandleOwnershipStart(replica, previousSite, cause == CauseMove, cause == CauseFailover)
 }
 
 // HandleOwnershipStop implements replication.Handler.

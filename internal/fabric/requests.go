@@ -2,7 +2,6 @@ package fabric
 
 import (
 	"errors"
-	"time"
 
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/document"
@@ -12,11 +11,6 @@ import (
 	"github.com/bivane/fabric/internal/replication"
 	"github.com/bivane/fabric/internal/routing"
 	"github.com/bivane/fabric/internal/wire"
-)
-
-const (
-	busyPollInterval = 20 * time.Millisecond
-	maxBusyPollCount = 50
 )
 
 // ServeRequest implements routing.Handler.
@@ -55,16 +49,15 @@ func (w wiring) serveDocument(
 		split.Restore(operation.Restore, reply)
 	case *wire.Request_Create:
 		replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{} })
-	case *wire.Request_Locate:
-		w.locateGroup(replica, w.placer.DescribeReason(replica), split.ContentBytes(), reply)
-	case *wire.Request_Move:
-		if operation.Move.Site == w.env.Self.Site {
-			w.locateGroup(replica, w.placer.DescribeReason(replica), split.ContentBytes(), reply)
+	case *wire.Request_Locate, *wire.Request_Move:
+		if move := request.GetMove(); move != nil && move.Site != w.env.Self.Site {
+			// A redirect during another move would make the router resend every pending request of the document.
+			w.migrator.AwaitMoveEnd(replica, func() { w.moveDocument(replica, move.Site, reply) })
 		} else {
-			w.awaitMoveEnd(replica, maxBusyPollCount, func() { w.moveDocument(replica, operation.Move.Site, reply) })
+			w.locateGroup(replica, w.placer.DescribeReason(replica), split.ContentBytes(), reply)
 		}
 	case *wire.Request_Delete:
-		w.awaitMoveEnd(replica, maxBusyPollCount, func() { w.deleteDocument(replica, reply) })
+		w.migrator.AwaitMoveEnd(replica, func() { w.deleteDocument(replica, reply) })
 	default:
 		reply(newUnknownOperation())
 	}
@@ -95,16 +88,6 @@ func (w wiring) locateGroup(replica *replication.Replica, reason string, sizeByt
 			Location: &wire.Location{Record: replica.Record(), Path: []string{w.env.Self.Site}, Reason: reason, SizeBytes: sizeBytes},
 		}
 	})
-}
-
-// awaitMoveEnd holds a request while a move is in progress. A redirect would make its router send
-// every pending request of the document again.
-func (w wiring) awaitMoveEnd(replica *replication.Replica, pollCount int, done func()) {
-	if pollCount == 0 || !replica.IsOwner() || replica.Configuration().Deleted || w.migrator.CanMove(replica) {
-		done()
-		return
-	}
-	w.env.Clock.AfterFunc(busyPollInterval, func() { w.awaitMoveEnd(replica, pollCount-1, done) })
 }
 
 // moveDocument redirects after a move, so that the new owner answers the repeated request.

@@ -75,6 +75,8 @@ type Migrator struct {
 	handler Handler
 
 	moves map[*replication.Replica]*move
+	// waiters holds a timer for each caller of AwaitMoveEnd.
+	waiters map[*replication.Replica][]*host.Timer
 	// outbound holds the running transfers of each owned group.
 	outbound        map[*replication.Replica][]*sender
 	inbound         map[uint64]*receiver
@@ -100,6 +102,7 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 	return &Migrator{
 		offers: offers, env: env, links: links, engine: engine, handler: handler,
 		moves: map[*replication.Replica]*move{}, outbound: map[*replication.Replica][]*sender{}, inbound: map[uint64]*receiver{},
+		waiters: map[*replication.Replica][]*host.Timer{},
 		ingress: newAdmission(env.Clock, bytesPerSecond, env.Disk.SyncDuration),
 		egress:  newAdmission(env.Clock, bytesPerSecond, env.Disk.SyncDuration),
 	}
@@ -166,6 +169,7 @@ func (m *Migrator) HandleOwnershipStop(replica *replication.Replica) {
 
 // endMove reports cause unless the move is decided.
 func (m *Migrator) endMove(replica *replication.Replica, cause error) {
+	m.wakeWaiters(replica)
 	ended := m.moves[replica]
 	if ended == nil {
 		return

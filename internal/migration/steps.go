@@ -14,6 +14,7 @@ const formerOwnerCount = 4
 // HandleOwnerChange starts the transfers that members need, and takes the next step of a move.
 func (m *Migrator) HandleOwnerChange(replica *replication.Replica) {
 	m.UpdateTransfers(replica)
+	m.wakeWaiters(replica)
 	configuration, own := replica.Configuration(), m.moves[replica]
 	if own != nil {
 		own.reviewTimer.RunWithin(reviewInterval)
