@@ -34,6 +34,9 @@ type ManifestNode struct {
 func publishManifest(cluster *launcher.Cluster, demoURL, directory string, output io.Writer) error {
 	manifest, path := Manifest{DemoURL: demoURL}, filepath.Join(directory, ManifestFileName)
 	for _, node := range cluster.Nodes() {
+		if node.IsRemoved() {
+			continue
+		}
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{
 			Site: node.Site, Name: node.Name, FailureDomain: node.FailureDomain, PID: node.PID(),
 			ClientURL: node.ClientURL, AdminURL: node.AdminURL, DataDirectory: node.DataDirectory, Argv: node.Argv(),

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -23,8 +24,9 @@ type Node struct {
 	DataDirectory, LogFile    string
 	IsLocal                   bool
 
-	cluster *Cluster
-	host    string
+	cluster   *Cluster
+	host      string
+	isRemoved atomic.Bool
 
 	mutex sync.Mutex
 	// process is the last one that was started, or nil.

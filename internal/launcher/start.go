@@ -32,7 +32,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := c.startInStages(ctx); err != nil {
 		return err
 	}
-	if first := c.nodes[0]; first.IsLocal {
+	if err := c.stopRemovedNodes(ctx); err != nil {
+		return err
+	}
+	localNodes = slices.DeleteFunc(localNodes, (*Node).IsRemoved)
+	if first := c.nodes[0]; first.IsLocal && !slices.ContainsFunc(c.nodes, (*Node).IsRemoved) {
 		// The home shards are placed on the nodes that have joined by then.
 		if err := forEach(ctx, c.nodes, maxConcurrentRequests, (*Node).waitJoined); err != nil {
 			return err
@@ -87,6 +91,7 @@ func (n *Node) startAndWait(ctx context.Context) error {
 		if err == nil && statistics.PID != n.PID() {
 			return fmt.Errorf("process %d answers at %s", statistics.PID, n.AdminURL)
 		}
+		n.cluster.recordRemovals(statistics)
 		return err
 	})
 }
@@ -94,7 +99,7 @@ func (n *Node) startAndWait(ctx context.Context) error {
 func (n *Node) waitJoined(ctx context.Context) error {
 	return n.poll(ctx, "join", func(ctx context.Context) error {
 		statistics, err := n.GetStatistics(ctx)
-		if err == nil && !statistics.IsJoined {
+		if err == nil && !statistics.IsJoined && !n.IsRemoved() {
 			return errors.New("it has not found its ring neighbours and nearest sites")
 		}
 		return err

@@ -3,11 +3,9 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/pprof"
 	"os"
-	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/auth"
@@ -17,12 +15,8 @@ import (
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/node/adminapi"
 	"github.com/bivane/fabric/internal/node/eventloop"
-	"github.com/bivane/fabric/internal/wire"
 	"github.com/bivane/fabric/web/console"
 )
-
-// maxHealthyTurnDuration is how long a turn may run before the node asks to be restarted.
-const maxHealthyTurnDuration = 30 * time.Second
 
 func (n *node) startAdminServer(context.Context) error {
 	n.state.readinessRefusal.Store(refusalStarting)
@@ -32,18 +26,15 @@ func (n *node) startAdminServer(context.Context) error {
 	protected.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	protected.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	protected.Handle("POST "+admin.PathInitialize, n.serveJSON(n.initializeCluster))
-	protected.Handle("GET "+admin.PathStatistics, n.serveJSON(n.getStatistics))
-	protected.HandleFunc("POST "+admin.PathMaintenanceCall, n.serveMaintenanceCall)
-	adminapi.Register(protected, n.loop, n.findRunningFabric)
+	protected.Handle("/", n.newFabricHandler())
 	if n.emulator != nil {
 		protected.HandleFunc("POST "+admin.PathReloadFaults, n.serveFaultReload)
 	}
 
 	// Probes need no token: load balancers have none, and the replies reveal only the node's health.
 	public := http.NewServeMux()
-	public.HandleFunc("GET "+admin.PathHealth, n.serveHealth)
-	public.HandleFunc("GET "+admin.PathReady, n.serveReadiness)
+	public.Handle("GET "+admin.PathHealth, serveProbe(n.checkHealth))
+	public.Handle("GET "+admin.PathReady, serveProbe(n.checkReadiness))
 	public.Handle("GET /metrics", requireToken(n.secrets.verifier.AuthorizeMonitoring, n.newMetricsHandler()))
 	public.Handle("/", requireToken(n.secrets.verifier.AuthorizeCluster, protected))
 	console.Register(public)
@@ -74,13 +65,24 @@ func requireToken(authorize func(token string) *protocol.Error, next http.Handle
 	})
 }
 
-// serveJSON adapts an endpoint that uses the event loop.
-func (n *node) serveJSON(endpoint func(*http.Request) (any, error)) http.Handler {
+// newFabricHandler serves the endpoints that use the event loop, and refuses them until it runs.
+func (n *node) newFabricHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+admin.PathInitialize, serveJSON(n.initializeCluster))
+	mux.Handle("GET "+admin.PathStatistics, serveJSON(n.getStatistics))
+	mux.HandleFunc("POST "+admin.PathMaintenanceCall, n.serveMaintenanceCall)
+	adminapi.Register(mux, n.loop, n.findRunningFabric)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if refusal := n.state.readinessRefusal.Load(); !n.state.hasStarted() {
 			problem.Write(w, problem.FromWire(refusal))
 			return
 		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func serveJSON(endpoint func(*http.Request) (any, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		result, err := endpoint(r)
 		if err != nil {
 			problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "%v", err))
@@ -89,29 +91,6 @@ func (n *node) serveJSON(endpoint func(*http.Request) (any, error)) http.Handler
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(result)
 	})
-}
-
-func (n *node) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	if duration := n.turn.Duration(); duration > maxHealthyTurnDuration {
-		problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "the event loop has been blocked for %v", duration.Round(time.Second)))
-		return
-	}
-	fmt.Fprintln(w, "ok")
-}
-
-func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
-	refusal := n.state.readinessRefusal.Load()
-	if n.isStopping.Load() {
-		refusal = refusalStopping
-	}
-	if reason, _ := n.state.peerRefusal.Load().(string); refusal != nil && reason != "" {
-		refusal = wire.NewError(refusal.Code, "another node refuses this one: %s", reason)
-	}
-	if refusal != nil {
-		problem.Write(w, problem.FromWire(refusal))
-		return
-	}
-	n.serveHealth(w, r)
 }
 
 func (n *node) serveFaultReload(w http.ResponseWriter, _ *http.Request) {
@@ -137,9 +116,10 @@ func (n *node) initializeCluster(r *http.Request) (any, error) {
 
 func (n *node) getStatistics(r *http.Request) (any, error) {
 	statistics, err := eventloop.Get(r.Context(), n.loop, func() admin.Statistics {
-		links, ring := n.fabric.Links().Statistics(), n.fabric.Overlay()
+		links, ring, cluster := n.fabric.Links().Statistics(), n.fabric.Overlay(), n.fabric.Membership().State()
 		return admin.Statistics{
 			Node: n.self.Name, PID: os.Getpid(), BootID: n.env.BootID, IsJoined: ring.IsJoined(), Coordinate: ring.Coordinate(),
+			RemovedSites: cluster.LostSites, RemovedNodes: cluster.LostNodes,
 			InterSiteBytes: links.InterSiteBytes, MaintenanceBytes: links.MaintenanceBytes,
 		}
 	})

@@ -13,7 +13,7 @@ import (
 const (
 	// garbagePercent halves the collector's CPU time, for a heap of three times the live objects.
 	garbagePercent = 200
-	// An idle node stays within these in a maintenanceInterval.
+	// An idle node stays within these in a periodicTaskInterval.
 	maxIdleAllocationBytes = 1 << 20
 	maxIdleSyncCount       = 5
 	// minReleaseBytes is the runtime's resident memory below which a release is not worth a collection.
@@ -36,7 +36,7 @@ type idleMemoryReleaser struct {
 	idleIntervalCount uint
 }
 
-// releaseIfIdle runs once per maintenanceInterval. It repeats the release with doubling delays,
+// releaseIfIdle runs once per periodicTaskInterval. It repeats the release with doubling delays,
 // because closed splits are unloaded some time after the load ends.
 func (r *idleMemoryReleaser) releaseIfIdle(store *storage.Store) {
 	samples := []runtimemetrics.Sample{

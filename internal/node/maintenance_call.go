@@ -13,7 +13,7 @@ import (
 )
 
 func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
-	if refusal := n.state.readinessRefusal.Load(); !n.state.hasStarted() || refusal.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED {
+	if refusal := n.state.readinessRefusal.Load(); refusal.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED {
 		problem.Write(w, problem.FromWire(refusal))
 		return
 	}

@@ -61,7 +61,7 @@ func (n *node) newMetricsHandler() http.Handler {
 		Name: "bivane_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.",
 	}, func() float64 { return float64(n.secrets.credentials.ExpiresAt().Unix()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bivane_ready", Help: "1 while /readyz succeeds."}, func() float64 {
-		if n.state.readinessRefusal.Load() != nil || n.isStopping.Load() || n.turn.Duration() > maxHealthyTurnDuration {
+		if n.checkReadiness() != nil {
 			return 0
 		}
 		return 1

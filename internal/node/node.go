@@ -94,7 +94,7 @@ func (n *node) serveUntil(ctx context.Context) error {
 	}
 	n.logger.Info("node started", "version", version.Get(), "failure_domain", n.self.FailureDomain,
 		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise)
-	n.runMaintenance(ctx)
+	n.runPeriodicTasks(ctx)
 	n.stopGracefully()
 	return nil
 }

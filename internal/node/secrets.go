@@ -56,11 +56,7 @@ func (s *secrets) loadHTTPSCertificate() error {
 // reload replaces each secret whose files are valid.
 func (s *secrets) reload() error {
 	s.modificationTimes = s.readModificationTimes()
-	err := errors.Join(s.credentials.Reload(), s.loadHTTPSCertificate())
-	if s.verifier != nil {
-		err = errors.Join(err, s.verifier.Reload())
-	}
-	return err
+	return errors.Join(s.credentials.Reload(), s.loadHTTPSCertificate(), s.verifier.Reload())
 }
 
 func (s *secrets) haveFilesChanged() bool {

@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"encoding/json"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,6 +67,21 @@ func TestDocumentFollowsItsWriterAndSurvivesItsOwner(t *testing.T) {
 	_, nodes = startDev(t, directory)
 	notes.checkEdits(t, nodes["london"].ClientURL)
 	notes.appendEdit(t, nodes["london"].ClientURL)
+}
+
+func TestDevRestartsWithoutARemovedSite(t *testing.T) {
+	directory, notes := t.TempDir(), &document{id: "notes"}
+	world, nodes := startDev(t, directory, "--sites=4")
+	notes.appendEdit(t, nodes["london"].ClientURL)
+	require.NoError(t, syscall.Kill(nodes["paris"].PID, syscall.SIGKILL))
+	retryRequest(t, http.MethodPost, nodes["london"].AdminURL+"/v1/remove", `{"site": "paris", "mode": "forced"}`, nil)
+	require.Zero(t, world.stop(os.Interrupt))
+
+	_, nodes = startDev(t, directory)
+	require.Len(t, nodes, 3)
+	require.NotContains(t, nodes, "paris")
+	notes.appendEdit(t, nodes["london"].ClientURL)
+	notes.checkEdits(t, nodes["amsterdam"].ClientURL)
 }
 
 func TestDevRefusesBadInput(t *testing.T) {

@@ -28,6 +28,8 @@ type Statistics struct {
 	InterSiteBytes   uint64           `json:"inter_site_bytes"`
 	MaintenanceBytes uint64           `json:"maintenance_bytes"`
 	Coordinate       *wire.Coordinate `json:"coordinate"`
+	RemovedSites     []string         `json:"removed_sites,omitempty"`
+	RemovedNodes     []string         `json:"removed_nodes,omitempty"`
 }
 
 // Bucket counts the samples that round to Value.

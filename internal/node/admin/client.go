@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+
+	"github.com/bivane/fabric/client/protocol"
 )
 
 const maxProblemBytes = 64 << 10
@@ -55,6 +57,9 @@ func readRefusal(response *http.Response) *Error {
 	refusal := &Error{Status: response.StatusCode}
 	if body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes)); len(body) > 0 && json.Unmarshal(body, refusal) != nil {
 		refusal.Detail = fmt.Sprintf("%.200q", bytes.TrimSpace(body))
+	}
+	if refusal.Code == protocol.CodeUnknownEndpoint {
+		refusal.Detail += "; this is a node's client port, not its admin port"
 	}
 	return refusal
 }

@@ -44,7 +44,7 @@ type server struct {
 	slots     chan struct{}
 }
 
-// Register adds the endpoints to mux. getFabric returns nil until loop runs.
+// Register adds the endpoints to mux. The caller passes them no request until loop runs.
 func Register(mux *http.ServeMux, loop *eventloop.Loop, getFabric func() *fabric.Fabric) {
 	s := &server{loop: loop, getFabric: getFabric, slots: make(chan struct{}, maxActiveRequests)}
 	mux.Handle("GET "+admin.PathStatus, gzhttp.GzipHandler(s.newHandler(parseStatus)))
@@ -77,17 +77,13 @@ func (s *server) newHandler(parse func(*http.Request) (task, *protocol.Error)) h
 }
 
 func (s *server) runTask(r *http.Request, run task) (proto.Message, *protocol.Error) {
-	f := s.getFabric()
-	if f == nil {
-		return nil, protocol.NewError(protocol.CodeUnavailable, "the node is starting")
-	}
 	select {
 	case s.slots <- struct{}{}:
 	default:
 		return nil, protocol.NewError(protocol.CodeOverloaded, "the node already runs %d admin requests", maxActiveRequests)
 	}
 	outcome, err := eventloop.Call(r.Context(), s.loop, func(done func(result)) {
-		run(f, func(message proto.Message, failure *protocol.Error) {
+		run(s.getFabric(), func(message proto.Message, failure *protocol.Error) {
 			<-s.slots
 			done(result{message, failure})
 		})

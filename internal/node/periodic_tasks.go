@@ -8,14 +8,14 @@ import (
 	"time"
 )
 
-const maintenanceInterval = 5 * time.Second
+const periodicTaskInterval = 5 * time.Second
 
-// runMaintenance follows the disk's free space, the wall clock and the key files until ctx ends.
-func (n *node) runMaintenance(ctx context.Context) {
+// runPeriodicTasks follows the disk's free space, the wall clock and the key files until ctx ends.
+func (n *node) runPeriodicTasks(ctx context.Context) {
 	// The handler stays installed, so that SIGHUP does not end a node that is stopping.
 	reloadRequests := make(chan os.Signal, 1)
 	signal.Notify(reloadRequests, syscall.SIGHUP)
-	ticks := time.Tick(maintenanceInterval)
+	ticks := time.Tick(periodicTaskInterval)
 	for {
 		n.checkDiskSpace()
 		n.loop.Post(n.updateWallTime)

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/wire"
+)
+
+// maxHealthyTurnDuration is how long a turn may run before the node asks to be restarted.
+const maxHealthyTurnDuration = 30 * time.Second
+
+func serveProbe(check func() *wire.Error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if refusal := check(); refusal != nil {
+			problem.Write(w, problem.FromWire(refusal))
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+}
+
+// checkHealth returns why the node needs a restart, or nil.
+func (n *node) checkHealth() *wire.Error {
+	if duration := n.turn.Duration(); duration > maxHealthyTurnDuration {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the event loop has been blocked for %v", duration.Round(time.Second))
+	}
+	return nil
+}
+
+// checkReadiness returns why the node should get no new clients, or nil.
+func (n *node) checkReadiness() *wire.Error {
+	refusal := n.state.readinessRefusal.Load()
+	peerRefusal, _ := n.state.peerRefusal.Load().(string)
+	switch {
+	case n.isStopping.Load():
+		return refusalStopping
+	case refusal == nil:
+		return n.checkHealth()
+	case peerRefusal != "":
+		return wire.NewError(refusal.Code, "another node refuses this one: %s", peerRefusal)
+	default:
+		return refusal
+	}
+}
