@@ -15,6 +15,8 @@ import (
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/bivane/fabric/internal/pemfile"
 )
 
 const minRSABits = 2048
@@ -49,26 +51,11 @@ func GenerateKeyPair(privateKeyFile, publicKeyFile string) error {
 	if err != nil {
 		return err
 	}
-	privateDER, privateErr := x509.MarshalPKCS8PrivateKey(private)
-	publicDER, publicErr := x509.MarshalPKIXPublicKey(public)
-	if err := errors.Join(privateErr, publicErr); err != nil {
-		return err
-	}
-	if err := createPEMFile(privateKeyFile, "PRIVATE KEY", privateDER, 0o600); err != nil {
-		return err
-	}
-	if err := createPEMFile(publicKeyFile, "PUBLIC KEY", publicDER, 0o644); err != nil {
-		return errors.Join(err, os.Remove(privateKeyFile))
-	}
-	return nil
-}
-
-func createPEMFile(path, blockType string, der []byte, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	encoded, err := x509.MarshalPKIXPublicKey(public)
 	if err != nil {
 		return err
 	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: der}), file.Sync(), file.Close())
+	return pemfile.CreatePair(privateKeyFile, private, publicKeyFile, &pem.Block{Type: "PUBLIC KEY", Bytes: encoded})
 }
 
 // readPEMFile returns the blocks of a file, at least one.

@@ -13,7 +13,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -21,6 +20,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/bivane/fabric/internal/pemfile"
 )
 
 const (
@@ -104,30 +105,9 @@ func writeCertificate(directory, name string, template *x509.Certificate, key cr
 	if err != nil {
 		return fmt.Errorf("sign the certificate for %q: %w", name, err)
 	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	prefix := filepath.Join(directory, name)
-	if err := createPEMFile(prefix+".key", 0o600, &pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}); err != nil {
-		return err
-	}
-	if err := createPEMFile(prefix+".crt", 0o644, &pem.Block{Type: "CERTIFICATE", Bytes: certificate}); err != nil {
-		return errors.Join(err, os.Remove(prefix+".key"))
-	}
-	return nil
-}
-
-func createPEMFile(path string, mode fs.FileMode, block *pem.Block) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(pem.Encode(file, block), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
+	return pemfile.CreatePair(prefix+".key", key, prefix+".crt", &pem.Block{Type: "CERTIFICATE", Bytes: certificate})
 }
