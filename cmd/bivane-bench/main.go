@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/bivane/fabric/internal/cli/usage"
 )
 
 const (
@@ -21,14 +23,8 @@ const (
 var errCheckFailed = errors.New("check failed")
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "bivane-bench",
-		Short:         "Measure and check the Bivane fabric under load and faults",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
-	root.AddCommand(newRunCommand(), newReportCommand(), newGeneratorCommand(), newReplayCommand(), newSimulateCommand())
-	return root
+	return usage.NewRootCommand("bivane-bench", "Measure and check the Bivane fabric under load and faults",
+		newRunCommand(), newReportCommand(), newGeneratorCommand(), newReplayCommand(), newSimulateCommand())
 }
 
 func main() {

@@ -43,7 +43,8 @@ func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, parti
 	if err != nil {
 		return err
 	}
-	summary.DocumentCount, summary.FailureCount, summary.Failures = c.Progress.DocumentCount.Load(), c.Progress.FailureCount.Load(), c.ListFailures()
+	summary.DocumentCount = c.Progress.DocumentCount.Load()
+	summary.FailureCount, summary.Failures = c.Progress.FailureCount.Load(), c.ListFailures()
 	return output.Finish(summary)
 }
 

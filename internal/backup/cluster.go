@@ -103,6 +103,9 @@ type Partition struct {
 	Index, Count int
 }
 
+// CountShards returns the number of home shards in p.
+func (p Partition) CountShards() int { return (location.ShardCount-p.Index-1)/p.Count + 1 }
+
 // visitDocuments runs visit, concurrently, for each document that is registered when its shard is read.
 func (c *Cluster) visitDocuments(ctx context.Context, partition Partition, visit func(context.Context, *wire.KeyedRecord) error) error {
 	visits, ctx := errgroup.WithContext(ctx)

@@ -52,8 +52,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 		}
 		restores.Go(func() error {
 			defer memory.Release(weight)
-			key := location.DocumentKey(document.Id)
-			return c.recordFailure(key, (&documentRestore{c, document, key, chooseSite(document, listed.Sites)}).run(ctx))
+			return c.restoreDocument(ctx, document, chooseSite(document, listed.Sites))
 		})
 		return nil
 	})
@@ -77,21 +76,27 @@ type documentRestore struct {
 	key, site string
 }
 
-func (r *documentRestore) run(ctx context.Context) (err error) {
+func (c *Cluster) restoreDocument(ctx context.Context, document *archive.Document, site string) error {
+	restore := documentRestore{cluster: c, document: document, key: location.DocumentKey(document.Id), site: site}
+	if err := restore.writeAndVerify(ctx); err != nil {
+		return c.recordFailure(restore.key, err)
+	}
+	c.Progress.DocumentCount.Add(1)
+	return nil
+}
+
+func (r *documentRestore) writeAndVerify(ctx context.Context) error {
 	if failure := protocol.ValidateDocumentID(r.document.Id); failure != nil {
 		return failure
 	}
 	if r.document.Deleted {
-		err = r.restoreDeletion(ctx)
-	} else if expected, writeErr := r.writeParts(ctx, r.document.Parts); writeErr != nil {
-		err = writeErr
-	} else {
-		err = r.verifyContent(ctx, expected)
+		return r.restoreDeletion(ctx)
 	}
-	if err == nil {
-		r.cluster.Progress.DocumentCount.Add(1)
+	expected, err := r.writeParts(ctx, r.document.Parts)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.verifyContent(ctx, expected)
 }
 
 // restoreDeletion first restores an empty document, which fails if one with content has the ID.

@@ -12,16 +12,23 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
+// The values of Finding.Condition.
+const (
+	ConditionUndecided = "undecided"
+	ConditionRevivable = "revivable"
+	ConditionRevived   = "revived"
+	ConditionDestroyed = "destroyed"
+)
+
 // Finding describes a split or home shard that has no quorum, or had none until it was revived.
 type Finding struct {
 	// Group is "document ID" or "home shard N".
-	Group      string `json:"group"`
-	DocumentID string `json:"document_id,omitempty"`
-	// Condition is "undecided", "revivable", "revived" or "destroyed".
-	Condition string   `json:"condition"`
-	Reason    string   `json:"reason,omitempty"`
-	Survivor  string   `json:"survivor,omitempty"`
-	LostNodes []string `json:"lost_nodes,omitempty"`
+	Group      string   `json:"group"`
+	DocumentID string   `json:"document_id,omitempty"`
+	Condition  string   `json:"condition"`
+	Reason     string   `json:"reason,omitempty"`
+	Survivor   string   `json:"survivor,omitempty"`
+	LostNodes  []string `json:"lost_nodes,omitempty"`
 	// Seq is the last seq that a revived document kept. Later acknowledged edits are lost.
 	Seq *uint64 `json:"seq,omitempty"`
 }

@@ -112,7 +112,9 @@ func (i *Initializer) prepareShards(sites []*overlay.Site) {
 		key := location.ShardKey(index)
 		first := sort.Search(len(sites), func(siteIndex int) bool { return sites[siteIndex].RingID() >= location.Position(key) })
 		chosen := i.Placer.ChooseShardNodes(key, slices.Concat(sites[first:], sites[:first]))
-		shardKeys, shardSizes, nodes = append(shardKeys, key), append(shardSizes, len(chosen)), append(nodes, chosen...)
+		shardKeys = append(shardKeys, key)
+		shardSizes = append(shardSizes, len(chosen))
+		nodes = append(nodes, chosen...)
 	}
 	i.Migrator.Reserve("", nodes, &wire.Reserve{}, func(members []*wire.Member, err error) {
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,9 @@ func addAdminFlags(command *cobra.Command) *adminFlags {
 }
 
 func (f *adminFlags) newClient() (admin.Client, error) {
+	if !strings.HasPrefix(f.url, "http://") && !strings.HasPrefix(f.url, "https://") {
+		return admin.Client{}, fmt.Errorf("--admin-url is %q; it must have the form http://host:port or https://host:port", f.url)
+	}
 	tlsConfig, err := loadClientTLSConfig(f.caFile)
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = tlsConfig

@@ -26,18 +26,15 @@ func newBackupCommand() *cobra.Command {
 	verifyOnly := command.Flags().Bool("verify", false, "check an existing FILE and contact no cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := arguments[0]
-		var partition backup.Partition
-		if _, err := fmt.Sscanf(*part+"\n", "%d/%d\n", &partition.Index, &partition.Count); err != nil ||
-			partition.Index < 1 || partition.Index > partition.Count || partition.Count > location.ShardCount {
-			return fmt.Errorf("--part is %q; it must be I/N with 1 <= I <= N <= %d", *part, location.ShardCount)
+		partition, err := parsePartition(*part)
+		if err != nil {
+			return err
 		}
-		partition.Index--
 		if !*verifyOnly {
 			_, err := flags.runWithProgress(command, func(cluster *backup.Cluster) error {
 				return writeBackupFile(command.Context(), cluster, path, partition)
 			}, func(progress *backup.Progress) string {
-				return fmt.Sprintf("listed %d of %d home shards",
-					progress.ShardCount.Load(), (location.ShardCount-partition.Index-1)/partition.Count+1)
+				return fmt.Sprintf("listed %d of %d home shards", progress.ShardCount.Load(), partition.CountShards())
 			})
 			if err != nil {
 				return err
@@ -52,6 +49,16 @@ func newBackupCommand() *cobra.Command {
 			path, summary.DocumentCount, summary.StartedAt))
 	}
 	return command
+}
+
+// parsePartition parses I/N, in which I counts from 1.
+func parsePartition(text string) (backup.Partition, error) {
+	var ordinal, count int
+	_, err := fmt.Sscanf(text+"\n", "%d/%d\n", &ordinal, &count)
+	if err != nil || ordinal < 1 || ordinal > count || count > location.ShardCount {
+		return backup.Partition{}, fmt.Errorf("--part is %q; it must be I/N with 1 <= I <= N <= %d", text, location.ShardCount)
+	}
+	return backup.Partition{Index: ordinal - 1, Count: count}, nil
 }
 
 // writeBackupFile gives the file its name only when it is complete and synced.

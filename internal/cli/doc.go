@@ -64,6 +64,9 @@ func (f *docFlags) newCommand(usage, summary string, checkArguments cobra.Positi
 	return &cobra.Command{
 		Use: usage, Short: summary, Args: checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if f.timeout <= 0 {
+				return fmt.Errorf("--timeout is %v; it must be positive", f.timeout)
+			}
 			connected, err := f.connectClient(command.Context())
 			if err != nil {
 				return err
@@ -96,7 +99,7 @@ func (f *docFlags) connectClient(ctx context.Context) (*client.Client, error) {
 	}
 	if connected.WaitConnected(ctx) != nil {
 		connected.Close()
-		return nil, context.Cause(ctx)
+		return nil, fmt.Errorf("%w; --url must be the client URL of a node that is ready", context.Cause(ctx))
 	}
 	return connected, nil
 }

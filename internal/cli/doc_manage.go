@@ -70,6 +70,6 @@ func (c *docCall) printLocation(location *client.Location) error {
 		replicas = append(replicas, fmt.Sprintf("%s (site %s, failure domain %s)", replica.Node, replica.Site, replica.FailureDomain))
 	}
 	return c.printResult(location, "owner:     %s\nepoch:     %d\nreason:    %s\nsize:      %d bytes\npath:      %s\nreplicas:  %s",
-		location.Owner, location.Epoch, location.Reason, location.SizeBytes, strings.Join(location.Path, " -> "), strings.Join(replicas,
-			"\n           "))
+		location.Owner, location.Epoch, location.Reason, location.SizeBytes,
+		strings.Join(location.Path, " -> "), strings.Join(replicas, "\n           "))
 }

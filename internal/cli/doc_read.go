@@ -93,8 +93,10 @@ func (f *readFlags) readDocument(c *docCall) error {
 		if err != nil {
 			return err
 		}
-		after, remainingCount, endSeq = page.GetEndSeq(after), remainingCount-uint64(len(page.Edits)), min(endSeq, page.Seq)
-		isFinished, all.More = after >= endSeq || remainingCount == 0, after < page.Seq
+		after, endSeq = page.GetEndSeq(after), min(endSeq, page.Seq)
+		remainingCount -= uint64(len(page.Edits))
+		isFinished = after >= endSeq || remainingCount == 0
+		all.More = after < page.Seq
 		if c.json {
 			all.addPage(page.Page)
 		} else if err := f.printPage(c, page.Page); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -107,4 +108,14 @@ func TestTokenCommandGrantsAccess(t *testing.T) {
 	captureOutput(t, "", "doc", "append", "team/notes", "x")
 	requireCommandError(t, "permission_denied", "", "doc", "append", "notes", "x")
 	requireCommandError(t, "permission_denied", "", "doc", "delete", "team/notes")
+}
+
+func TestUsageErrorsNameWhatIsExpected(t *testing.T) {
+	startGateway(t, nil)
+	requireCommandError(t, "Usage: bivane doc read ID", "", "doc", "read")
+	requireCommandError(t, "bivane site drain --help", "", "site", "drain", "paris", "--url=x")
+	requireCommandError(t, "--timeout is 0s", "", "doc", "read", "notes", "--timeout=0")
+	requireCommandError(t, "must have the form http://host:port", "", "status", "--admin-url=localhost:7402")
+	requireCommandError(t, "not its admin port", "", "status", "--admin-url="+os.Getenv("BIVANE_URL"))
+	require.Contains(t, captureOutput(t, "", "--version"), "bivane version")
 }

@@ -119,27 +119,42 @@ func (c *docCall) appendLines(input io.Reader, options client.SessionOptions) er
 	if err != nil {
 		return err
 	}
-	lines := bufio.NewReaderSize(input, protocol.MaxEditBytes+1)
-	lineCount, pendingBytes := 0, 0
-	for isLast := false; !isLast && err == nil; {
-		line, readErr := lines.ReadSlice('\n')
-		if isLast = readErr != nil; isLast && !errors.Is(readErr, io.EOF) && !errors.Is(readErr, bufio.ErrBufferFull) {
-			err = readErr
-		} else if len(line) > 0 {
-			if _, err = session.Submit(bytes.Clone(line)); err == nil {
-				lineCount++
-			}
-		}
-		if pendingBytes += len(line); isLast || err != nil || lineCount%maxPendingLines == 0 || pendingBytes > maxPendingLineBytes {
-			ctx, cancel := c.newStepContext()
-			err, pendingBytes = cmp.Or(session.Flush(ctx), err), 0
-			cancel()
-		}
-	}
+	lineCount, err := c.submitLines(session, input)
 	if err != nil {
 		return fmt.Errorf("after %d acknowledged lines: %w", lineCount-session.PendingCount(), err)
 	}
 	return c.printResult(map[string]any{"edit_count": lineCount}, "appended %d edits", lineCount)
+}
+
+// submitLines waits for the acks of the lines that it has submitted, also if a later line fails.
+func (c *docCall) submitLines(session *client.Session, input io.Reader) (lineCount int, err error) {
+	flushSession := func() error {
+		ctx, cancel := c.newStepContext()
+		defer cancel()
+		return session.Flush(ctx)
+	}
+	// A line that fills the buffer exceeds the limit, so Submit refuses it.
+	lines := bufio.NewReaderSize(input, protocol.MaxEditBytes+1)
+	for pendingBytes := 0; ; {
+		line, err := lines.ReadSlice('\n')
+		if errors.Is(err, io.EOF) || errors.Is(err, bufio.ErrBufferFull) {
+			err = nil
+		}
+		if err != nil || len(line) == 0 {
+			return lineCount, cmp.Or(flushSession(), err)
+		}
+		if _, err := session.Submit(bytes.Clone(line)); err != nil {
+			return lineCount, cmp.Or(flushSession(), err)
+		}
+		lineCount++
+		pendingBytes += len(line)
+		if lineCount%maxPendingLines == 0 || pendingBytes > maxPendingLineBytes {
+			if err := flushSession(); err != nil {
+				return lineCount, err
+			}
+			pendingBytes = 0
+		}
+	}
 }
 
 func newDocSnapshotCommand(shared *docFlags) *cobra.Command {

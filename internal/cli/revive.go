@@ -24,8 +24,10 @@ With --accept-data-loss, restart each from its most recent surviving replica. Ac
 	command.Flags().BoolVar(&options.Revive, "accept-data-loss", false, "revive what is found; without it nothing changes")
 	command.RunE = func(command *cobra.Command, documentIDs []string) error {
 		findings, remainingCount := []backup.Finding{}, 0
-		options.DocumentIDs, options.OnFinding = documentIDs, func(finding backup.Finding) {
-			if findings = append(findings, finding); finding.Condition != "revived" {
+		options.DocumentIDs = documentIDs
+		options.OnFinding = func(finding backup.Finding) {
+			findings = append(findings, finding)
+			if finding.Condition != backup.ConditionRevived {
 				remainingCount++
 			}
 			if !flags.json {
@@ -41,7 +43,7 @@ With --accept-data-loss, restart each from its most recent surviving replica. Ac
 			err = errors.Join(err, printJSON(command.OutOrStdout(), map[string]any{"findings": findings}))
 		}
 		if err == nil && remainingCount > 0 {
-			err = fmt.Errorf("%d splits or home shards have no quorum", remainingCount)
+			err = fmt.Errorf("%d splits or home shards have no quorum or are undecided", remainingCount)
 		}
 		if err == nil {
 			err = summarizeFailures(command, cluster.Progress.FailureCount.Load(), cluster.ListFailures())
@@ -58,11 +60,11 @@ With --accept-data-loss, restart each from its most recent surviving replica. Ac
 func describeFinding(finding backup.Finding) string {
 	lost := "lost its replicas on " + strings.Join(finding.LostNodes, ", ")
 	switch {
-	case finding.Condition == "undecided":
+	case finding.Condition == backup.ConditionUndecided:
 		return "undecided: " + finding.Reason
-	case finding.Condition == "destroyed":
+	case finding.Condition == backup.ConditionDestroyed:
 		return lost + "; none survives, so only a backup has its content"
-	case finding.Condition == "revivable":
+	case finding.Condition == backup.ConditionRevivable:
 		return fmt.Sprintf("%s; --accept-data-loss revives it from %s", lost, finding.Survivor)
 	case finding.Seq == nil:
 		return fmt.Sprintf("%s; revived from %s; the last creations and deletions before the loss may be missing", lost, finding.Survivor)

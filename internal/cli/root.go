@@ -6,17 +6,13 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/bivane/fabric/internal/cli/usage"
 )
 
 // NewRootCommand returns the bivane command. Its context ends on SIGINT or SIGTERM.
 func NewRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "bivane",
-		Short:         "A serving fabric whose documents follow their editors",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
-	root.AddCommand(
+	return usage.NewRootCommand("bivane", "A serving fabric whose documents follow their editors",
 		newCertCommand(),
 		newDocCommand(),
 		newTokenCommand(),
@@ -30,7 +26,6 @@ func NewRootCommand() *cobra.Command {
 		newSiteCommand(),
 		newVersionCommand(),
 	)
-	return root
 }
 
 // printJSON writes the output of a command that was given --json.

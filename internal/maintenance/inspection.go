@@ -68,9 +68,13 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 }
 
 func (i *inspection) listConfigurations() []*wire.Configuration {
-	return append([]*wire.Configuration{i.newest.Configuration}, slices.DeleteFunc(slices.Clone(i.pending), func(pending *wire.Configuration) bool {
-		return pending.Index <= i.newest.Configuration.Index
-	})...)
+	configurations := []*wire.Configuration{i.newest.Configuration}
+	for _, pending := range i.pending {
+		if pending.Index > i.newest.Configuration.Index {
+			configurations = append(configurations, pending)
+		}
+	}
+	return configurations
 }
 
 func (i *inspection) findAnswer(member *wire.Member) *answer {
@@ -113,7 +117,9 @@ func (i *inspection) queryMember(member *wire.Member) {
 	i.Links.GetPeer(member.Node).Call(message, callTimeout, func(reply *wire.Message, _ error) {
 		i.outstandingCount--
 		for _, report := range reply.GetReportBatch().GetReports() {
-			added.report, i.newest, i.pending = report, location.Newest(i.newest, report.Record), append(i.pending, report.Pending...)
+			added.report = report
+			i.newest = location.Newest(i.newest, report.Record)
+			i.pending = append(i.pending, report.Pending...)
 		}
 		i.advance()
 	})
