@@ -213,10 +213,19 @@ export class Session extends StateEmitter<SessionEvents> {
       this.subscription.handlePresence(presence.changes);
       this.emit("presence", presence.changes);
     } else if (opened) {
-      this.subscription.handleOpened(opened);
-      this.emit("open", opened);
+      this.handleOpened(opened);
     }
     this.emitState();
+  }
+
+  private handleOpened(opened: protocol.Opened): void {
+    const { knownSeq } = this.subscription;
+    if (opened.seq < knownSeq) {
+      const message = `the document's last seq is ${opened.seq}, and the session's is ${knownSeq}`;
+      return this.endSession(new BivaneError("history_lost", message));
+    }
+    this.subscription.handleOpened(opened);
+    this.emit("open", opened);
   }
 
   private handleDetach(): void {

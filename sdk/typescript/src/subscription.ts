@@ -25,6 +25,11 @@ export class Subscription {
     return this.openedSeq !== undefined && this.lastSeq >= this.openedSeq;
   }
 
+  /** The seq that the document must have reached, unless it has lost edits. */
+  get knownSeq(): number {
+    return this.skipHistory ? 0 : this.lastSeq;
+  }
+
   handleOpened({ seq }: protocol.Opened): void {
     this.openedSeq = seq;
     if (this.skipHistory) this.lastSeq = seq;

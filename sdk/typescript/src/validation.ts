@@ -23,10 +23,13 @@ export function validateDocumentId(documentId: string): void {
   );
 }
 
-/** Throws "invalid_request" unless `clientId` can name a client. */
+/** Throws "invalid_client_id" unless `clientId` can name a client. */
 export function validateClientId(clientId: string): void {
   if (isValidId(clientId)) return;
-  throw new BivaneError("invalid_request", `clientId must be 1 to ${MAX_ID_BYTES} bytes of UTF-8`);
+  throw new BivaneError(
+    "invalid_client_id",
+    `clientId must be 1 to ${MAX_ID_BYTES} bytes of UTF-8`,
+  );
 }
 
 /** Throws "invalid_request" unless the parameter `name` is an integer of at least `minimum`. */

@@ -77,6 +77,18 @@ test("never delivers a page with a gap, and resumes before it", async () => {
   expect(node.opens.map(({ after }) => after)).toEqual([0, 1]);
 });
 
+test("ends a session that has more edits than its document, as after a restore", async () => {
+  const node = await MockNode.start("paris");
+  node.answerMessage = () => [{ opened: { ...POSITION, seq: 3 } }];
+  const client = createClient({ sites: [node.describeSite()] });
+  await expect(client.open("document", { after: 4 }).waitSynced()).rejects.toHaveProperty(
+    "code",
+    "history_lost",
+  );
+  await client.open("document", { after: 3 }).waitSynced();
+  await client.open("document", { after: 4, skipHistory: true }).waitSynced();
+});
+
 test("close ends offline sessions and requests, and pending edits stay readable", async () => {
   const client = createClient({ sites: [] });
   const session = client.open("document");
