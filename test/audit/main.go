@@ -1,5 +1,5 @@
 // Command audit records what clients send and receive while a cluster fails, and checks the record
-// against the documented promises. It shares only the generated protobuf types with the product.
+// against the documented promises. Its own clients share only the generated protobuf types with the product.
 package main
 
 import (
@@ -28,6 +28,7 @@ type options struct {
 	outputDirectory string
 	timeouts        check.Timeouts
 	output          io.Writer
+	mustRevive      bool
 }
 
 func main() {
@@ -36,6 +37,8 @@ func main() {
 	root.PersistentFlags().Uint64Var(&o.Seed, "seed", 1, "seed of the load and the faults")
 	root.PersistentFlags().Float64Var(&o.Scale, "scale", 1, "multiplier of the numbers of clients and documents")
 	root.PersistentFlags().StringVar(&o.outputDirectory, "out", "out/audit", "directory for the record")
+	root.PersistentFlags().StringSliceVar(&o.TypeScriptCommand, "typescript", nil,
+		"command and arguments that run typescript-driver.ts, separated by commas")
 	root.AddCommand(newRunCommand(o), newLocalCommand(o), &cobra.Command{
 		Use: "check RECORD", Short: "Check a saved record", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
@@ -53,13 +56,13 @@ func main() {
 
 func newRunCommand(o *options) *cobra.Command {
 	command := &cobra.Command{
-		Use: "run CLUSTER_FILE", Short: "Load and check a running cluster, with the token in BIVANE_TOKEN", Args: cobra.ExactArgs(1),
+		Use: "run CLUSTER_FILE", Short: "Load and check a running cluster", Args: cobra.ExactArgs(1),
 	}
+	command.Flags().StringVar(&o.TokenFile, "token-file", "", "file with an admin token for the prefix audit/, read for each use")
 	duration := command.Flags().Duration("duration", time.Minute, "time from the start of the command to the end of the load")
 	healTimes := command.Flags().Int64Slice("heal-at", nil,
 		"Unix times in seconds, ascending, at which all faults have healed and none follows for 10 s")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		o.Token = os.Getenv("BIVANE_TOKEN")
 		endAt := time.Now().Add(*duration)
 		return o.auditCluster(arguments[0], func(reportHeal func(bool)) error {
 			for index, seconds := range *healTimes {
@@ -83,6 +86,7 @@ func newLocalCommand(o *options) *cobra.Command {
 	var plan faults.Plan
 	command.Flags().IntVar(&plan.RoundCount, "rounds", 4, "number of rounds of faults")
 	command.Flags().DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of the faults of one round")
+	command.Flags().BoolVar(&o.mustRevive, "revive", false, "after the load, destroy two sites and revive their documents")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		plan.Seed = o.Seed
 		return o.auditLocalCluster(*binary, arguments, plan)
@@ -105,7 +109,12 @@ func (o *options) auditLocalCluster(binary string, devArguments []string, plan f
 		return err
 	}
 	defer cluster.Close()
-	return o.auditCluster(cluster.GetClusterFile(), func(reportHeal func(bool)) error { return cluster.InjectFaults(plan, reportHeal) })
+	var revivalErr error
+	if o.mustRevive {
+		o.DestroySites = func(sites []string) { revivalErr = cluster.DestroyAndRevive(sites) }
+	}
+	err = o.auditCluster(cluster.GetClusterFile(), func(reportHeal func(bool)) error { return cluster.InjectFaults(plan, reportHeal) })
+	return errors.Join(err, revivalErr)
 }
 
 func (o *options) auditCluster(clusterFile string, schedule func(reportHeal func(isLast bool)) error) (err error) {

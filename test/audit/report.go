@@ -50,6 +50,6 @@ func writeOutcomes(report *strings.Builder, events []*history.Event) {
 		outcomeCounts[name][cmp.Or(event.GetCode(), "ok")]++
 	}
 	for _, name := range slices.Sorted(maps.Keys(outcomeCounts)) {
-		fmt.Fprintf(report, "%-18s %s\n", name, strings.TrimPrefix(fmt.Sprint(outcomeCounts[name]), "map"))
+		fmt.Fprintf(report, "%-20s %s\n", name, strings.TrimPrefix(fmt.Sprint(outcomeCounts[name]), "map"))
 	}
 }

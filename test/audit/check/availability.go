@@ -60,7 +60,7 @@ func (d *document) checkErrors() {
 				"the request took %v at a node that answered other requests", event.End-event.Start)
 		}
 		refusal := event.Error
-		if refusal == nil || refusal.Code == history.NoResponse {
+		if refusal == nil || refusal.Code == history.NoResponse || event.Kind == history.Closed && history.IsTokenEnd(refusal.Code) {
 			continue
 		}
 		status := expectedStatuses[refusal.Code]

@@ -80,7 +80,7 @@ func (d *document) checkSnapshots() {
 func (d *document) checkSubscriptions() {
 	receivedSeqs, firstEvents := map[string]*watermark{}, map[string]*history.Event{}
 	for _, event := range d.events {
-		if event.Protocol != history.Native || event.Subscriber == "" {
+		if event.Protocol == history.Yjs || event.Subscriber == "" {
 			continue
 		}
 		if firstEvents[event.Subscriber] == nil {

@@ -30,6 +30,7 @@ func (c *Cluster) InjectFaults(plan Plan, reportHeal func(isLast bool)) error {
 		newInjector := func() *injector { return &injector{c, rand.New(rand.NewPCG(random.Uint64(), 0)), endAt} }
 		err := runConcurrently([]func() error{
 			newInjector().repeatDiskLoss, newInjector().repeatProcessFaults, newInjector().repeatConditions, newInjector().repeatConditions,
+			(&injector{c, rand.New(rand.NewPCG(plan.Seed, uint64(round)+1)), endAt}).repeatRevival,
 		}, func(run func() error) error { return run() })
 		if (uint64(round)+plan.Seed)%3 == 0 {
 			// The power fails during recovery, or with an odd seed when edits are being acknowledged again.

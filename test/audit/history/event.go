@@ -55,6 +55,9 @@ const (
 	HTTP   = "http"
 	Native = "native"
 	Yjs    = "yjs"
+	// The client libraries speak the native protocol, and hide its retries.
+	GoLibrary         = "go"
+	TypeScriptLibrary = "typescript"
 )
 
 // NoResponse is the Error.Code of an attempt whose connection failed or timed out.
@@ -171,6 +174,9 @@ func (r *Response) GetObservedSeq() uint64 {
 
 // IsYjsDocument reports whether the document holds Yjs updates.
 func IsYjsDocument(documentID string) bool { return strings.HasSuffix(documentID, YjsSuffix) }
+
+// IsTokenEnd reports whether code ends an open session whose token has expired or lost its key.
+func IsTokenEnd(code string) bool { return code == "token_expired" || code == "token_invalid" }
 
 // ComputeDigest identifies data in the record.
 func ComputeDigest(data []byte) string {

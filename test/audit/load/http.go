@@ -76,8 +76,8 @@ func (w *workload) fetchURL(ctx context.Context, method, address string, body []
 	if err != nil {
 		return nil, nil, err
 	}
-	if w.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+w.Token)
+	if token := w.readToken(); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	reply, err := w.httpClient.Do(request)
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,9 +34,14 @@ type Node struct {
 // Config describes one run.
 type Config struct {
 	Nodes []Node
-	// Token grants "admin" on the prefix "audit/". It is empty for nodes without authentication.
-	Token string
-	Seed  uint64
+	// TokenFile holds a token that grants "admin" on the prefix "audit/". It may be replaced during the run,
+	// and is empty for nodes without authentication.
+	TokenFile string
+	// TypeScriptCommand runs typescript-driver.ts. Without it that library is not audited.
+	TypeScriptCommand []string
+	// DestroySites, if set, runs after the load. Its sites hold the majority of a document's replicas.
+	DestroySites func(sites []string)
+	Seed         uint64
 	// Scale multiplies the numbers of clients and documents.
 	Scale float64
 }
@@ -83,6 +90,11 @@ func Run(config Config, schedule Schedule) []*history.Event {
 	schedule(w.probeDocuments)
 	stop()
 	w.tasks.Wait()
+	if w.DestroySites != nil {
+		w.DestroySites(w.findMajority(w.closedDocuments[0]))
+		w.probeDocuments(true)
+		w.tasks.Wait()
+	}
 	forEachConcurrently(w.listDocuments(), w.readFinalState)
 	w.tasks.Wait()
 	return w.recorder.GetEvents()
@@ -121,6 +133,10 @@ func (w *workload) startClients(ctx context.Context) {
 		})
 	}
 	start(16, w.runEditor)
+	start(8, func(ctx context.Context) { w.runLibraryUser(ctx, history.GoLibrary, openGoLibrary) })
+	if len(w.TypeScriptCommand) > 0 {
+		start(6, func(ctx context.Context) { w.runLibraryUser(ctx, history.TypeScriptLibrary, openTypeScriptLibrary) })
+	}
 	start(10, w.runRequestWriter)
 	start(6, w.runConditionalWriter)
 	start(3, w.runLifeCycles)
@@ -161,6 +177,11 @@ func (w *workload) listDocuments() (documents []string) {
 		documents = append(documents, document)
 	}
 	return documents
+}
+
+func (w *workload) readToken() string {
+	token, _ := os.ReadFile(w.TokenFile) // A node that needs the token answers token_missing.
+	return strings.TrimSpace(string(token))
 }
 
 func (w *workload) scaleCount(count int) int { return max(1, int(float64(count)*w.Scale)) }

@@ -67,10 +67,10 @@ func (w *workload) sendNativeRequest(ctx context.Context, node Node, request ope
 }
 
 func (w *workload) encodeRequest(request operation) []*protocol.ClientMessage {
-	body := &protocol.Request{DocumentId: request.Document, Token: w.Token}
+	body := &protocol.Request{DocumentId: request.Document, Token: w.readToken()}
 	switch request.kind {
 	case history.Append:
-		open := &protocol.Open{DocumentId: request.Document, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: w.Token}
+		open := &protocol.Open{DocumentId: request.Document, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: w.readToken()}
 		edit := &protocol.Append{FirstClientSeq: request.ClientSeq, Edits: [][]byte{request.body}, ExpectedSeq: request.ExpectedSeq}
 		return []*protocol.ClientMessage{
 			{Id: 1, Body: &protocol.ClientMessage_Open{Open: open}},
@@ -103,7 +103,7 @@ func convertError(refusal *protocol.Error) history.Response {
 // convertSessionEnd gives the outcome of an Append that a closed session left without a result.
 func convertSessionEnd(cause *protocol.Error) history.Response {
 	response := convertError(cause)
-	if cause.Code == "deleted" {
+	if cause.Code == "deleted" || history.IsTokenEnd(cause.Code) {
 		response.Error.Code, response.Error.Retryable = history.NoResponse, true
 	}
 	return response

@@ -47,7 +47,7 @@ func (s *session) encodeOpen(node Node, id uint32) []*protocol.ClientMessage {
 	s.openEvent.Digest = history.ComputeDigest(presence.Data)
 	open := &protocol.Open{
 		DocumentId: s.document, ClientId: s.clientID, Editor: s.editProbability > 0,
-		After: s.receivedSeq, Token: s.Token, RouteToken: s.routeToken,
+		After: s.receivedSeq, Token: s.readToken(), RouteToken: s.routeToken,
 	}
 	return []*protocol.ClientMessage{
 		{Id: id, Body: &protocol.ClientMessage_Open{Open: open}},

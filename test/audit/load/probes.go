@@ -81,3 +81,12 @@ func (w *workload) readFinalState(document string) {
 		w.readAllPages(read)
 	}
 }
+
+// findMajority returns the sites of a majority of the document's replicas.
+func (w *workload) findMajority(document string) (sites []string) {
+	replicas := w.callUntilDefinite(newOperation(history.Locate, document)).Replicas
+	for _, replica := range replicas[:(len(replicas)+1)/2] {
+		sites = append(sites, replica.Site)
+	}
+	return sites
+}

@@ -82,7 +82,7 @@ func (e *yjsEditor) waitUntilStored(expected history.YjsState) {
 // serveConnection returns an error only for a malformed message or a terminal close code.
 func (e *yjsEditor) serveConnection(ctx context.Context, node Node) error {
 	syncEvent := e.beginEditorEvent(node, history.YjsSync, nil)
-	connection, err := dialSocket(node.ClientURL + "/yjs/" + url.PathEscape(e.document) + "?token=" + url.QueryEscape(e.Token))
+	connection, err := dialSocket(node.ClientURL + "/yjs/" + url.PathEscape(e.document) + "?token=" + url.QueryEscape(e.readToken()))
 	if err != nil {
 		return nil
 	}
