@@ -101,11 +101,14 @@ func TestLostNamesLeaveEveryTableAndCannotReturn(t *testing.T) {
 	for _, node := range removed {
 		node.Start()
 	}
-	cluster.RunFor(10 * time.Second)
-	require.NoError(t, hasRemovedBoth())
-	for _, node := range removed {
-		for _, member := range remaining {
-			require.False(t, member.Links.GetPeer(node.Self).IsConnected(), "node %s accepts node %s", member, node)
+	for range 1000 {
+		cluster.RunFor(10 * time.Millisecond)
+		require.NoError(t, hasRemovedBoth())
+		for _, node := range removed {
+			for _, member := range remaining {
+				peer := member.Links.FindPeer(node.Self.Name)
+				require.False(t, peer != nil && peer.IsConnected(), "node %s accepts node %s", member, node)
+			}
 		}
 	}
 }

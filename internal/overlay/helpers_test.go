@@ -46,6 +46,8 @@ type lookupResult struct {
 	hopCount     int
 	startedAt    time.Duration
 	expectedSite int
+	// isAtNextSite means that its site was the closest live one apart from expectedSite.
+	isAtNextSite bool
 	// stretch is the latency divided by the direct RTT to the closest site.
 	stretch float64
 }
@@ -60,6 +62,8 @@ func startLookup(cluster *overlaytest.Cluster, origin *overlaytest.Node, positio
 			hasAnswered := func(node *overlaytest.Node) bool { return node.Self.Name == result.node }
 			result.isCorrect = slices.ContainsFunc(cluster.Sites[expectedSite], hasAnswered) ||
 				slices.ContainsFunc(cluster.Sites[cluster.FindClosestSite(position)], hasAnswered)
+			result.isAtNextSite = !result.isCorrect &&
+				slices.ContainsFunc(cluster.Sites[cluster.FindClosestSite(position, expectedSite)], hasAnswered)
 			if expectedSite != origin.SiteIndex {
 				result.stretch = float64(cluster.Now()-startedAt) / float64(cluster.Map.RTT(origin.SiteIndex, expectedSite))
 			}

@@ -14,7 +14,7 @@ import (
 
 // rejoinDuration is the time in which neighbours redial a site that has returned. Until then, they
 // answer for its part of the ring.
-const rejoinDuration = 2 * time.Second
+const rejoinDuration = 1500 * time.Millisecond
 
 func requireLookupsArrive(t *testing.T, cluster *overlaytest.Cluster, origins []*overlaytest.Node, count int, duration time.Duration) {
 	t.Helper()
@@ -23,8 +23,8 @@ func requireLookupsArrive(t *testing.T, cluster *overlaytest.Cluster, origins []
 	for _, result := range results {
 		require.NoError(t, result.err)
 		returnedAt := cluster.Sites[result.expectedSite][0].ReturnedAt
-		isRejoining := returnedAt > 0 && (result.startedAt-returnedAt).Abs() < rejoinDuration
-		require.True(t, result.isCorrect || isRejoining, "node %s is not at the closest live site", result.node)
+		isRejoining := returnedAt > 0 && result.startedAt >= returnedAt && result.startedAt < returnedAt+rejoinDuration
+		require.True(t, result.isCorrect || isRejoining && result.isAtNextSite, "node %s is not at the closest live site", result.node)
 		require.LessOrEqual(t, result.hopCount, overlay.MaxHopCount)
 	}
 }

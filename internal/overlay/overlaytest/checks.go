@@ -116,9 +116,12 @@ func (c *Cluster) SampleCoordinateErrors(count int) (relativeErrors, millisecond
 }
 
 // FindClosestSite returns the live site that is closest to position on the ring.
-func (c *Cluster) FindClosestSite(position uint64) int {
+func (c *Cluster) FindClosestSite(position uint64, excludedSites ...int) int {
 	closest, closestDistance := -1, uint64(math.MaxUint64)
 	for siteIndex, nodes := range c.Sites {
+		if slices.Contains(excludedSites, siteIndex) {
+			continue
+		}
 		ringID := c.RingID(siteIndex)
 		if distance := min(ringID-position, position-ringID); distance < closestDistance && slices.ContainsFunc(nodes, (*Node).IsLive) {
 			closest, closestDistance = siteIndex, distance
