@@ -12,6 +12,9 @@ type ReadOptions struct {
 	After uint64
 	// Limit is the most edits to return. Nil means as many as fit a page.
 	Limit *uint32
+	// KnownSeq is the Seq of an earlier page that this read continues. The result is then at least that
+	// recent but need not be linearizable, which saves a round trip to a replica.
+	KnownSeq uint64
 }
 
 // ReadResult is the answer to a read.
@@ -25,7 +28,7 @@ type ReadResult struct {
 // Read returns one page of a document. It is linearizable. Like every method of Client that takes a
 // context, it retries across failures until ctx ends.
 func (c *Client) Read(ctx context.Context, documentID string, options ReadOptions) (ReadResult, error) {
-	read := &protocol.Request_Read{Read: &protocol.Read{After: options.After, Limit: options.Limit}}
+	read := &protocol.Request_Read{Read: &protocol.Read{After: options.After, Limit: options.Limit, KnownSeq: options.KnownSeq}}
 	response, entrySite, err := c.sendRequest(ctx, &protocol.Request{DocumentId: documentID, Operation: read})
 	return ReadResult{Page: response.GetPage(), Route: convertRoute(response.GetRoute()), EntrySite: entrySite}, err
 }
@@ -37,7 +40,7 @@ func (c *Client) ReadAll(ctx context.Context, documentID string, after uint64) (
 		return ReadResult{}, err
 	}
 	for endSeq := all.Seq; all.GetEndSeq(after) < endSeq; {
-		next, err := c.Read(ctx, documentID, ReadOptions{After: all.GetEndSeq(after)})
+		next, err := c.Read(ctx, documentID, ReadOptions{After: all.GetEndSeq(after), KnownSeq: endSeq})
 		if err != nil {
 			return ReadResult{}, err
 		}

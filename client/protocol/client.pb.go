@@ -1918,7 +1918,10 @@ type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Most edits to return. Absent means as many as fit a page.
-	Limit         *uint32 `protobuf:"varint,2,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Limit *uint32 `protobuf:"varint,2,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// The seq of an earlier page that this read continues. The page is then at least that recent but
+	// need not be linearizable, which saves a round trip to a replica.
+	KnownSeq      uint64 `protobuf:"varint,3,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1963,6 +1966,13 @@ func (x *Read) GetAfter() uint64 {
 func (x *Read) GetLimit() uint32 {
 	if x != nil && x.Limit != nil {
 		return *x.Limit
+	}
+	return 0
+}
+
+func (x *Read) GetKnownSeq() uint64 {
+	if x != nil {
+		return x.KnownSeq
 	}
 	return 0
 }
@@ -2671,10 +2681,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x06locate\x18\x05 \x01(\v2\x18.bivane.client.v1.LocateH\x00R\x06locate\x12,\n" +
 	"\x04move\x18\x06 \x01(\v2\x16.bivane.client.v1.MoveH\x00R\x04move\x122\n" +
 	"\x06delete\x18\a \x01(\v2\x18.bivane.client.v1.DeleteH\x00R\x06deleteB\v\n" +
-	"\toperation\"A\n" +
+	"\toperation\"^\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
-	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
+	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1b\n" +
+	"\tknown_seq\x18\x03 \x01(\x04R\bknownSeqB\b\n" +
 	"\x06_limit\"\b\n" +
 	"\x06Create\"\b\n" +
 	"\x06Locate\"\x1a\n" +

@@ -779,6 +779,7 @@ func (m *Read) CloneVT() *Read {
 	}
 	r := new(Read)
 	r.After = m.After
+	r.KnownSeq = m.KnownSeq
 	if rhs := m.Limit; rhs != nil {
 		tmpVal := *rhs
 		r.Limit = &tmpVal
@@ -2750,6 +2751,11 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSeq))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Limit != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Limit))
 		i--
@@ -4062,6 +4068,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.Limit != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Limit))
+	}
+	if m.KnownSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8251,6 +8260,25 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Limit = &v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSeq", wireType)
+			}
+			m.KnownSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,10 +84,10 @@ func (f *readFlags) readDocument(c *docCall) error {
 		remainingCount = math.MaxUint64
 	}
 	all := pageJSON{Edits: []editJSON{}}
-	for after, isFinished := f.after, false; !isFinished; {
+	for after, knownSeq, isFinished := f.after, uint64(0), false; !isFinished; {
 		ctx, cancel := c.newStepContext()
 		page, err := c.client.Read(ctx, c.documentID, client.ReadOptions{
-			After: after, Limit: new(uint32(min(remainingCount, math.MaxInt32))),
+			After: after, KnownSeq: knownSeq, Limit: new(uint32(min(remainingCount, math.MaxInt32))),
 		})
 		cancel()
 		if err != nil {
@@ -96,7 +96,7 @@ func (f *readFlags) readDocument(c *docCall) error {
 		after, endSeq = page.GetEndSeq(after), min(endSeq, page.Seq)
 		remainingCount -= uint64(len(page.Edits))
 		isFinished = after >= endSeq || remainingCount == 0
-		all.More = after < page.Seq
+		knownSeq, all.More = page.Seq, after < page.Seq
 		if c.json {
 			all.addPage(page.Page)
 		} else if err := f.printPage(c, page.Page); err != nil {

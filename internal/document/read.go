@@ -15,7 +15,7 @@ const (
 
 // Read replies with a linearizable page.
 func (s *Split) Read(request *wire.Read, reply func(*wire.Response)) {
-	if request.IsCatchUp && request.After >= s.state.SnapshotSeq && request.After < s.state.Seq {
+	if s.state.SnapshotSeq <= request.After && request.After < request.KnownSeq && request.KnownSeq <= s.state.Seq {
 		// Committed edits never change, so even a deposed owner may return them without a quorum.
 		reply(&wire.Response{Page: s.readPage(request, nil)})
 		return
@@ -62,7 +62,7 @@ func (s *Split) readPage(request *wire.Read, assembled *snapshotReader) *wire.Pa
 	hasRoom := func() bool { return after < s.state.Seq && len(page.Edits) < limit && sizeBytes < maxPageBytes }
 	for isAtPart := true; isAtPart && hasRoom(); {
 		// A search for the next edit is cheaper than a scan over the parts of a snapshot.
-		s.log.ScanCommands(s.findIndex(after), func(entry *wire.Entry) bool {
+		s.log.ScanCommands(s.findScanStart(after), func(entry *wire.Entry) bool {
 			command := disk.Decode[wire.DocumentCommand](entry.Data)
 			for _, edit := range command.Edits {
 				if edit.Seq > after && hasRoom() {
@@ -70,10 +70,27 @@ func (s *Split) readPage(request *wire.Read, assembled *snapshotReader) *wire.Pa
 				}
 			}
 			isAtPart = len(command.SnapshotPart) > 0 && after > 0
+			if !isAtPart && !hasRoom() {
+				s.lastPageEnd = pageEnd{after, entry.Index}
+			}
 			return !isAtPart && hasRoom()
 		})
 	}
 	return page
+}
+
+// pageEnd is the last edit of a page and the log index of its entry.
+type pageEnd struct{ seq, index uint64 }
+
+// findScanStart is findIndex, without a search for a page that continues the last one. A scan from the
+// result may pass earlier edits.
+func (s *Split) findScanStart(seq uint64) uint64 {
+	end := s.lastPageEnd
+	s.lastPageEnd = pageEnd{}
+	if first, _ := s.log.AppliedRange(); seq > 0 && end.seq == seq && end.index >= first {
+		return end.index
+	}
+	return s.findIndex(seq)
 }
 
 // findIndex returns a log index whose next command holds the edit that follows seq. Without such an

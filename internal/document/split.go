@@ -45,7 +45,8 @@ type Split struct {
 	state   wire.DocumentState
 	clients clientTable
 	// pipeline is nil unless the owner has accepted a command in its epoch.
-	pipeline *pipeline
+	pipeline    *pipeline
+	lastPageEnd pageEnd
 }
 
 // New loads a split from its last checkpoint.

@@ -74,7 +74,7 @@ func (s *session) catchUp() {
 	s.isReading = true
 	read := &wire.Read{After: s.cursor}
 	if s.isOpened {
-		read.IsCatchUp = true
+		read.KnownSeq = s.cursor + 1
 		request := &wire.Request{Operation: &wire.Request_Read{Read: read}}
 		s.feed.manager.submitToSite(s.feed.key, request, func(response *wire.Response, _ *link.Peer) { s.handleRead(response) })
 		return

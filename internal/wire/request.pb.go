@@ -574,8 +574,8 @@ type Read struct {
 	Create bool `protobuf:"varint,3,opt,name=create,proto3" json:"create,omitempty"`
 	// If set, the sender also subscribes.
 	Subscribe *Interest `protobuf:"bytes,4,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
-	// The sender knows that later edits exist and needs only those, not the document's last seq.
-	IsCatchUp bool `protobuf:"varint,15,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	// If it is above after, the sender needs only the edits up to this committed seq, not the document's last seq.
+	KnownSeq uint64 `protobuf:"varint,15,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
 	// The limit is 0 if the stored snapshot is opaque.
 	SkipOpaque    bool `protobuf:"varint,14,opt,name=skip_opaque,json=skipOpaque,proto3" json:"skip_opaque,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -640,11 +640,11 @@ func (x *Read) GetSubscribe() *Interest {
 	return nil
 }
 
-func (x *Read) GetIsCatchUp() bool {
+func (x *Read) GetKnownSeq() uint64 {
 	if x != nil {
-		return x.IsCatchUp
+		return x.KnownSeq
 	}
-	return false
+	return 0
 }
 
 func (x *Read) GetSkipOpaque() bool {
@@ -2066,13 +2066,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
 	"\x05edits\x18\x03 \x03(\fR\x05edits\x12&\n" +
 	"\fexpected_seq\x18\x04 \x01(\x04H\x00R\vexpectedSeq\x88\x01\x01B\x0f\n" +
-	"\r_expected_seq\"\xd2\x01\n" +
+	"\r_expected_seq\"\xcf\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x16\n" +
 	"\x06create\x18\x03 \x01(\bR\x06create\x126\n" +
-	"\tsubscribe\x18\x04 \x01(\v2\x18.bivane.wire.v1.InterestR\tsubscribe\x12\x1e\n" +
-	"\vis_catch_up\x18\x0f \x01(\bR\tisCatchUp\x12\x1f\n" +
+	"\tsubscribe\x18\x04 \x01(\v2\x18.bivane.wire.v1.InterestR\tsubscribe\x12\x1b\n" +
+	"\tknown_seq\x18\x0f \x01(\x04R\bknownSeq\x12\x1f\n" +
 	"\vskip_opaque\x18\x0e \x01(\bR\n" +
 	"skipOpaqueB\b\n" +
 	"\x06_limit\"M\n" +

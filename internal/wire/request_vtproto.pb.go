@@ -200,7 +200,7 @@ func (m *Read) CloneVT() *Read {
 	r.After = m.After
 	r.Create = m.Create
 	r.Subscribe = m.Subscribe.CloneVT()
-	r.IsCatchUp = m.IsCatchUp
+	r.KnownSeq = m.KnownSeq
 	r.SkipOpaque = m.SkipOpaque
 	if rhs := m.Limit; rhs != nil {
 		tmpVal := *rhs
@@ -1124,13 +1124,8 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsCatchUp {
-		i--
-		if m.IsCatchUp {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.KnownSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSeq))
 		i--
 		dAtA[i] = 0x78
 	}
@@ -2696,8 +2691,8 @@ func (m *Read) SizeVT() (n int) {
 	if m.SkipOpaque {
 		n += 2
 	}
-	if m.IsCatchUp {
-		n += 2
+	if m.KnownSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4206,9 +4201,9 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 			m.SkipOpaque = bool(v != 0)
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchUp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSeq", wireType)
 			}
-			var v int
+			m.KnownSeq = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4218,12 +4213,11 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.KnownSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsCatchUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

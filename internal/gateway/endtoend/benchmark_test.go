@@ -92,9 +92,19 @@ func BenchmarkInterfaces(b *testing.B) {
 			defer openSession(b, c, id, client.SessionOptions{OnSynced: func(seq uint64) { synced <- seq }}).Close()
 			require.EqualValues(b, editCount, <-synced)
 		})
+		timeOperation(b, id+"/catch-up/websocket", func(b *testing.B) {
+			synced := make(chan uint64, 10)
+			options := client.SessionOptions{After: uint64(editCount - 50), OnSynced: func(seq uint64) { synced <- seq }}
+			defer openSession(b, c, id, options).Close()
+			require.EqualValues(b, editCount, <-synced)
+		})
+		timeOperation(b, id+"/catch-up/http", func(b *testing.B) {
+			requireReply(b, node, fmt.Sprintf("GET /v1/docs/%s?after=%d", id, editCount-50), "", 200, `{"more": false}`)
+		})
+		timeOperation(b, id+"/catch-up/cli", func(b *testing.B) { runDocCommand(b, node, "read", id, "--after", fmt.Sprint(editCount-50)) })
 		timeOperation(b, id+"/read/http", func(b *testing.B) {
 			for after := 0; after < editCount; after += 4096 {
-				response, err := http.Get(fmt.Sprintf("%s/v1/docs/%s?after=%d&limit=4096", node.ClientURL, id, after))
+				response, err := http.Get(fmt.Sprintf("%s/v1/docs/%s?after=%d&limit=4096&known_seq=%d", node.ClientURL, id, after, min(after, 1)*editCount))
 				require.NoError(b, err)
 				byteCount, err := io.Copy(io.Discard, response.Body)
 				require.NoError(b, err)

@@ -91,6 +91,9 @@ func (c *call) readDocument() *protocol.Error {
 	if after := query.getNumber("after", 0); after != nil {
 		read.After = *after
 	}
+	if knownSeq := query.getNumber("known_seq", 0); knownSeq != nil {
+		read.KnownSeq = *knownSeq
+	}
 	if limit := query.getNumber("limit", 0); limit != nil {
 		read.Limit = new(uint32(min(*limit, math.MaxInt32)))
 	}

@@ -54,6 +54,8 @@ export interface ReadOptions extends RequestOptions {
   after?: number;
   /** The most edits to return. Default: as many as fit a page. */
   limit?: number;
+  /** The `seq` of a page that this read continues. It is faster, and need not be linearizable. */
+  knownSeq?: number;
 }
 
 /** One connection to the fabric, with failover, for any number of documents. */
@@ -96,22 +98,23 @@ export class Client extends Emitter<ClientEvents> {
 
   /** Reads one page, linearizably. More edits exist if the page ends before its `seq`. */
   async read(documentId: string, options: ReadOptions = {}): Promise<protocol.Page> {
-    const { after = 0, limit } = options;
+    const { after = 0, limit, knownSeq = 0 } = options;
     validation.validateInteger("after", after);
     validation.validateInteger("limit", limit ?? 0);
-    const read = { after, limit: limit && Math.min(limit, MAX_UINT32) };
+    validation.validateInteger("knownSeq", knownSeq);
+    const read = { after, knownSeq, limit: limit && Math.min(limit, MAX_UINT32) };
     return (await this.runOperation(documentId, { read }, options)).page!;
   }
 
   /** Reads at least every edit that was committed before the call, as one page. */
   async readAll(
     documentId: string,
-    options: Omit<ReadOptions, "limit"> = {},
+    options: Omit<ReadOptions, "limit" | "knownSeq"> = {},
   ): Promise<protocol.Page> {
     const result = await this.read(documentId, options);
     let after = getPageEnd(result, options.after ?? 0);
     while (after < result.seq) {
-      const page = await this.read(documentId, { ...options, after });
+      const page = await this.read(documentId, { ...options, after, knownSeq: result.seq });
       after = getPageEnd(page, after);
       if (page.snapshot) Object.assign(result, { snapshot: page.snapshot, edits: [] });
       for (const edit of page.edits) result.edits.push(edit);

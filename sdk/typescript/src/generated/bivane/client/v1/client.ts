@@ -316,7 +316,14 @@ export interface Request {
 export interface Read {
   after: number;
   /** Most edits to return. Absent means as many as fit a page. */
-  limit?: number | undefined;
+  limit?:
+    | number
+    | undefined;
+  /**
+   * The seq of an earlier page that this read continues. The page is then at least that recent but
+   * need not be linearizable, which saves a round trip to a replica.
+   */
+  knownSeq: number;
 }
 
 /** Create creates the document if it does not exist. */
@@ -2257,7 +2264,7 @@ export const Request: MessageFns<Request> = {
 };
 
 function createBaseRead(): Read {
-  return { after: 0, limit: undefined };
+  return { after: 0, limit: undefined, knownSeq: 0 };
 }
 
 export const Read: MessageFns<Read> = {
@@ -2267,6 +2274,9 @@ export const Read: MessageFns<Read> = {
     }
     if (message.limit !== undefined) {
       writer.uint32(16).uint32(message.limit);
+    }
+    if (message.knownSeq !== 0) {
+      writer.uint32(24).uint64(message.knownSeq);
     }
     return writer;
   },
@@ -2298,6 +2308,14 @@ export const Read: MessageFns<Read> = {
             }
 
             message.limit = reader.uint32();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.knownSeq = longToNumber(reader.uint64());
             continue;
           }
         }
