@@ -32,7 +32,12 @@ func (r *Replica) broadcastAppend(allowsEmpty bool) {
 // replicatesTo reports whether the leader sends its log to recipient. A retired member needs none of
 // the next owner's entries, which saves that owner the dials to the old region.
 func (r *Replica) replicatesTo(recipient *contact) bool {
-	return recipient.progress != nil && recipient.replicaID != r.ID() && recipient.role != wire.Role_ROLE_RETIRED
+	return recipient.progress != nil && recipient.replicaID != r.ID() && !recipient.wasRetiredEarlier()
+}
+
+// wasRetiredEarlier reports whether the member is retired and has acknowledged nothing to this leader.
+func (c *contact) wasRetiredEarlier() bool {
+	return c.role == wire.Role_ROLE_RETIRED && c.progress.Match == 0
 }
 
 // sendAppend sends the next entries that flow control allows, and reports whether it sent any.

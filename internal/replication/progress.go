@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 const (
@@ -139,7 +138,7 @@ func (e *Engine) retransmit() {
 // still waits for a member.
 func (r *Replica) checkProgress() (isWaiting bool) {
 	for _, member := range r.contacts {
-		if !member.isMember || member.role == wire.Role_ROLE_RETIRED {
+		if !member.isMember || member.wasRetiredEarlier() {
 			continue
 		}
 		if member.isReachable() && (member.progress.Match < r.log.last.Index || len(r.leadership.sentReads) > 0) {
