@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/bivane/fabric/internal/disk"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
@@ -60,25 +58,6 @@ func listVoterIDs(configuration *wire.Configuration, excludedRole wire.Role) (re
 	}
 	slices.Sort(replicaIDs)
 	return replicaIDs
-}
-
-func buildConfState(configuration *wire.Configuration) *raftpb.ConfState {
-	state := &raftpb.ConfState{AutoLeave: new(false)}
-	isJoint := location.IsJoint(configuration)
-	for _, member := range configuration.Members {
-		switch member.Role {
-		case wire.Role_ROLE_VOTER, wire.Role_ROLE_INCOMING:
-			state.Voters = append(state.Voters, member.ReplicaId)
-		case wire.Role_ROLE_OUTGOING:
-			state.LearnersNext = append(state.LearnersNext, member.ReplicaId)
-		default:
-			state.Learners = append(state.Learners, member.ReplicaId)
-		}
-		if isJoint && location.IsVoter(member) && member.Role != wire.Role_ROLE_INCOMING {
-			state.VotersOutgoing = append(state.VotersOutgoing, member.ReplicaId)
-		}
-	}
-	return state
 }
 
 // DecodeConfiguration returns the configuration that a configuration entry holds.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/wire"
@@ -22,6 +21,8 @@ const (
 type election struct {
 	// leaderID is the replica that leads the current term, or 0 if none is known to.
 	leaderID uint64
+	// roundCount is the number of pre-votes and votes that the replica has started.
+	roundCount uint64
 	// timer is pending during an attempt.
 	timer   *host.Timer
 	waiters []func()
@@ -119,7 +120,7 @@ func (r *Replica) campaignWithoutPreVote() {
 	if r.role != raft.StateFollower {
 		r.resetRaft()
 	}
-	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	r.startVote()
 }
 
 // extendAttempt allows for a pre-vote, a vote, a commit and its notice. Jitter separates rivals.

@@ -4,8 +4,8 @@
 // request needs an owner, link health replaces heartbeats, and an unused group is unloaded. The log
 // is also the document's storage, so the bytes of an edit are written once for each replica.
 //
-// The Raft library decides elections and supplies the flow control. Appends, commits and read
-// confirmations run on the replica's own state (leader.go, follower.go, progress.go).
+// Raft's rules run directly on the replica's state (campaign.go, leader.go, follower.go). etcd's Raft
+// library supplies the flow control, and is the reference that the tests compare these rules with.
 package replication
 
 import (

@@ -26,7 +26,7 @@ func (r *Replica) HandOver(successorID uint64) {
 
 func (r *Replica) offerOwnership(successorID uint64) {
 	r.yield()
-	r.sendElectionMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: &successorID, Term: &r.state.Term})
+	r.sendElectionMessage(successorID, newOutgoingMessage(raftpb.MsgTimeoutNow, r.state.Term))
 }
 
 // chooseSuccessor returns the target of the move if it is available, or else the first such voter.

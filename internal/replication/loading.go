@@ -117,7 +117,7 @@ func (r *Replica) unload() {
 	engine.loaded[lastIndex] = nil
 	engine.loaded = engine.loaded[:lastIndex]
 	delete(engine.replicas, r.key)
-	r.raft, r.isUnloaded = nil, true
+	r.isUnloaded = true
 	if r.election.timer.IsPending() {
 		// The waiters may load the key again, so they run after the caller has finished with it.
 		r.election.timer.Reset(0)

@@ -15,8 +15,7 @@ const (
 	checkpointBytes      = 1 << 20
 )
 
-// processReady applies the committed entries, carries out what an election has decided, and then runs
-// the callbacks that are due.
+// processReady applies the committed entries and then runs the callbacks that are due.
 func (r *Replica) processReady() {
 	if r.isProcessing {
 		return
@@ -25,11 +24,6 @@ func (r *Replica) processReady() {
 	previous := r.state.Record
 	for r.log.applied.Index < r.state.Commit {
 		r.applyEntries()
-	}
-	// A callback of a leader that steps down may start another campaign.
-	for processed := (*raft.RawNode)(nil); r.raft != nil && r.raft != processed; {
-		processed = r.raft
-		r.processElection()
 	}
 	r.isProcessing = false
 	r.reportProgress(previous)
@@ -127,6 +121,6 @@ func (r *Replica) resetRaft() {
 
 // becomeFollower ends the replica's campaign or leadership, if it has one.
 func (r *Replica) becomeFollower() {
-	r.raft, r.role = nil, raft.StateFollower
+	r.role = raft.StateFollower
 	r.stopLeading()
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/quorum"
 
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
@@ -20,9 +21,7 @@ type Replica struct {
 	state   *wire.ReplicaState
 	log     replicaLog
 	machine StateMachine
-	// raft is nil unless the replica campaigns or is answering a candidate.
-	raft *raft.RawNode
-	role raft.StateType
+	role    raft.StateType
 	// contacts starts with the members, in the order of the applied configuration.
 	contacts []*contact
 	// groupID and isMoving are copied from the applied configuration, so that an edit does not read that.
@@ -63,6 +62,8 @@ type contact struct {
 	progress          *progress
 	role              wire.Role
 	isMember, isVoter bool
+	// vote is the member's answer in the current round of this replica's campaign.
+	vote quorum.VoteResult
 	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
 	absentBootID uint64
 	isDraining   bool

@@ -25,7 +25,7 @@ func (r *Replica) handleElectionMessage(message *wire.RaftMessage) {
 		}
 	default:
 		term := r.state.Term
-		r.step(toRaftMessage(message))
+		r.handleVoteResponse(message)
 		hasAdvanced = hasAdvanced || r.state.Term > term
 	}
 	if hasAdvanced {
@@ -72,7 +72,7 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 			r.resetRaft()
 		}
 	}
-	r.step(toRaftMessage(request))
+	r.answerVoteRequest(request)
 	if !isCurrent || !r.isLoaded() {
 		return
 	}
