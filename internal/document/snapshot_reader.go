@@ -2,14 +2,11 @@ package document
 
 import (
 	"fmt"
-	"time"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/replication"
 	"github.com/bivane/fabric/internal/wire"
 )
-
-// nextTurnDelay is not 0, which would run a timer in the current turn.
-const nextTurnDelay = time.Microsecond
 
 // snapshotReader assembles the snapshot of the command at a log index from its parts.
 type snapshotReader struct {
@@ -80,7 +77,7 @@ func (s *Split) assembleSnapshot(p *pipeline, reader *snapshotReader) {
 	}
 	if reader = s.refreshReader(reader); len(reader.unreadParts) > 0 {
 		s.readNextPart(reader)
-		s.clock.AfterFunc(nextTurnDelay, func() { s.assembleSnapshot(p, reader) })
+		s.clock.AfterFunc(host.NextTurnDelay, func() { s.assembleSnapshot(p, reader) })
 		return
 	}
 	waiters := p.snapshotWaiters

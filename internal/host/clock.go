@@ -16,6 +16,9 @@ const (
 	lagLifetime = time.Second
 )
 
+// NextTurnDelay is not 0, which would run a timer in the current turn.
+const NextTurnDelay = time.Microsecond
+
 // Clock is a monotonic clock with timers. It moves only when the event loop sets it.
 type Clock struct {
 	now       time.Duration

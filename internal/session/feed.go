@@ -28,6 +28,8 @@ type feed struct {
 	head *wire.Page
 	// presence is nil until the feed sees any.
 	presence *feedPresence
+	// audience is nil unless the feed has many sessions and a recent page.
+	audience *audience
 	// inlineHead backs head, which every edit reads.
 	inlineHead wire.Page
 }
@@ -167,6 +169,7 @@ func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Del
 
 // publish sends page down the tree if it holds a later seq or epoch than the feed has seen.
 func (f *feed) publish(page *wire.Page) {
+	previousSeq := f.head.GetSeq()
 	if !f.advanceHead(page) {
 		return
 	}
@@ -176,9 +179,7 @@ func (f *feed) publish(page *wire.Page) {
 			recipient.peer.Send(message)
 		}
 	}
-	for _, recipient := range f.sessions {
-		recipient.handlePage(page)
-	}
+	f.deliverPage(page, previousSeq)
 }
 
 func (f *feed) advanceHead(page *wire.Page) bool {

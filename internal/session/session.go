@@ -68,7 +68,7 @@ func (f *feed) startQueuedSessions() {
 
 // catchUp starts the read that opens the session or that fetches what it has missed.
 func (s *session) catchUp() {
-	if s.isClosed || s.isQueued || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.head.Seq {
+	if s.isClosed || s.isQueued || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.getDeliveredSeq() {
 		return
 	}
 	s.isReading = true
@@ -110,10 +110,10 @@ func (s *session) handleRead(response *wire.Response) {
 		})
 		s.feed.verifyPresence(&s.presence)
 	}
-	s.handlePage(page)
+	s.handlePages(page)
 }
 
-func (s *session) handlePage(page *wire.Page) {
+func (s *session) handlePages(pages ...*wire.Page) {
 	if !s.isOpened {
 		return
 	}
@@ -121,12 +121,11 @@ func (s *session) handlePage(page *wire.Page) {
 		s.epoch = head.Epoch
 		s.listener.HandleRouteToken(routing.NewToken(head.Epoch, head.Owner))
 	}
-	if s.isPaused {
-		return
-	}
-	if unseen, lastSeq := trimPage(page, s.cursor); unseen != nil {
-		s.cursor = lastSeq
-		s.isPaused = !s.listener.HandlePage(unseen)
+	for _, page := range pages {
+		if unseen, lastSeq := trimPage(page, s.cursor); unseen != nil && !s.isPaused {
+			s.cursor = lastSeq
+			s.isPaused = !s.listener.HandlePage(unseen)
+		}
 	}
 	s.catchUp()
 }

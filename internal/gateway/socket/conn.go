@@ -65,7 +65,7 @@ type Conn struct {
 	// drained is not nil from a Send that returned false until the queue has drained.
 	drained          chan struct{}
 	writing, closing bool
-	// isScheduled is set while the Turn or its sweeper holds the connection for that priority.
+	// isScheduled is set while the Turn or its flusher holds the connection for that priority.
 	isScheduled [priorityCount]bool
 }
 

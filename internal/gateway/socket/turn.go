@@ -25,7 +25,7 @@ type Turn struct {
 	// startedAt is zero outside a turn.
 	startedAt time.Time
 	scheduled [priorityCount][]*Conn
-	sweeper   sweeper
+	flusher   flusher
 	// longest is the duration of the longest recent turn, which started at longestAt.
 	longest   time.Duration
 	longestAt time.Time
@@ -51,7 +51,7 @@ func (t *Turn) End() {
 		conn.flushScheduled(priorityReply)
 	}
 	if len(deliveries) > maxInlineDeliveries {
-		t.sweeper.addConnections(deliveries...)
+		t.flusher.addConnections(deliveries...)
 	} else {
 		for _, conn := range deliveries {
 			conn.flushScheduled(priorityDelivery)
@@ -82,7 +82,7 @@ func (t *Turn) getLongest() time.Duration {
 	return t.longest >> (t.startedAt.Sub(t.longestAt) / longestTurnHalfLife)
 }
 
-// scheduleFlush makes End or the sweeper flush conn. It returns false for a reply outside a turn.
+// scheduleFlush makes End or the flusher flush conn. It returns false for a reply outside a turn.
 func (t *Turn) scheduleFlush(conn *Conn, priority priority) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -90,7 +90,7 @@ func (t *Turn) scheduleFlush(conn *Conn, priority priority) bool {
 	case !t.startedAt.IsZero():
 		t.scheduled[priority] = append(t.scheduled[priority], conn)
 	case priority == priorityDelivery:
-		t.sweeper.addConnections(conn)
+		t.flusher.addConnections(conn)
 	default:
 		return false
 	}

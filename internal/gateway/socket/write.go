@@ -28,7 +28,7 @@ type priority int
 const (
 	// priorityReply is written first at the end of the turn.
 	priorityReply priority = iota
-	// priorityDelivery is written after the replies, or by the sweeper if the turn has many.
+	// priorityDelivery is written after the replies, or by the flusher if the turn has many.
 	priorityDelivery
 	priorityCount
 )

@@ -99,10 +99,10 @@ func TestLargeAudienceReceivesRepliesAndDeliveriesInOrder(t *testing.T) {
 	}
 }
 
-func TestReplyDoesNotWaitForSweep(t *testing.T) {
+func TestReplyDoesNotWaitForFlusher(t *testing.T) {
 	hub := NewHub(Limits{}, nil)
 	conns, clients := connectClients(t, hub, 1)
-	hub.turn.sweeper.isRunning = true // No sweep starts.
+	hub.turn.flusher.workerCount = 1 // No worker starts.
 	conns[0].SendDelivery(newPayload(0))
 	hub.turn.Begin()
 	conns[0].Send(newPayload(1))

@@ -1,0 +1,63 @@
+package socket
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/bivane/fabric/internal/nonblocking"
+)
+
+const (
+	// connectionsPerWorker is how many pending connections justify one more processor.
+	connectionsPerWorker = 128
+	// flushBatchSize is how many connections a worker takes at once.
+	flushBatchSize = 8
+	// A worker writes for as long as its last yield took, within these bounds, and then yields again. It
+	// so delays an ack by little, and still gets half of a processor whose event loop is saturated.
+	minTimeSlice = 150 * time.Microsecond
+	maxTimeSlice = 4 * time.Millisecond
+)
+
+// flusher writes the deliveries of large audiences outside the event loop. A connection is pending at
+// most once, so its deliveries share a write when the workers fall behind.
+type flusher struct {
+	mutex       sync.Mutex
+	pending     []*Conn
+	workerCount int
+}
+
+func (f *flusher) addConnections(conns ...*Conn) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.pending = append(f.pending, conns...)
+	for ; len(f.pending) > f.workerCount*connectionsPerWorker && f.workerCount < runtime.GOMAXPROCS(0); f.workerCount++ {
+		go f.runWorker()
+	}
+}
+
+func (f *flusher) runWorker() {
+	var batch [flushBatchSize]*Conn
+	startedAt, timeSlice := time.Now(), minTimeSlice
+	for count := f.takePending(batch[:]); count > 0; count = f.takePending(batch[:]) {
+		for _, conn := range batch[:count] {
+			conn.flushScheduled(priorityDelivery)
+		}
+		if elapsed := time.Since(startedAt); elapsed > timeSlice {
+			nonblocking.Yield()
+			startedAt, timeSlice = time.Now(), min(max(time.Since(startedAt)-elapsed, minTimeSlice), maxTimeSlice)
+		}
+	}
+}
+
+// takePending moves the oldest pending connections to batch. After a count of 0 the worker must exit.
+func (f *flusher) takePending(batch []*Conn) (count int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if count = copy(batch, f.pending); count == 0 {
+		f.workerCount--
+	}
+	clear(f.pending[:count])
+	f.pending = f.pending[count:]
+	return count
+}
