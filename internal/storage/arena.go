@@ -13,6 +13,8 @@ type address uint64
 type arena struct {
 	chunks    [][]byte
 	byteCount int
+	// end is above the address of every record so far, and not above that of any later one.
+	end address
 }
 
 func (a *arena) addRecord(r record) address {
@@ -24,10 +26,14 @@ func (a *arena) addRecord(r record) address {
 	offset := len(a.chunks[last])
 	a.chunks[last] = appendRecord(a.chunks[last], r)
 	a.byteCount += len(a.chunks[last]) - offset
+	a.end = address(last)<<32 | address(len(a.chunks[last]))
 	return address(last)<<32 | address(offset)
 }
 
+// getBytes returns the chunk from at on.
+func (a *arena) getBytes(at address) []byte { return a.chunks[at>>32][uint32(at):] }
+
 func (a *arena) getRecord(at address) record {
-	r, _ := decodeRecord(a.chunks[at>>32][uint32(at):])
+	r, _ := decodeRecord(a.getBytes(at))
 	return r
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -33,7 +34,7 @@ func newFlusher(db *pebble.DB, options *pebble.Options, directory string) *flush
 	return &flusher{db, options.FS, directory, tableOptions}
 }
 
-// flushMemtable durably adds table to Pebble, and deletes source, the segment with the same writes.
+// flushMemtable durably adds the indexed table to Pebble, and deletes source, the segment with the same writes.
 func (f *flusher) flushMemtable(table *memtable, source segment) error {
 	path := f.fs.PathJoin(f.directory, newTableName)
 	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -55,13 +56,14 @@ func (f *flusher) flushMemtable(table *memtable, source segment) error {
 // deletions hide only older tables.
 func writeTable(writer *sstable.Writer, table *memtable, source segment) error {
 	err := writer.Set(flushedSegmentKey, binary.BigEndian.AppendUint64(nil, source.number))
-	for points := table.points.Iter(); err == nil && points.Next(); {
-		if r := table.getRecord(points.Item().address); r.kind == kindSet {
-			err = writer.Set(r.key, r.value)
+	table.visitPoints(func(r record) bool {
+		if r.kind == kindSet {
+			err = cmp.Or(err, writer.Set(r.key, r.value))
 		} else {
-			err = writer.Delete(r.key)
+			err = cmp.Or(err, writer.Delete(r.key))
 		}
-	}
+		return err == nil
+	})
 	for deleted := table.deleted.Iter(); err == nil && deleted.Next(); {
 		err = writer.DeleteRange(deleted.Item().start, deleted.Item().end)
 	}
@@ -104,5 +106,6 @@ func (f *flusher) recoverSegment(s segment, isLast bool) error {
 	if !isSealed && !isLast {
 		return fmt.Errorf("%w: %s is incomplete, but has a successor", ErrCorrupt, s.getName())
 	}
+	table.indexWrites()
 	return f.flushMemtable(table, s)
 }

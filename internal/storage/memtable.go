@@ -2,74 +2,36 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math"
+	"cmp"
+	"runtime"
 	"slices"
 
 	"github.com/tidwall/btree"
 )
 
-// indexEntryBytes approximates the memory of a key in the index.
-const indexEntryBytes = 56
-
-// searchKeyAddress stands for memtable.searchKey.
-const searchKeyAddress address = math.MaxUint64
-
-// indexEntry has no pointers. It holds the first 24 bytes of its key, padded with zeros, so that most
-// comparisons do not read the arena.
-type indexEntry struct {
-	high, middle, low uint64
-	address           address
-}
-
-func makeIndexEntry(key []byte, at address) indexEntry {
-	var head [24]byte
-	copy(head[:], key)
-	return indexEntry{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), binary.BigEndian.Uint64(head[16:]), at}
-}
-
-// keyOrder orders the index entries of one arena.
-type keyOrder struct {
-	arena
-	// searchKey is the key of the search in progress, which is not in the arena.
-	searchKey []byte
-}
-
-func (o *keyOrder) getKey(at address) []byte {
-	if at == searchKeyAddress {
-		return o.searchKey
-	}
-	return o.getRecord(at).key
-}
-
-func (o *keyOrder) makeSearchEntry(key []byte) indexEntry {
-	o.searchKey = key
-	return makeIndexEntry(key, searchKeyAddress)
-}
-
-func (o *keyOrder) isLess(a, b indexEntry) bool {
-	switch {
-	case a.high != b.high:
-		return a.high < b.high
-	case a.middle != b.middle:
-		return a.middle < b.middle
-	case a.low != b.low:
-		return a.low < b.low
-	default:
-		return bytes.Compare(o.getKey(a.address), o.getKey(b.address)) < 0
-	}
-}
+const (
+	// indexEntryBytes approximates the memory of a key in the index.
+	indexEntryBytes = 56
+	cacheLineBytes  = 64
+	// maxUnindexedWrites take under a millisecond to index.
+	maxUnindexedWrites = 2048
+)
 
 // memtable holds the writes of one log segment.
 type memtable struct {
 	*keyOrder
 	// points has the last write of each key, unless a later range deletion covers the key.
 	points *btree.BTreeG[indexEntry]
+	// unindexed has the writes that points lacks. Inserting them in key order saves cache misses.
+	unindexed     []indexEntry
+	unindexedKeys keyFilter
 	// deleted hides keys of older memtables and of Pebble.
 	deleted rangeSet
 	// undoLog and committedDeleted restore the state at the last markCommitted.
 	undoLog          []undoStep
 	committedDeleted rangeSet
+	// committedEnd is the end of the arena at that time.
+	committedEnd address
 }
 
 // undoStep restores entry in the index if wasPresent, and otherwise removes it.
@@ -80,12 +42,13 @@ type undoStep struct {
 
 func newMemtable() *memtable {
 	order, deleted := &keyOrder{}, newRangeSet()
-	points := btree.NewBTreeGOptions(order.isLess, btree.Options{NoLocks: true, Degree: 16})
+	isLess := func(a, b indexEntry) bool { return order.compareKeys(a, b) < 0 }
+	points := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true, Degree: 16})
 	return &memtable{keyOrder: order, points: points, deleted: deleted, committedDeleted: deleted}
 }
 
 func (m *memtable) countBytes() int {
-	return m.byteCount + indexEntryBytes*(m.points.Len()+m.deleted.Len())
+	return m.byteCount + indexEntryBytes*(m.points.Len()+len(m.unindexed)+m.deleted.Len())
 }
 
 // applyRecord copies r.
@@ -96,15 +59,38 @@ func (m *memtable) applyRecord(r record) {
 		m.deleteRange(keyRange{stored.key, stored.value})
 		return
 	}
-	entry := makeIndexEntry(r.key, at)
-	previous, wasPresent := m.points.Set(entry)
-	if wasPresent {
-		entry = previous
+	m.unindexedKeys.addKey(r.key)
+	if m.unindexed = append(m.unindexed, makeIndexEntry(r.key, at)); len(m.unindexed) == maxUnindexedWrites {
+		m.indexWrites()
 	}
-	m.undoLog = append(m.undoLog, undoStep{entry, wasPresent})
+}
+
+// indexWrites moves the unindexed writes to points. Without any, it does not modify the memtable.
+func (m *memtable) indexWrites() {
+	if len(m.unindexed) == 0 {
+		return
+	}
+	slices.SortFunc(m.unindexed, func(a, b indexEntry) int {
+		if order := m.compareKeys(a, b); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.address, b.address)
+	})
+	var hint btree.PathHint
+	for _, entry := range m.unindexed {
+		switch previous, wasPresent := m.points.SetHint(entry, &hint); {
+		case entry.address < m.committedEnd:
+		case wasPresent:
+			m.undoLog = append(m.undoLog, undoStep{previous, true})
+		default:
+			m.undoLog = append(m.undoLog, undoStep{entry, false})
+		}
+	}
+	m.unindexed, m.unindexedKeys = m.unindexed[:0], keyFilter{}
 }
 
 func (m *memtable) deleteRange(deleted keyRange) {
+	m.indexWrites()
 	firstStep := len(m.undoLog)
 	for covered := m.newCursor(deleted); covered.isValid; covered.advance() {
 		m.undoLog = append(m.undoLog, undoStep{covered.iterator.Item(), true})
@@ -118,10 +104,13 @@ func (m *memtable) deleteRange(deleted keyRange) {
 	m.deleted.addRange(deleted)
 }
 
-func (m *memtable) markCommitted() { m.undoLog, m.committedDeleted = m.undoLog[:0], m.deleted }
+func (m *memtable) markCommitted() {
+	m.undoLog, m.committedDeleted, m.committedEnd = m.undoLog[:0], m.deleted, m.end
+}
 
 // copyCommitted returns a read-only copy of the state at the last markCommitted. The trees are copied on write.
 func (m *memtable) copyCommitted() *memtable {
+	m.indexWrites()
 	points := m.points.Copy()
 	for _, step := range slices.Backward(m.undoLog) {
 		if step.wasPresent {
@@ -135,10 +124,27 @@ func (m *memtable) copyCommitted() *memtable {
 
 // findRecord returns the write that decides the value of key, if the memtable has one.
 func (m *memtable) findRecord(key []byte) (r record, found bool) {
+	if m.unindexedKeys.mayContain(key) {
+		m.indexWrites()
+	}
 	if entry, found := m.points.Get(m.makeSearchEntry(key)); found {
 		return m.getRecord(entry.address), true
 	}
 	return record{kind: kindDelete}, m.deleted.findEnd(key) != nil
+}
+
+// visitPoints visits the point writes in key order until visit returns false.
+func (m *memtable) visitPoints(visit func(record) bool) {
+	var touched byte
+	m.points.Walk(func(entries []indexEntry) bool {
+		// These loads are independent, so the processor overlaps their cache misses.
+		for _, entry := range entries {
+			data := m.getBytes(entry.address)
+			touched += data[0] + data[min(cacheLineBytes, len(data)-1)] + data[min(2*cacheLineBytes, len(data)-1)]
+		}
+		return !slices.ContainsFunc(entries, func(entry indexEntry) bool { return !visit(m.getRecord(entry.address)) })
+	})
+	runtime.KeepAlive(touched)
 }
 
 // cursor iterates over the point writes in a range of a memtable.
@@ -151,6 +157,7 @@ type cursor struct {
 }
 
 func (m *memtable) newCursor(bounds keyRange) cursor {
+	m.indexWrites()
 	c := cursor{table: m, iterator: m.points.Iter(), end: bounds.end}
 	c.loadRecord(c.iterator.Seek(m.makeSearchEntry(bounds.start)))
 	return c

@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// searchKeyAddress stands for keyOrder.searchKey.
+const searchKeyAddress address = math.MaxUint64
+
+// indexEntry has no pointers. It holds the first 24 bytes of its key, padded with zeros, so that most
+// comparisons do not read the arena.
+type indexEntry struct {
+	high, middle, low uint64
+	address           address
+}
+
+func makeIndexEntry(key []byte, at address) indexEntry {
+	var head [24]byte
+	copy(head[:], key)
+	return indexEntry{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), binary.BigEndian.Uint64(head[16:]), at}
+}
+
+// keyOrder orders the index entries of one arena.
+type keyOrder struct {
+	arena
+	// searchKey is the key of the search in progress, which is not in the arena.
+	searchKey []byte
+}
+
+func (o *keyOrder) getKey(at address) []byte {
+	if at == searchKeyAddress {
+		return o.searchKey
+	}
+	return o.getRecord(at).key
+}
+
+func (o *keyOrder) makeSearchEntry(key []byte) indexEntry {
+	o.searchKey = key
+	return makeIndexEntry(key, searchKeyAddress)
+}
+
+func (o *keyOrder) compareKeys(a, b indexEntry) int {
+	switch {
+	case a.high != b.high:
+		return cmp.Compare(a.high, b.high)
+	case a.middle != b.middle:
+		return cmp.Compare(a.middle, b.middle)
+	case a.low != b.low:
+		return cmp.Compare(a.low, b.low)
+	default:
+		return bytes.Compare(o.getKey(a.address), o.getKey(b.address))
+	}
+}
+
+// keyFilter is a Bloom filter with one hash function.
+type keyFilter [maxUnindexedWrites]uint16
+
+func (f *keyFilter) locateBit(key []byte) (word *uint16, mask uint16) {
+	hash := xxhash.Sum64(key)
+	return &f[hash/16%maxUnindexedWrites], 1 << (hash % 16)
+}
+
+func (f *keyFilter) addKey(key []byte) {
+	word, mask := f.locateBit(key)
+	*word |= mask
+}
+
+func (f *keyFilter) mayContain(key []byte) bool {
+	word, mask := f.locateBit(key)
+	return *word&mask != 0
+}
