@@ -1,10 +1,6 @@
 package storage
 
-import (
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/bivane/fabric/internal/nonblocking"
-)
+import "github.com/bivane/fabric/internal/nonblocking"
 
 const (
 	// paddingBytes of zeros are written ahead of a log's end. A sync that only overwrites needs no commit
@@ -17,25 +13,9 @@ const (
 // zeroPage is the unit of padding. A larger write gets a larger folio, which each sync would walk.
 var zeroPage [4 << 10]byte
 
-// DiskFS is the operating system's file system, with cheaper writes and syncs of the log.
-var DiskFS vfs.FS = logFS{vfs.Default}
-
-type logFS struct{ vfs.FS }
-
-func (f logFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(path, category)
-	if err != nil || category != logCategory {
-		return file, err
-	}
-	return &logFile{File: file, descriptor: file.Fd()}, nil
-}
-
-func (f logFS) Unwrap() vfs.FS { return f.FS }
-
 // logFile is written sequentially from offset 0.
 type logFile struct {
-	vfs.File
-	descriptor   uintptr
+	diskFile
 	offset, size int64
 	needsPadding bool
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// maxTableWriters is one flush and two compactions.
 	maxTableWriters  = 3
-	tableWorkSlice   = time.Millisecond
+	tableWorkSlice   = 500 * time.Microsecond
 	tableBufferBytes = 128 << 10
 	tableWorkPause   = 100 * time.Microsecond
 )
