@@ -210,3 +210,10 @@ func TestAccessControlOnEveryPath(t *testing.T) {
 		}
 	}
 }
+
+func TestEncodedBodyIsRefusedAndNotStored(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.requireOutcome("400 invalid_request", "POST /v1/docs/notes/edits", "x", "Content-Length: 1", "Content-Encoding: gzip")
+	f.requireOutcome("404 not_found", "GET /v1/docs/notes", "")
+	f.requireOutcome("200 ", "POST /v1/docs/notes/edits", "x", "Content-Length: 1", "Content-Encoding: identity")
+}

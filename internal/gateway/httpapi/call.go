@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -36,6 +37,9 @@ type call struct {
 
 // readBody returns the request body. The caller releases reserved, also after an error.
 func (c *call) readBody(budget *upload.Budget, limit int, tooLarge *protocol.Error) (data []byte, reserved int64, failure *protocol.Error) {
+	if encoding := c.request.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
+		return nil, 0, protocol.NewError(protocol.CodeInvalidRequest, "Content-Encoding is %.32q; the body must not be encoded", encoding)
+	}
 	source := upload.Source{Reader: c.request.Body, Size: c.request.ContentLength, SetReadDeadline: c.controller.SetReadDeadline}
 	data, reserved, err := budget.ReadAll(c.request.Context(), source, limit)
 	switch {
