@@ -21,7 +21,7 @@ func newReplayCommand() *cobra.Command {
 		Example: "  bivane-bench replay scenarios/ping-pong-long.toml --out out/ping-pong-long",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := errors.Join(flags.validate(),
+			if err := errors.Join(flags.validateFlags(),
 				checkChoice("score", score, placement.ScoreBlended, placement.ScoreMean,
 					placement.ScoreSquared, placement.ScoreCentroid)); err != nil {
 				return err

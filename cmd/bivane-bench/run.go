@@ -88,7 +88,7 @@ func checkFactor(flag string, value float64) error {
 	return nil
 }
 
-func (f *runFlags) validate() error {
+func (f *runFlags) validateFlags() error {
 	switch {
 	case f.OutputDirectory == "":
 		return errors.New("--out is required")
@@ -146,7 +146,7 @@ func (f *runFlags) completeOptions(command *cobra.Command) error {
 }
 
 func (f *runFlags) runScenario(command *cobra.Command, arguments []string) error {
-	if err := errors.Join(f.validate(), f.completeOptions(command)); err != nil {
+	if err := errors.Join(f.validateFlags(), f.completeOptions(command)); err != nil {
 		return err
 	}
 	loaded, err := f.loadScenario(command, arguments[0])

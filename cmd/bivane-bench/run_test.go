@@ -123,7 +123,8 @@ func buildWithoutSync(t *testing.T) string {
 		"import (", `import (planted "bytes"`,
 	).Replace(string(source))
 	directory := t.TempDir()
-	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	mutatedPath := filepath.Join(directory, "mutated.go")
+	overlayPath := filepath.Join(directory, "overlay.json")
 	binary := filepath.Join(directory, "bivane")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
 	require.NoError(t, err)

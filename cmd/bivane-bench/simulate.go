@@ -69,7 +69,8 @@ func printSimulationResults(command *cobra.Command, results iter.Seq[simulation.
 			violationCount++
 			fmt.Fprintf(output, "seed %d: %v\n", result.Seed, result.Violation)
 		}
-		if finishedCount++; finishedCount%progressSeedCount == 0 {
+		finishedCount++
+		if finishedCount%progressSeedCount == 0 {
 			command.PrintErrf("%d of %d seeds\n", finishedCount, runCount)
 		}
 	}

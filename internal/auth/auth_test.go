@@ -85,7 +85,9 @@ func TestKeysOfAnIdentityProviderInOneWindowsFile(t *testing.T) {
 	require.NoError(t, err)
 	ecdsaKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
-	keys, path, content := []crypto.Signer{rsaKey, ecdsaKey}, filepath.Join(t.TempDir(), "keys"), "\ufeff"
+	keys := []crypto.Signer{rsaKey, ecdsaKey}
+	path := filepath.Join(t.TempDir(), "keys")
+	content := "\ufeff"
 	for _, key := range keys {
 		der, err := x509.MarshalPKIXPublicKey(key.Public())
 		require.NoError(t, err)
@@ -107,7 +109,9 @@ func TestKeysOfAnIdentityProviderInOneWindowsFile(t *testing.T) {
 
 func TestKeyRotation(t *testing.T) {
 	old, next := authtest.NewIssuer(t), authtest.NewIssuer(t)
-	verifier, oldToken, nextToken := old.Verifier, old.SignClaims(newClaims(), time.Hour), next.SignClaims(newClaims(), time.Hour)
+	verifier := old.Verifier
+	oldToken := old.SignClaims(newClaims(), time.Hour)
+	nextToken := next.SignClaims(newClaims(), time.Hour)
 	reloadKeys := func(content string) error {
 		require.NoError(t, os.WriteFile(old.PublicKeyFile, []byte(content), 0o600))
 		return verifier.Reload()
@@ -129,7 +133,9 @@ func TestKeyRotation(t *testing.T) {
 
 func TestWatchedTokenWarnsAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		issuer, startedAt, events := authtest.NewIssuer(t), time.Now(), make(chan time.Duration)
+		issuer := authtest.NewIssuer(t)
+		startedAt := time.Now()
+		events := make(chan time.Duration)
 		token := issuer.SignClaims(newClaims(), time.Hour)
 		grant, _ := issuer.Verifier.Authorize(token, "notes", auth.Write)
 		issuer.Verifier.Watch(grant, func() { events <- time.Since(startedAt) }, func(*protocol.Error) { events <- time.Since(startedAt) })

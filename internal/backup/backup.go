@@ -96,7 +96,8 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 		if snapshot := response.Page.Snapshot; snapshot != nil && (snapshot.Seq > firstSeq || d.document.Seq > 0) {
 			return errCompacted
 		}
-		if d.addPart(response); d.document.Seq >= endSeq {
+		d.addPart(response)
+		if d.document.Seq >= endSeq {
 			break
 		}
 		response, err = d.submitRequest(ctx, newRead(d.document.Seq))
@@ -109,7 +110,8 @@ func newRead(after uint64) *wire.Request {
 }
 
 func (d *documentCopy) submitRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
-	if d.requestCount++; d.requestCount == 2 {
+	d.requestCount++
+	if d.requestCount == 2 {
 		if err := d.largeDocuments.Acquire(ctx, 1); err != nil {
 			return nil, callError{err}
 		}

@@ -112,7 +112,9 @@ func (r *documentRestore) restoreDeletion(ctx context.Context) error {
 }
 
 func (r *documentRestore) writeParts(ctx context.Context, parts [][]byte) (*contentDigest, error) {
-	identity, content, partCount := xxhash.New(), newContentDigest(), uint32(len(parts))
+	identity := xxhash.New()
+	content := newContentDigest()
+	partCount := uint32(len(parts))
 	for _, encoded := range parts {
 		_, _ = identity.Write(encoded) // A hash does not fail.
 	}

@@ -84,7 +84,8 @@ func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) er
 func listKeys(documentIDs []string) (shardKeys, documentKeys []string) {
 	for _, documentID := range documentIDs {
 		key := location.DocumentKey(documentID)
-		shardKeys, documentKeys = append(shardKeys, location.HomeShardKey(key)), append(documentKeys, key)
+		shardKeys = append(shardKeys, location.HomeShardKey(key))
+		documentKeys = append(documentKeys, key)
 	}
 	for index := 0; len(documentIDs) == 0 && index < location.ShardCount; index++ {
 		shardKeys = append(shardKeys, location.ShardKey(index))
@@ -98,7 +99,8 @@ func newFinding(key string, diagnosis *wire.Diagnosis) Finding {
 		Reason: diagnosis.Reason, Survivor: diagnosis.Survivor, LostNodes: diagnosis.LostNodes,
 	}
 	if !location.IsShardKey(key) {
-		if finding.DocumentID = location.DocumentID(key); diagnosis.Condition == wire.Condition_CONDITION_REVIVED {
+		finding.DocumentID = location.DocumentID(key)
+		if diagnosis.Condition == wire.Condition_CONDITION_REVIVED {
 			finding.Seq = &diagnosis.Seq
 		}
 	}

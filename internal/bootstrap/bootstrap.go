@@ -64,17 +64,18 @@ func (i *Initializer) Initialize(done func(error)) {
 
 // HandleInitialize creates the cluster with this node as the arbiter.
 func (i *Initializer) HandleInitialize(done func(error)) {
-	if i.waiters = append(i.waiters, done); len(i.waiters) > 1 {
+	i.waiters = append(i.waiters, done)
+	if len(i.waiters) > 1 {
 		return
 	}
 	if i.Membership.ClusterID() != 0 {
-		i.finish(nil)
+		i.notifyWaiters(nil)
 		return
 	}
 	i.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
 		// A request is routed around an arbiter that is down, which may have stored a choice already.
 		if arbiter := findArbiter(slices.Concat(reached, unreachable)); arbiter.Name != i.Env.Self.Name {
-			i.finish(fmt.Errorf("node %q of site %q creates the cluster and did not answer: start it, and try again",
+			i.notifyWaiters(fmt.Errorf("node %q of site %q creates the cluster and did not answer: start it, and try again",
 				arbiter.Name, arbiter.Site))
 			return
 		}
@@ -88,7 +89,7 @@ func findArbiter(sites []*overlay.Site) *wire.Node {
 	return slices.MinFunc(sites, func(a, b *overlay.Site) int { return cmp.Compare(getDistance(a), getDistance(b)) }).Nodes()[0].Node
 }
 
-func (i *Initializer) finish(err error) {
+func (i *Initializer) notifyWaiters(err error) {
 	waiters := i.waiters
 	i.waiters = nil
 	for _, done := range waiters {
@@ -98,7 +99,7 @@ func (i *Initializer) finish(err error) {
 
 func (i *Initializer) prepareShards(sites []*overlay.Site) {
 	if found := i.Placer.ChooseNodes(location.ShardKey(0), sites, nil, i.ReplicaCount); len(found) < i.ReplicaCount {
-		i.finish(fmt.Errorf("too few failure domains: %d have a running node, and %d replicas need %d",
+		i.notifyWaiters(fmt.Errorf("too few failure domains: %d have a running node, and %d replicas need %d",
 			len(found), i.ReplicaCount, i.ReplicaCount))
 		return
 	}
@@ -118,7 +119,7 @@ func (i *Initializer) prepareShards(sites []*overlay.Site) {
 	}
 	i.Migrator.Reserve("", nodes, &wire.Reserve{}, func(members []*wire.Member, err error) {
 		if err != nil {
-			i.finish(fmt.Errorf("a node did not answer, so try again: %w", err))
+			i.notifyWaiters(fmt.Errorf("a node did not answer, so try again: %w", err))
 			return
 		}
 		choice := &wire.InitialShards{}
@@ -135,11 +136,11 @@ func (i *Initializer) prepareShards(sites []*overlay.Site) {
 func (i *Initializer) commitChoice(choice *wire.InitialShards, prepareError error) {
 	// The calls to the members have brought this node the ID of any cluster that they belong to.
 	if i.Membership.ClusterID() != 0 {
-		i.finish(nil)
+		i.notifyWaiters(nil)
 		return
 	}
 	if prepareError != nil {
-		i.finish(fmt.Errorf("a node did not store its home shards, so try again: %w", prepareError))
+		i.notifyWaiters(fmt.Errorf("a node did not store its home shards, so try again: %w", prepareError))
 		return
 	}
 	i.Env.Disk.Set(choiceKey, disk.Encode(choice))
@@ -161,6 +162,6 @@ func (i *Initializer) startShards(choice *wire.InitialShards, attemptCount int) 
 		} else if attemptCount > 1 {
 			i.Env.Clock.AfterFunc(startRetryDelay, func() { i.startShards(choice, attemptCount-1) })
 		}
-		i.finish(nil)
+		i.notifyWaiters(nil)
 	})
 }

@@ -40,7 +40,8 @@ func (d *Document) observeHead(head Head) {
 		d.reportEpochFall(Head{newer.firstSeq, newer.epoch, newer.owner}, head)
 	}
 	current := &d.epochs[index]
-	current.firstSeq, current.lastSeq = min(current.firstSeq, head.Seq), max(current.lastSeq, head.Seq)
+	current.firstSeq = min(current.firstSeq, head.Seq)
+	current.lastSeq = max(current.lastSeq, head.Seq)
 }
 
 func (d *Document) reportEpochFall(earlier, later Head) {

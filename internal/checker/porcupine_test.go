@@ -114,7 +114,8 @@ func TestCheckerAgreesWithPorcupine(t *testing.T) {
 		for range seed % 3 {
 			mutateHistory(random, operations, events)
 		}
-		isLinearizable, violations := checkWithPorcupine(operations, events), listViolations(operations, events)
+		isLinearizable := checkWithPorcupine(operations, events)
+		violations := listViolations(operations, events)
 		require.Equal(t, isLinearizable, len(violations) == 0, "seed %d: %v", seed, violations)
 		verdictCounts[isLinearizable]++
 	}

@@ -53,7 +53,9 @@ func (f *bulkFlags) runWithProgress(
 		return nil, err
 	}
 	transport := client.HTTP.Transport.(*http.Transport)
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, client.HTTP.Timeout = 0, 1<<16, 2*routing.MaxTimeout
+	transport.MaxIdleConns = 0
+	transport.MaxIdleConnsPerHost = 1 << 16
+	client.HTTP.Timeout = 2 * routing.MaxTimeout
 	cluster := &backup.Cluster{Call: client.CallMaintenance, Concurrency: f.concurrency}
 
 	var printer sync.WaitGroup

@@ -40,7 +40,8 @@ type (
 func (p *pageJSON) addPage(page *client.Page) {
 	p.Seq, p.Epoch, p.Owner = page.Seq, page.Epoch, page.Owner
 	if page.Snapshot != nil {
-		p.Snapshot, p.Edits = &snapshotJSON{page.Snapshot.Seq, base64.StdEncoding.EncodeToString(page.Snapshot.Data)}, []editJSON{}
+		p.Snapshot = &snapshotJSON{page.Snapshot.Seq, base64.StdEncoding.EncodeToString(page.Snapshot.Data)}
+		p.Edits = []editJSON{}
 	}
 	for _, edit := range page.Edits {
 		p.Edits = append(p.Edits, editJSON{edit.Seq, edit.ClientId, edit.ClientSeq, base64.StdEncoding.EncodeToString(edit.Data)})
@@ -123,7 +124,8 @@ func (f *readFlags) tailDocument(c *docCall) error {
 	if err != nil {
 		return err
 	}
-	if <-ctx.Done(); c.command.Context().Err() != nil {
+	<-ctx.Done()
+	if c.command.Context().Err() != nil {
 		return nil
 	}
 	return context.Cause(ctx)
@@ -141,7 +143,8 @@ func (f *readFlags) printPage(c *docCall, page *client.Page) error {
 	case c.json:
 		var converted pageJSON
 		encoder := json.NewEncoder(output)
-		if converted.addPage(page); converted.Snapshot != nil {
+		converted.addPage(page)
+		if converted.Snapshot != nil {
 			_ = encoder.Encode(map[string]any{"snapshot": converted.Snapshot})
 		}
 		for _, edit := range converted.Edits {

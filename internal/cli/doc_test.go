@@ -94,7 +94,8 @@ func TestDocReportsUnreachableNode(t *testing.T) {
 }
 
 func TestTokenCommandGrantsAccess(t *testing.T) {
-	keyFile, publicKeyFile := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "public")
+	keyFile := filepath.Join(t.TempDir(), "key")
+	publicKeyFile := filepath.Join(t.TempDir(), "public")
 	requireCommandError(t, "keygen", "", "token", "--key", keyFile, "--document=notes")
 	captureOutput(t, "", "token", "keygen", "--key", keyFile, "--public-key", publicKeyFile)
 	requireCommandError(t, "file exists", "", "token", "keygen", "--key", keyFile, "--public-key", publicKeyFile)

@@ -79,6 +79,17 @@ func HasRole(configuration *wire.Configuration, role wire.Role) bool {
 	return slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool { return member.Role == role })
 }
 
+// ListCurrentConfigurations returns committed, and those of pending that may still replace it.
+func ListCurrentConfigurations(committed *wire.Configuration, pending []*wire.Configuration) []*wire.Configuration {
+	current := []*wire.Configuration{committed}
+	for _, configuration := range pending {
+		if configuration.Index > committed.Index {
+			current = append(current, configuration)
+		}
+	}
+	return current
+}
+
 // IsJoint reports whether configuration has two sets of voters.
 func IsJoint(configuration *wire.Configuration) bool {
 	return HasRole(configuration, wire.Role_ROLE_INCOMING) || HasRole(configuration, wire.Role_ROLE_OUTGOING)

@@ -48,7 +48,7 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 			done(newUndecided("no location record was found: %v", cause))
 			return
 		}
-		(&inspection{Executor: e, key: key, shouldRevive: request.Revive, done: done, newest: record}).advance()
+		(&inspection{Executor: e, key: key, shouldRevive: request.Revive, done: done, newest: record}).queryMembers()
 	}
 	switch {
 	case request.Record != nil:
@@ -67,16 +67,6 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 	}
 }
 
-func (i *inspection) listConfigurations() []*wire.Configuration {
-	configurations := []*wire.Configuration{i.newest.Configuration}
-	for _, pending := range i.pending {
-		if pending.Index > i.newest.Configuration.Index {
-			configurations = append(configurations, pending)
-		}
-	}
-	return configurations
-}
-
 func (i *inspection) findAnswer(member *wire.Member) *answer {
 	for _, known := range i.answers {
 		if known.member.ReplicaId == member.ReplicaId && known.member.Node.Name == member.Node.Name {
@@ -86,10 +76,10 @@ func (i *inspection) findAnswer(member *wire.Member) *answer {
 	return nil
 }
 
-// advance queries the members that it has not asked yet, and concludes when all have answered.
-func (i *inspection) advance() {
+// queryMembers queries the members that it has not asked yet, and concludes when all have answered.
+func (i *inspection) queryMembers() {
 	var required []*answer
-	for _, configuration := range i.listConfigurations() {
+	for _, configuration := range location.ListCurrentConfigurations(i.newest.Configuration, i.pending) {
 		for _, member := range configuration.Members {
 			if i.findAnswer(member) == nil {
 				i.queryMember(member)
@@ -100,7 +90,7 @@ func (i *inspection) advance() {
 		}
 	}
 	if i.outstandingCount == 0 {
-		i.conclude(required)
+		i.evaluateAnswers(required)
 	}
 }
 
@@ -121,11 +111,11 @@ func (i *inspection) queryMember(member *wire.Member) {
 			i.newest = location.Newest(i.newest, report.Record)
 			i.pending = append(i.pending, report.Pending...)
 		}
-		i.advance()
+		i.queryMembers()
 	})
 }
 
-func (i *inspection) conclude(answers []*answer) {
+func (i *inspection) evaluateAnswers(answers []*answer) {
 	configuration := i.newest.Configuration
 	isPresent := func(member *wire.Member) bool { return i.findAnswer(member).isPresent() }
 	// A restarted replica of a home shard never recovers while two others are lost (I8).
@@ -149,7 +139,8 @@ func (i *inspection) conclude(answers []*answer) {
 	}
 	switch {
 	case survivor != nil:
-		diagnosis.Condition, diagnosis.Survivor = wire.Condition_CONDITION_REVIVABLE, survivor.member.Node.Name
+		diagnosis.Condition = wire.Condition_CONDITION_REVIVABLE
+		diagnosis.Survivor = survivor.member.Node.Name
 		i.confirmUnavailable(survivor, diagnosis)
 	case configuration.Deleted:
 		i.done(&wire.Diagnosis{})

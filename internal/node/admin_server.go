@@ -43,7 +43,7 @@ func (n *node) startAdminServer(context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.adminServer.start(policy.Wrap(public), n.reportFailure)
+	n.adminServer.startServing(policy.Wrap(public), n.reportFailure)
 	return nil
 }
 
@@ -116,7 +116,9 @@ func (n *node) initializeCluster(r *http.Request) (any, error) {
 
 func (n *node) getStatistics(r *http.Request) (any, error) {
 	statistics, err := eventloop.Get(r.Context(), n.loop, func() admin.Statistics {
-		links, ring, cluster := n.fabric.Links().Statistics(), n.fabric.Overlay(), n.fabric.Membership().State()
+		links := n.fabric.Links().Statistics()
+		ring := n.fabric.Overlay()
+		cluster := n.fabric.Membership().State()
 		return admin.Statistics{
 			Node: n.self.Name, PID: os.Getpid(), BootID: n.env.BootID, IsJoined: ring.IsJoined(), Coordinate: ring.Coordinate(),
 			RemovedSites: cluster.LostSites, RemovedNodes: cluster.LostNodes,

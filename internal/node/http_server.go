@@ -43,7 +43,7 @@ func (n *node) listenHTTP(key, address string, hasTLS bool) (*httpServer, error)
 	}}, nil
 }
 
-func (s *httpServer) start(handler http.Handler, onFailure func(error)) {
+func (s *httpServer) startServing(handler http.Handler, onFailure func(error)) {
 	s.Handler = handler
 	go func() {
 		if err := s.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {

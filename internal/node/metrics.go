@@ -83,7 +83,8 @@ func (m *metrics) listSyncBuckets() (syncCount uint64, buckets []admin.Bucket) {
 	defer m.mutex.Unlock()
 	for _, value := range slices.Sorted(maps.Keys(m.syncsByMicroseconds)) {
 		count := m.syncsByMicroseconds[value]
-		syncCount, buckets = syncCount+uint64(count), append(buckets, admin.Bucket{Value: value, Count: count})
+		syncCount += uint64(count)
+		buckets = append(buckets, admin.Bucket{Value: value, Count: count})
 	}
 	return syncCount, buckets
 }

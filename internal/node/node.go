@@ -156,7 +156,7 @@ func (n *node) startFabric(context.Context) error {
 
 func (n *node) endTurn() {
 	n.fabric.Flush()
-	n.ownership.flush()
+	n.ownership.flushEvents()
 	n.publishState()
 	n.turn.End()
 }
@@ -184,7 +184,7 @@ func (n *node) buildFabricConfig() fabric.Config {
 		MaxReplicas:            n.config.MaxReplicas,
 	}
 	if n.ownership != nil {
-		config.Observer.OnOwnership = n.ownership.record
+		config.Observer.OnOwnership = n.ownership.recordEvent
 	}
 	return config
 }
@@ -200,6 +200,6 @@ func (n *node) startGateway(context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("allowed_origins: %w", err)
 	}
-	n.clientServer.start(n.gateway, n.reportFailure)
+	n.clientServer.startServing(n.gateway, n.reportFailure)
 	return nil
 }

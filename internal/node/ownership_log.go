@@ -30,7 +30,7 @@ func openOwnershipLog(directory string, self *wire.Node) (*ownershipLog, error) 
 	return &ownershipLog{file: file, site: self.Site}, err
 }
 
-func (l *ownershipLog) record(key string, record *wire.Record, cause, previousSite string) {
+func (l *ownershipLog) recordEvent(key string, record *wire.Record, cause, previousSite string) {
 	if location.IsShardKey(key) || cause == fabric.CauseCreated || l.writtenBytes > maxOwnershipLogBytes {
 		return
 	}
@@ -39,8 +39,8 @@ func (l *ownershipLog) record(key string, record *wire.Record, cause, previousSi
 	})
 }
 
-// flush writes the events of a turn. They are diagnostics, so a failed write loses them and no more.
-func (l *ownershipLog) flush() {
+// flushEvents writes the events of a turn. They are diagnostics, so a failed write loses them and no more.
+func (l *ownershipLog) flushEvents() {
 	if l != nil && l.buffer.Len() > 0 {
 		l.writtenBytes += l.buffer.Len()
 		_, _ = l.file.Write(l.buffer.Bytes())

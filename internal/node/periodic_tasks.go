@@ -34,7 +34,7 @@ func (n *node) runPeriodicTasks(ctx context.Context) {
 }
 
 func (n *node) reloadSecrets() {
-	if err := n.secrets.reload(); err != nil {
+	if err := n.secrets.reloadFiles(); err != nil {
 		n.logger.Error("reloading certificates and token keys failed; the previous ones stay in use", "error", err)
 	} else {
 		n.logger.Info("reloaded certificates and token keys")

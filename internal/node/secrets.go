@@ -53,8 +53,8 @@ func (s *secrets) loadHTTPSCertificate() error {
 	return nil
 }
 
-// reload replaces each secret whose files are valid.
-func (s *secrets) reload() error {
+// reloadFiles replaces each secret whose files are valid.
+func (s *secrets) reloadFiles() error {
 	s.modificationTimes = s.readModificationTimes()
 	return errors.Join(s.credentials.Reload(), s.loadHTTPSCertificate(), s.verifier.Reload())
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/overlay"
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -13,7 +14,8 @@ import (
 // census, and concurrent callers share one result, which they do not modify.
 func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 	if !isFresh {
-		if m.statusWaiters = append(m.statusWaiters, done); len(m.statusWaiters) > 1 {
+		m.statusWaiters = append(m.statusWaiters, done)
+		if len(m.statusWaiters) > 1 {
 			return
 		}
 		done = m.notifyStatusWaiters
@@ -52,7 +54,7 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*w
 	if state.ClusterId != 0 {
 		cluster.ClusterId = fmt.Sprintf("%016x", state.ClusterId)
 	}
-	runForEach(sites, func(site *overlay.Site, finish func()) {
+	host.RunForEach(sites, func(site *overlay.Site, finish func()) {
 		m.querySite(site, &wire.StatusQuery{WholeSite: true, Fresh: isFresh}, func(status *wire.SiteStatus) {
 			m.addSiteStatus(cluster, site, status)
 			finish()
@@ -89,7 +91,8 @@ func (m *Manager) addSiteStatus(cluster *wire.ClusterStatus, site *overlay.Site,
 		cluster.UnavailableSplits += node.UnavailableSplits
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
-	summary.ReachableNodes, summary.State = summary.NodeCount-stateCounts[StateUnreachable], StateDegraded
+	summary.ReachableNodes = summary.NodeCount - stateCounts[StateUnreachable]
+	summary.State = StateDegraded
 	for _, state := range []string{StateHealthy, StateDraining, StateUnreachable} {
 		if stateCounts[state] == summary.NodeCount {
 			summary.State = state

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/overlay"
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -71,7 +72,7 @@ func (m *Manager) SetDraining(target *wire.Target, isDraining bool, done func(*w
 
 func (m *Manager) sendDrainingFlag(nodes []*overlay.Node, isDraining bool, done func(error)) {
 	var failedNames []string
-	runForEach(nodes, func(node *overlay.Node, finish func()) {
+	host.RunForEach(nodes, func(node *overlay.Node, finish func()) {
 		callPeer(m.Links.GetPeer(node.Node), &wire.OperatorRequest{Draining: &isDraining}, commandTimeout, func(_ *wire.Message, err error) {
 			if err != nil {
 				failedNames = append(failedNames, node.Node.Name)

@@ -77,17 +77,3 @@ func callPeer(peer *link.Peer, request *wire.OperatorRequest, timeout time.Durat
 	}
 	attempt(callAttemptCount)
 }
-
-// runForEach starts a task for each value, and calls done when each has called its finish.
-func runForEach[T any](values []T, start func(value T, finish func()), done func()) {
-	remainingCount := len(values) + 1
-	finish := func() {
-		if remainingCount--; remainingCount == 0 {
-			done()
-		}
-	}
-	for _, value := range values {
-		start(value, finish)
-	}
-	finish()
-}

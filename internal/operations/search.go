@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/overlay"
 	"github.com/bivane/fabric/internal/wire"
@@ -16,7 +17,7 @@ const maxSearchResults = 20
 func (m *Manager) SearchDocuments(prefix string, done func(*wire.DocumentList)) {
 	m.Overlay.CrawlSites(func(sites, _ []*overlay.Site) {
 		var documentIDs []string
-		runForEach(sites, func(site *overlay.Site, finish func()) {
+		host.RunForEach(sites, func(site *overlay.Site, finish func()) {
 			m.querySite(site, &wire.StatusQuery{WholeSite: true, DocumentPrefix: &prefix}, func(status *wire.SiteStatus) {
 				documentIDs = mergeDocumentIDs(documentIDs, status.DocumentIds)
 				finish()

@@ -3,6 +3,7 @@ package operations
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/overlay"
 	"github.com/bivane/fabric/internal/repair"
 	"github.com/bivane/fabric/internal/version"
@@ -66,7 +67,7 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 
 func (m *Manager) queryLocalNodes(query *wire.StatusQuery, done func(*wire.SiteStatus)) {
 	merged := &wire.SiteStatus{}
-	runForEach(m.Overlay.LocalSite().Nodes(), func(node *overlay.Node, finish func()) {
+	host.RunForEach(m.Overlay.LocalSite().Nodes(), func(node *overlay.Node, finish func()) {
 		callPeer(m.Links.GetPeer(node.Node), &wire.OperatorRequest{Status: query}, nodeQueryTimeout, func(reply *wire.Message, _ error) {
 			status := reply.GetSiteStatus()
 			if status == nil {
@@ -96,18 +97,23 @@ func describeUnreachableNodes(nodes ...*overlay.Node) *wire.SiteStatus {
 }
 
 func (m *Manager) describeLocalNode(census repair.Census) *wire.NodeStatus {
-	now, replicas, transfers := m.Env.Clock.Now(), m.Engine.Statistics(), m.Migrator.Statistics()
+	now := m.Env.Clock.Now()
+	replicas := m.Engine.Statistics()
+	transfers := m.Migrator.Statistics()
 	status := describeNode(m.Overlay.LocalNode(), m.determineLocalState())
 	status.Version, status.UptimeSeconds = version.Get(), uint32(now.Seconds())
 	status.SafeToStop = census.AtRiskGroups == 0
 	status.Splits = uint32(census.Splits)
-	status.UnderReplicatedSplits, status.UnavailableSplits = uint32(census.UnderReplicatedSplits), uint32(census.UnavailableSplits)
+	status.UnderReplicatedSplits = uint32(census.UnderReplicatedSplits)
+	status.UnavailableSplits = uint32(census.UnavailableSplits)
 	status.Replicas = uint32(replicas.StoredReplicas)
-	status.RecoveringReplicas, status.BlockedReplicas = uint32(replicas.RecoveringReplicas), uint32(census.BlockedReplicas)
+	status.RecoveringReplicas = uint32(replicas.RecoveringReplicas)
+	status.BlockedReplicas = uint32(census.BlockedReplicas)
 	status.Sessions = uint32(m.Sessions.SessionCount())
 	status.EditsPerSecond = m.activity.edits.computeRate(now, time.Second)
 	status.MovesPerMinute = m.activity.moves.computeRate(now, time.Minute)
-	status.ActiveMoves, status.QueuedTransfers = uint32(transfers.ActiveMoves), uint32(transfers.AdmissionQueueLength)
+	status.ActiveMoves = uint32(transfers.ActiveMoves)
+	status.QueuedTransfers = uint32(transfers.AdmissionQueueLength)
 	return status
 }
 

@@ -24,7 +24,8 @@ func ParseAwareness(data []byte, maxEntries int) (entries []AwarenessEntry, err 
 			d.fail("more than %d entries", maxEntries)
 		}
 		entry := AwarenessEntry{d.readUint(), d.readUint(), d.readString()}
-		if d.checkJSON(entry.State); bytes.Equal(bytes.TrimSpace(entry.State), nullState) {
+		d.checkJSON(entry.State)
+		if bytes.Equal(bytes.TrimSpace(entry.State), nullState) {
 			entry.State = nil
 		}
 		entries = append(entries, entry)

@@ -62,7 +62,8 @@ func (d *decoder) readHeader() (header item) {
 		return header
 	}
 	start := d.offset
-	if header.hasParent = d.readUint() != 1; header.hasParent {
+	header.hasParent = d.readUint() != 1
+	if header.hasParent {
 		header.parent = itemID{d.readUint(), d.readUint()}
 	} else {
 		d.readString()

@@ -33,7 +33,8 @@ func (d *Document) Compact() ([]byte, error) {
 func (d *Document) encodeCompacted() []byte {
 	clients, sectionCount := sortClients(d.clients), uint64(0)
 	for _, state := range d.clients {
-		if state.sortBlocks(); len(state.blocks) > 0 {
+		state.sortBlocks()
+		if len(state.blocks) > 0 {
 			sectionCount++
 		}
 	}

@@ -133,7 +133,8 @@ func (c *contentCursor) cutString(length uint64) []byte {
 		unitCount += 1 + uint64(size/utf8.UTFMax)
 	}
 	text := c.cutBytes(byteCount)
-	if c.inSurrogatePair = unitCount > length; c.inSurrogatePair {
+	c.inSurrogatePair = unitCount > length
+	if c.inSurrogatePair {
 		end := byteCount - utf8.UTFMax
 		text = utf8.AppendRune(text[:end:end], utf8.RuneError)
 	}

@@ -78,7 +78,8 @@ func BenchmarkLoadKeystrokes(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var updates [][]byte
 	for clock := range 100_000 {
-		if updates = append(updates, encodeInsertion(1, clock, "x")); clock%10 == 0 {
+		updates = append(updates, encodeInsertion(1, clock, "x"))
+		if clock%10 == 0 {
 			updates = append(updates, encodeDeletion(1, random.IntN(clock+1), 1))
 		}
 	}

@@ -22,7 +22,9 @@ func FuzzDocument(f *testing.F) {
 			}
 		}
 		parseUpdate(t, document.EncodeDifference(yjs.StateVector{7: uint64(clock)}))
-		expectedVector, uncompacted, compacted := document.StateVector(), document.EncodeDifference(nil), compactDocument(t, document)
+		expectedVector := document.StateVector()
+		uncompacted := document.EncodeDifference(nil)
+		compacted := compactDocument(t, document)
 		for _, encoding := range [][][]byte{added, {uncompacted}, {compacted}, parseUpdate(t, compacted).Split(60)} {
 			reloaded := loadDocument(t, encoding...)
 			require.Equal(t, expectedVector, reloaded.StateVector())

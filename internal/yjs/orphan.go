@@ -34,7 +34,8 @@ func (f *orphanFinder) isOrphan(client uint64, index int) bool {
 	f.path = f.path[:0]
 	for result == statusUnknown {
 		status := &f.statuses[client][index]
-		if result = *status; result == statusUnknown {
+		result = *status
+		if result == statusUnknown {
 			*status = statusRetained // ends a cycle
 			f.path = append(f.path, status)
 			client, index, result = f.followReference(f.document.clients[client].blocks[index])

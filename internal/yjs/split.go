@@ -20,9 +20,12 @@ func (u *Update) Split(maxBytes int) (parts [][]byte) {
 	reserveBytes := func(byteCount int, startsSection bool) bool {
 		if !part.IsEmpty() && partBytes+maxSectionHeaderBytes+byteCount > maxBytes {
 			parts = append(parts, part.Encode())
-			part, partBytes, startsSection = &Update{}, maxUpdateHeaderBytes, true
+			part = &Update{}
+			partBytes = maxUpdateHeaderBytes
+			startsSection = true
 		}
-		if partBytes += byteCount; startsSection {
+		partBytes += byteCount
+		if startsSection {
 			partBytes += maxSectionHeaderBytes
 		}
 		return startsSection

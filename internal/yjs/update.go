@@ -77,7 +77,8 @@ func (d *updateDecoder) readInsertions() []clientBlocks {
 		blocks, id := make([]block, 0, d.readCount()), itemID{d.readUint(), d.readUint()}
 		for remaining := cap(blocks); remaining > 0 && d.err == nil; remaining-- {
 			next := d.readBlock(id)
-			if id.clock = next.end; d.err == nil && next.getKind() != kindSkip {
+			id.clock = next.end
+			if d.err == nil && next.getKind() != kindSkip {
 				blocks = append(blocks, next)
 			}
 		}

@@ -98,7 +98,8 @@ func readRecord(input io.Reader, checksum *uint32) (*Record, error) {
 	if err := errors.Join(err, binary.Read(input, binary.BigEndian, &expectedChecksum)); err != nil {
 		return nil, err
 	}
-	if *checksum = crc32.Update(*checksum, crcTable, encoded); *checksum != expectedChecksum {
+	*checksum = crc32.Update(*checksum, crcTable, encoded)
+	if *checksum != expectedChecksum {
 		return nil, errors.New("checksum mismatch")
 	}
 	record := &Record{}

@@ -46,7 +46,7 @@ func Load(path string, flags *pflag.FlagSet) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := config.validate(); err != nil {
+	if err := config.validateKeys(); err != nil {
 		return nil, err
 	}
 	return config, config.deriveAdvertisedAddresses()

@@ -14,8 +14,8 @@ const (
 	maxCount = 1_000_000_000
 )
 
-// validate returns every problem at once, each with its key.
-func (c *Config) validate() (err error) {
+// validateKeys returns every problem at once, each with its key.
+func (c *Config) validateKeys() (err error) {
 	check := func(key string, problem error) {
 		if problem != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", key, problem))

@@ -127,7 +127,7 @@ func (d *document) readPage(after uint64, limit *uint32) *wire.Page {
 	return page
 }
 
-func (d *document) compact(snapshot *wire.Snapshot) *wire.Error {
+func (d *document) applySnapshot(snapshot *wire.Snapshot) *wire.Error {
 	if snapshot.Seq > d.seq {
 		message := fmt.Sprintf("snapshot seq %d is beyond the last seq %d", snapshot.Seq, d.seq)
 		return &wire.Error{Code: wire.ErrorCode_ERROR_CODE_SNAPSHOT_BEYOND_END, Message: message, Seq: d.seq}
@@ -143,7 +143,7 @@ func (d *document) compact(snapshot *wire.Snapshot) *wire.Error {
 	return nil
 }
 
-func (d *document) erase() {
+func (d *document) eraseContent() {
 	d.failSessions(deletedError)
 	*d = document{deleted: true}
 }
@@ -160,7 +160,7 @@ func (d *document) failSessions(failure *wire.Error) {
 	}
 }
 
-func (d *document) move(site string) {
+func (d *document) moveToSite(site string) {
 	d.owner = site
 	d.epoch++
 	for _, session := range d.sessions {
@@ -168,7 +168,7 @@ func (d *document) move(site string) {
 	}
 }
 
-func (d *document) locate() *wire.Location {
+func (d *document) getLocation() *wire.Location {
 	configuration := &wire.Configuration{}
 	for index, site := range []string{d.owner, ReplicaSite, "frankfurt"} {
 		node := &wire.Node{Name: site + "-1", Site: site, FailureDomain: site}

@@ -60,7 +60,7 @@ func (s *Service) runLoop() {
 	}
 }
 
-func (s *Service) post(task func()) {
+func (s *Service) postTask(task func()) {
 	select {
 	case s.tasks <- task:
 	case <-s.stopped:
@@ -70,7 +70,7 @@ func (s *Service) post(task func()) {
 // Run runs task on the event loop, after all earlier calls, and waits for it.
 func (s *Service) Run(task func()) {
 	finished := make(chan struct{})
-	s.post(func() {
+	s.postTask(func() {
 		task()
 		close(finished)
 	})
@@ -113,12 +113,12 @@ func (s *Service) ReadAll(documentID string) (page *wire.Page) {
 
 // Submit implements service.Service.
 func (s *Service) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
-	s.post(func() {
+	s.postTask(func() {
 		if s.interceptor == nil {
-			done(s.execute(documentID, request))
+			done(s.executeRequest(documentID, request))
 			return
 		}
-		s.interceptor(documentID, request, func() *wire.Response { return s.execute(documentID, request) }, done)
+		s.interceptor(documentID, request, func() *wire.Response { return s.executeRequest(documentID, request) }, done)
 	})
 }
 
@@ -138,7 +138,7 @@ func (s *Service) findDocument(documentID string, create bool) (found *document,
 	return found, false, nil
 }
 
-func (s *Service) execute(documentID string, request *wire.Request) *wire.Response {
+func (s *Service) executeRequest(documentID string, request *wire.Request) *wire.Response {
 	create := request.GetAppend() != nil || request.GetCreate() != nil || request.GetRead().GetCreate()
 	document, created, failure := s.findDocument(documentID, create)
 	response := &wire.Response{Created: created, Error: failure}
@@ -151,14 +151,14 @@ func (s *Service) execute(documentID string, request *wire.Request) *wire.Respon
 	case *wire.Request_Read:
 		response.Page = document.readPage(operation.Read.After, operation.Read.Limit)
 	case *wire.Request_Snapshot:
-		response.Error = document.compact(operation.Snapshot)
+		response.Error = document.applySnapshot(operation.Snapshot)
 	case *wire.Request_Delete:
-		document.erase()
+		document.eraseContent()
 	case *wire.Request_Locate:
-		response.Location = document.locate()
+		response.Location = document.getLocation()
 	case *wire.Request_Move:
-		document.move(operation.Move.Site)
-		response.Location = document.locate()
+		document.moveToSite(operation.Move.Site)
+		response.Location = document.getLocation()
 	}
 	return response
 }

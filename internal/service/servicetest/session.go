@@ -21,7 +21,7 @@ type session struct {
 // Open implements service.Service. Its route token is the owner's site name.
 func (s *Service) Open(options service.OpenOptions, listener service.Listener) service.Session {
 	opened := &session{service: s, options: options, listener: listener, deliveredSeq: options.After}
-	s.post(opened.subscribe)
+	s.postTask(opened.startSubscription)
 	return opened
 }
 
@@ -37,7 +37,7 @@ func (s *Service) ListSessions(documentID string) (options []service.OpenOptions
 	return options
 }
 
-func (s *session) subscribe() {
+func (s *session) startSubscription() {
 	document, _, failure := s.service.findDocument(s.options.DocumentID, s.options.Editor)
 	if failure != nil {
 		s.listener.HandleError(failure)
@@ -84,7 +84,7 @@ func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 }
 
 func (s *session) SetPresence(data []byte) {
-	s.service.post(func() { s.publishPresence(data) })
+	s.service.postTask(func() { s.publishPresence(data) })
 }
 
 func (s *session) publishPresence(data []byte) {
@@ -101,14 +101,14 @@ func (s *session) publishPresence(data []byte) {
 }
 
 func (s *session) Resume() {
-	s.service.post(func() {
+	s.service.postTask(func() {
 		s.paused = false
 		s.catchUp()
 	})
 }
 
 func (s *session) Close() {
-	s.service.post(func() {
+	s.service.postTask(func() {
 		if s.document == nil {
 			return
 		}
