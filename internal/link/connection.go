@@ -54,6 +54,8 @@ type connection struct {
 
 	// Numbers of incoming frames: the highest received, and the highest acknowledged to the peer.
 	receivedNumber, reportedNumber uint64
+	// sweptNumber is receivedNumber at the last sweep.
+	sweptNumber uint64
 
 	openedAt, receivedAt time.Duration
 	// progressAt is when a round trip last completed.

@@ -98,3 +98,24 @@ func TestIsolationIsDistinguishedFromPeerFailure(t *testing.T) {
 	clear(n.blocked)
 	n.waitUntil(3*time.Second, func() bool { return !a.IsIsolated() })
 }
+
+func TestOldAcknowledgementDoesNotEndASuspicion(t *testing.T) {
+	n, a, b := startPair(t)
+	require.NoError(t, b.runCall(a)) // b does not acknowledge the reply yet.
+	n.blocked[[2]string{"a", "b"}] = true
+	require.ErrorIs(t, a.runCall(b), link.ErrSuspected)
+	b.startCall(a, "")
+	n.runFor(rtt)
+	require.True(t, a.getLink(b).IsSuspected())
+}
+
+func TestBusyLinkThatFallsSilentIsSuspectedWithoutARequest(t *testing.T) {
+	n, a, b := startPair(t)
+	a.runTurn(a.getLink(b).Watch)
+	for range 100 {
+		b.startCall(a, "")
+		n.runFor(20 * time.Millisecond)
+	}
+	b.pauseFor(time.Second)
+	n.waitUntil(2*rtt+400*time.Millisecond, a.getLink(b).IsSuspected)
+}

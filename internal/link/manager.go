@@ -60,6 +60,8 @@ type Manager struct {
 	isolation  isolationCheck
 	sweepTimer *host.Timer
 	sweepDueAt time.Duration
+	busyLinks  []busyLink
+	busyTimer  *host.Timer
 
 	statistics       Statistics
 	nextRefusalLogAt time.Duration
@@ -84,6 +86,7 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	m.disk = liveness.NewDiskMonitor(env.Clock, env.Disk, m.handleDiskChange)
 	m.redialTimer = env.Clock.NewTimer(m.redialNext)
 	m.sweepTimer = env.Clock.NewTimer(m.sweepLinks)
+	m.busyTimer = env.Clock.NewTimer(m.probeSilentLinks)
 	m.scheduleSweep()
 	return m
 }

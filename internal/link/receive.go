@@ -8,8 +8,13 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
-// maxSampleHold bounds the error that different clock rates add to an RTT sample.
-const maxSampleHold = 3 * time.Second
+const (
+	// maxSampleHold bounds the error that different clock rates add to an RTT sample.
+	maxSampleHold = 3 * time.Second
+	// An acknowledgement that was held for longer than maxProgressHold says nothing about the present:
+	// through a one-way partition, a peer still acknowledges what it received before.
+	maxProgressHold = 100 * time.Millisecond
+)
 
 // HandleOpen implements host.ConnectionHandler.
 func (m *Manager) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
@@ -100,9 +105,10 @@ func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
 	hold := time.Duration(frame.HoldMicroseconds) * time.Microsecond
 	if c == p.control {
 		p.refuseChallengers()
-		// Through a one-way partition, the peer still acknowledges what it received before the silence.
-		if !p.detector.IsRunning() || hold <= p.detector.SilenceDuration() || c.acknowledgedNumber >= c.awaitedNumber {
+		if hold <= maxProgressHold {
 			p.handleProgress()
+		} else if !p.health.isOverdue && !p.isAwaited() {
+			p.detector.Stop()
 		}
 	}
 	if sample := now - sentAt - hold; isTracked && !c.isBulk && hold <= maxSampleHold && sample >= 0 && p.rtt.AddSample(now, sample) {

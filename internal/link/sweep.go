@@ -48,6 +48,7 @@ func (m *Manager) sweepLinks() {
 			}
 		}
 	}
+	m.selectBusyLinks()
 	m.widenIsolationCheck()
 }
 

@@ -28,8 +28,8 @@ type election struct {
 	waiters []func()
 	// deferredPreVote waits for the result of a check of the leader.
 	deferredPreVote *wire.RaftMessage
-	// isYielding is set while the attempt waits for another replica's campaign.
-	isYielding bool
+	// awaitedID is the replica for whose campaign the attempt waits, or 0.
+	awaitedID uint64
 	// isDemoted is set when the owner applies a configuration in which it does not vote.
 	isDemoted bool
 	// awaitedTargetTerm is the last term in which an attempt waited for the target of a move.
@@ -59,6 +59,7 @@ func (r *Replica) seekOwner() {
 	if !r.election.timer.IsPending() {
 		r.continueAttempt()
 	}
+	r.probeAwaited()
 }
 
 func (r *Replica) continueAttempt() {
@@ -88,7 +89,9 @@ func (r *Replica) continueAttempt() {
 	case r.election.awaitedTargetTerm != r.state.Term && r.mayBeHandingOver():
 		r.election.awaitedTargetTerm = r.state.Term
 		r.extendAttempt(leaderCheckMargin)
-		r.sendSignal(r.findContact(r.Configuration().TargetOwnerId), wire.SignalKind_SIGNAL_KIND_WAKE)
+		r.election.awaitedID = r.Configuration().TargetOwnerId
+		r.sendSignal(r.findContact(r.election.awaitedID), wire.SignalKind_SIGNAL_KIND_WAKE)
+		r.probeAwaited()
 	default:
 		r.campaign()
 	}
@@ -131,21 +134,35 @@ func (r *Replica) extendAttempt(margin time.Duration) {
 	jitter := time.Duration(r.engine.env.Random.Int64N(int64(attemptMargin)))
 	roundDuration := r.getMaxRTT() + r.engine.env.Disk.SyncDuration() + r.engine.env.Clock.Backoff()
 	r.election.timer.Reset(min(4*roundDuration, maxAttemptDuration) + margin + jitter)
-	r.election.isYielding = false
+	r.election.awaitedID = 0
 }
 
-// yield keeps the replica from campaigning while another replica does.
-func (r *Replica) yield() {
-	if !r.election.isYielding {
+// yield keeps the replica from campaigning while candidateID does.
+func (r *Replica) yield(candidateID uint64) {
+	if r.election.awaitedID == 0 {
 		r.extendAttempt(attemptMargin)
-		r.election.isYielding = true
+	}
+	r.election.awaitedID = candidateID
+}
+
+func (r *Replica) probeAwaited() {
+	if awaited := r.findContact(r.election.awaitedID); awaited != nil {
+		awaited.peer.Probe()
+	}
+}
+
+// stopAwaiting resumes an attempt that waits for candidateID, which cannot win.
+func (r *Replica) stopAwaiting(candidateID uint64) {
+	if r.election.awaitedID == candidateID {
+		r.election.awaitedID = 0
+		r.resumeAttempt()
 	}
 }
 
 func (r *Replica) endAttempt() {
 	r.election.timer.Stop()
 	waiters := r.election.waiters
-	r.election.waiters, r.election.isYielding = nil, false
+	r.election.waiters, r.election.awaitedID = nil, 0
 	if r.leadership != nil {
 		r.leadership.earlyWaiterCount = 0
 	}
@@ -156,7 +173,7 @@ func (r *Replica) endAttempt() {
 
 // resumeAttempt continues an attempt whose obstacle is gone.
 func (r *Replica) resumeAttempt() {
-	if r.isLoaded() && r.election.timer.IsPending() && !r.election.isYielding && r.role == raft.StateFollower {
+	if r.isLoaded() && r.election.timer.IsPending() && r.election.awaitedID == 0 && r.role == raft.StateFollower {
 		r.continueAttempt()
 	}
 }

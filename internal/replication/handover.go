@@ -25,7 +25,7 @@ func (r *Replica) HandOver(successorID uint64) {
 }
 
 func (r *Replica) offerOwnership(successorID uint64) {
-	r.yield()
+	r.yield(successorID)
 	r.sendElectionMessage(successorID, newOutgoingMessage(raftpb.MsgTimeoutNow, r.state.Term))
 }
 
@@ -63,6 +63,7 @@ func (r *Replica) handleHealthChange(changed *contact) {
 		if changed.replicaID == r.election.leaderID {
 			r.forgetLeader()
 		}
+		r.stopAwaiting(changed.replicaID)
 	case r.state.Record.OwnerId == r.ID() && r.election.leaderID == 0 && !changed.peer.IsSelf():
 		// An owner that lost its quorum may have left a voter behind.
 		r.seekOwner()

@@ -78,6 +78,8 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 		answer.GetSignal().Term = signal.Term
 		sender.peer.Send(answer)
 	default:
+		// A replica that could campaign would not have asked.
+		r.stopAwaiting(sender.replicaID)
 		r.seekOwner()
 	}
 }

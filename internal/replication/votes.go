@@ -77,9 +77,10 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 		return
 	}
 	if candidateLast.IsBefore(r.log.last) {
+		r.stopAwaiting(request.From)
 		r.seekOwner()
 	} else {
-		r.yield()
+		r.yield(request.From)
 	}
 }
 

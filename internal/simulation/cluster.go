@@ -88,9 +88,9 @@ func newCluster(config clusterConfig) *cluster {
 func (c *cluster) newProgram(env *host.Environment) world.Program {
 	config := c.config.fabric
 	config.Observer = c.monitor.ObserveBoot(c.FindNode(env.Self.Address), env)
-	config.Observer.OnOwnership = func(key string, record *wire.Record, cause, _ string) {
+	config.Observer.OnOwnership = func(key string, record *wire.Record, cause, previousSite string) {
 		c.counters["ownership."+cause]++
-		c.tracef("%s owns %s (%s): %v", env.Self.Name, key, cause, summary{record})
+		c.tracef("%s owns %s (%s from %s): %v", env.Self.Name, key, cause, previousSite, summary{record})
 	}
 	return fabric.New(env, config)
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,4 +116,30 @@ func (s *script) repeatInitWithout(crashed *world.Node) {
 	for _, node := range s.Nodes() {
 		require.Equal(s.t, getFabric(crashed).Membership().ClusterID(), getFabric(node).Membership().ClusterID())
 	}
+}
+
+func TestFaultDuringAMoveDelaysAnEditByUnderASecond(t *testing.T) {
+	for _, step := range []string{stepAddLearners, stepLastChunk, stepEnterJoint, stepLeaveJoint, stepHandover, stepVote, stepRemoveLearners} {
+		for _, cut := range [][2]string{{"A", anySite}, {"X", anySite}, {"X", "ABC"}} {
+			t.Run(step+"/"+cut[0]+"-"+cut[1], func(t *testing.T) {
+				s := newScript(t)
+				s.writeAt("Y")
+				s.startMove("A", "XYZ")
+				s.runUntilStep(step, anySite, anySite)
+				s.partition(cut[0], cut[1])
+				require.Less(t, s.writeAt("Y"), time.Second)
+				s.healAndVerify()
+			})
+		}
+	}
+}
+
+func TestFailoverFromTheTargetOfAMoveNamesItsSite(t *testing.T) {
+	var trace strings.Builder
+	s := newScript(t, func(config *clusterConfig) { config.trace = &trace })
+	s.startMove("A", "XYZ")
+	s.runUntilStep(stepHandover, "A", "X")
+	s.getNode("X").Pause()
+	s.writeAt("Y")
+	require.Contains(t, trace.String(), "owns "+s.key+" (failover from X)")
 }
