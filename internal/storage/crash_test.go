@@ -34,7 +34,7 @@ type crashRecorder struct {
 }
 
 func (r *crashRecorder) wrapFS(fs *vfs.MemFS) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return asynchronousFS{errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -43,8 +43,20 @@ func (r *crashRecorder) wrapFS(fs *vfs.MemFS) vfs.FS {
 			r.images = append(r.images, crashImage{fs.CrashClone(config), syncedCommit})
 		}
 		return nil
-	}))
+	}))}
 }
+
+// asynchronousFS gives files the sync that DiskFS's log has.
+type asynchronousFS struct{ vfs.FS }
+
+func (fs asynchronousFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	return asynchronousFile{file}, err
+}
+
+type asynchronousFile struct{ vfs.File }
+
+func (f asynchronousFile) StartSyncData(done func(error)) { go func() { done(f.SyncData()) }() }
 
 // writeRandomCommits returns the contents after each commit. The key "commit" holds its index.
 func writeRandomCommits(store *pebbleStore, recorder *crashRecorder) []contents {

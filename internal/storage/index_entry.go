@@ -57,20 +57,20 @@ func (o *keyOrder) compareKeys(a, b indexEntry) int {
 	}
 }
 
-// keyFilter is a Bloom filter with one hash function.
-type keyFilter [maxUnindexedWrites]uint16
+// keyFilter is a Bloom filter that sets three bits of one word for each key.
+type keyFilter [maxUnindexedWrites / 4]uint64
 
-func (f *keyFilter) locateBit(key []byte) (word *uint16, mask uint16) {
+func (f *keyFilter) locateBits(key []byte) (word *uint64, mask uint64) {
 	hash := xxhash.Sum64(key)
-	return &f[hash/16%maxUnindexedWrites], 1 << (hash % 16)
+	return &f[hash>>18%uint64(len(f))], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
 }
 
 func (f *keyFilter) addKey(key []byte) {
-	word, mask := f.locateBit(key)
+	word, mask := f.locateBits(key)
 	*word |= mask
 }
 
 func (f *keyFilter) mayContain(key []byte) bool {
-	word, mask := f.locateBit(key)
-	return *word&mask != 0
+	word, mask := f.locateBits(key)
+	return *word&mask == mask
 }

@@ -2,13 +2,9 @@ package storage
 
 import "github.com/bivane/fabric/internal/nonblocking"
 
-const (
-	// paddingBytes of zeros are written ahead of a log's end. A sync that only overwrites needs no commit
-	// of the file system's journal, which takes longer than the data and stalls every other file on the disk.
-	paddingBytes = 256 << 10
-	// maxPaddedWriteBytes is the largest write whose fixed costs justify padding.
-	maxPaddedWriteBytes = 16 << 10
-)
+// paddingBytes of zeros are written ahead of small writes. A sync that only overwrites needs no commit
+// of the file system's journal, which takes longer than the data and stalls every other file on the disk.
+const paddingBytes = 256 << 10
 
 // zeroPage is the unit of padding. A larger write gets a larger folio, which each sync would walk.
 var zeroPage [4 << 10]byte
@@ -27,13 +23,13 @@ func (f *logFile) Write(data []byte) (written int, err error) {
 		written, err = f.WriteAt(data, f.offset)
 	}
 	f.offset += int64(written)
-	f.needsPadding = f.offset > f.size && len(data) <= maxPaddedWriteBytes
+	f.needsPadding = len(data) <= maxInlineWriteBytes && f.offset+maxInlineWriteBytes > f.size
 	return written, err
 }
 
 func (f *logFile) writePadding() error {
-	for f.size = f.offset; f.size < f.offset+paddingBytes; {
-		written, err := nonblocking.WriteAt(f.descriptor, zeroPage[f.size%int64(len(zeroPage)):], f.size)
+	for f.size = max(f.size, f.offset); f.size < f.offset+paddingBytes; {
+		written, err := f.WriteAt(zeroPage[f.size%int64(len(zeroPage)):], f.size)
 		if err != nil {
 			return err
 		}
@@ -44,11 +40,15 @@ func (f *logFile) writePadding() error {
 
 // StartSyncData implements nonblocking.DataSyncer.
 func (f *logFile) StartSyncData(done func(error)) {
-	if f.needsPadding {
+	if !f.needsPadding {
+		nonblocking.StartSyncData(f.descriptor, done)
+		return
+	}
+	go func() {
 		if err := f.writePadding(); err != nil {
 			done(err)
-			return
+		} else {
+			nonblocking.StartSyncData(f.descriptor, done)
 		}
-	}
-	nonblocking.StartSyncData(f.descriptor, done)
+	}()
 }

@@ -16,7 +16,9 @@ const (
 	maxIdleBytes = 256 << 10
 	maxIdleDelay = time.Second
 	// maxInlineWriteBytes is the largest frame that is copied to the page cache without a goroutine.
-	maxInlineWriteBytes = 512 << 10
+	maxInlineWriteBytes = 16 << 10
+	// maxSpareBufferBytes is the capacity of the largest buffer that is reused.
+	maxSpareBufferBytes = 512 << 10
 )
 
 // frame collects the commits that share one write and one sync.
@@ -102,14 +104,21 @@ func (w *logWriter) unlockAndWrite() {
 	case len(w.current.data) == frameHeaderBytes:
 		// Every earlier frame is synced.
 		w.reportFrame(0)
-	case isAsynchronous && len(w.current.data) <= maxInlineWriteBytes && w.current.onSealed == nil:
-		w.writeFrame()
-		syncer.StartSyncData(w.onSynced)
-	default:
+	case !isAsynchronous || w.current.onSealed != nil:
 		go w.writeBlocking()
+	case len(w.current.data) > maxInlineWriteBytes:
+		go w.writeAndStartSync(syncer)
+	default:
+		w.writeAndStartSync(syncer)
 	}
 }
 
+func (w *logWriter) writeAndStartSync(syncer nonblocking.DataSyncer) {
+	w.writeFrame()
+	syncer.StartSyncData(w.onSynced)
+}
+
+// writeBlocking also creates and closes files.
 func (w *logWriter) writeBlocking() {
 	if fs := w.config.FS; w.file == nil {
 		file, err := fs.Create(fs.PathJoin(w.config.Directory, w.current.segment.getName()), logCategory)
@@ -148,7 +157,7 @@ func (w *logWriter) reportFrame(duration time.Duration) {
 
 // resetBuffer returns buffer emptied, or nil if it is too large to keep.
 func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxInlineWriteBytes {
+	if cap(buffer) > maxSpareBufferBytes {
 		return nil
 	}
 	return buffer[:0]

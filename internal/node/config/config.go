@@ -67,7 +67,7 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 	keys.IntVar(&c.Replicas, "replicas", 3, "replicas of each document, 3 or 5")
 	keys.IntVar(&c.MaxReplicas, "max-replicas", 0, "stored replicas at which the node is full (0: built-in default)")
 	keys.IntVar(&c.TransferMbit, "transfer-mbit", 0, "Mbit/s that moves and repairs may use in each direction (0: built-in default)")
-	keys.IntVar(&c.CacheMB, "cache-mb", storage.DefaultCacheBytes>>20, "MiB of memory for the store's cache and write buffers")
+	keys.IntVar(&c.CacheMB, "cache-mb", storage.DefaultCacheBytes>>20, "MiB for the store's block cache; a busy node also fills memtables of twice this size")
 	keys.IntVar(&c.MaxConnections, "max-connections", 0, "limit on WebSocket connections (0: built-in default)")
 	keys.IntVar(&c.MessagesPerSecond, "messages-per-second", 0, "rate limit of a WebSocket connection (0: built-in default)")
 	keys.StringVar(&c.Placement, "placement", string(placement.ModeFollow), "follow, or the benchmark baselines static and central")
