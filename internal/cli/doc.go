@@ -74,7 +74,7 @@ func (f *docFlags) newCommand(usage, summary string, checkArguments cobra.Positi
 			defer connected.Close()
 			err = run(&docCall{docFlags: f, command: command, client: connected, documentID: arguments[0], arguments: arguments[1:]})
 			if errors.Is(err, context.DeadlineExceeded) {
-				return fmt.Errorf("no result within --timeout %v, and a write may still take effect: %w", f.timeout, err)
+				return fmt.Errorf("no result within --timeout %v; if the command writes, it may still take effect: %w", f.timeout, err)
 			}
 			return err
 		},

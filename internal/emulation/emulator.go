@@ -3,8 +3,10 @@
 package emulation
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -107,7 +109,27 @@ func (e *Emulator) ReloadFaults() error {
 	if err := readJSON(e.FaultsFile, &faults); err != nil {
 		return err
 	}
+	for _, fault := range faults {
+		if err := e.checkNames(fault); err != nil {
+			return fmt.Errorf("%s: %w", e.FaultsFile, err)
+		}
+	}
 	e.faults.Store(newFaultSet(faults, e.self.Name))
+	return nil
+}
+
+func (e *Emulator) checkNames(fault Fault) error {
+	unknownNodes, unknownSites := makeSet(fault.Nodes), makeSet(fault.PeerSites)
+	for _, node := range e.nodes {
+		delete(unknownNodes, node.Name)
+		delete(unknownSites, node.site.Name)
+	}
+	if len(unknownNodes) > 0 {
+		return fmt.Errorf("unknown nodes %q", slices.Sorted(maps.Keys(unknownNodes)))
+	}
+	if len(unknownSites) > 0 {
+		return fmt.Errorf("unknown peer_sites %q", slices.Sorted(maps.Keys(unknownSites)))
+	}
 	return nil
 }
 
@@ -119,7 +141,9 @@ func readJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(data, value); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
 		return fmt.Errorf("parse %s: %w", path, err)
 	}
 	return nil
