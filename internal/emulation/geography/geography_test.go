@@ -70,6 +70,7 @@ func TestRTTFileReplacesDistanceModel(t *testing.T) {
 	sitesFile := writeFile(t, twoSites)
 	for _, matrix := range []string{
 		",london,rome,paris\nlondon,0,1,30\nrome,1,0,1\nparis,50,1,0\n",
+		"london,paris,name\n30,0,paris\n0,50,london\n",
 		"paris,london\n0,30\n50,0\n",
 		"0,30\n50,0\n",
 	} {

@@ -164,14 +164,16 @@ func parseMeasurements(content []byte, sites []Site) (*measurements, error) {
 }
 
 // locateSites returns the row and the column of each site. The matrix has site names in its first
-// row, and optionally in its first column; without any names it follows the order of sites.
+// row, and optionally in one column; without any names it follows the order of sites.
 func locateSites(rows []row, sites []Site) (siteRows []row, columns []int, err error) {
 	header := rows[0].cells
 	if _, err := parseNumber("RTT", header[len(header)-1]); err == nil && len(rows) == len(sites) {
 		return rows, NewMap(sites).cities, nil
 	}
-	_, numberErr := parseNumber("RTT", rows[len(rows)-1].cells[0])
-	hasRowNames := numberErr != nil
+	if len(rows) == 1 {
+		return nil, nil, errors.New("the file has a header but no rows")
+	}
+	nameColumn, hasRowNames := findNameColumn(rows[1:], sites[0].Name)
 	for _, site := range sites {
 		column := slices.Index(header, site.Name)
 		if column < 0 {
@@ -179,7 +181,7 @@ func locateSites(rows []row, sites []Site) (siteRows []row, columns []int, err e
 		}
 		rowIndex := column
 		if hasRowNames {
-			rowIndex = slices.IndexFunc(rows[1:], func(record row) bool { return record.cells[0] == site.Name })
+			rowIndex = slices.IndexFunc(rows[1:], func(record row) bool { return record.getCell(nameColumn) == site.Name })
 		}
 		if rowIndex < 0 || rowIndex >= len(rows)-1 {
 			return nil, nil, fmt.Errorf("there is no row for site %q", site.Name)
@@ -187,4 +189,15 @@ func locateSites(rows []row, sites []Site) (siteRows []row, columns []int, err e
 		siteRows, columns = append(siteRows, rows[1+rowIndex]), append(columns, column)
 	}
 	return siteRows, columns, nil
+}
+
+// findNameColumn returns the column of records that holds siteName, or else the first if that is not numeric.
+func findNameColumn(records []row, siteName string) (column int, found bool) {
+	for _, record := range records {
+		if column := slices.Index(record.cells, siteName); column >= 0 {
+			return column, true
+		}
+	}
+	_, err := parseNumber("RTT", records[len(records)-1].cells[0])
+	return 0, err != nil
 }
