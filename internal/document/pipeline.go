@@ -19,7 +19,7 @@ const (
 
 // pipeline holds the commands that the owner has accepted in its epoch and not yet applied.
 type pipeline struct {
-	epoch *wire.EpochStart
+	epoch wire.EpochStart
 	// firstSeq is the first seq that the epoch orders.
 	firstSeq uint64
 	// state is what the split's state becomes when every batch is applied.
@@ -28,6 +28,7 @@ type pipeline struct {
 	batches       []*batch
 	proposedCount int
 	sizeBytes     int
+	inlineBatches [2]*batch
 	// contention is nil until a conditional append fails.
 	contention *contention
 	// staging is nil unless a large snapshot is being written.
@@ -69,8 +70,9 @@ func (b *batch) finishWaiters(isApplied bool) {
 func (s *Split) getPipeline() *pipeline {
 	if s.pipeline == nil {
 		s.pipeline = &pipeline{
-			epoch: &wire.EpochStart{Epoch: s.log.Term(), OwnerSite: s.site}, firstSeq: s.state.Seq + 1, state: s.state.CloneVT(),
+			epoch: wire.EpochStart{Epoch: s.log.Term(), OwnerSite: s.site}, firstSeq: s.state.Seq + 1, state: s.state.CloneVT(),
 		}
+		s.pipeline.batches = s.pipeline.inlineBatches[:0]
 	}
 	return s.pipeline
 }
@@ -81,6 +83,9 @@ func (s *Split) reserveBatch(sizeBytes int) *wire.DocumentCommand {
 	last := len(p.batches) - 1
 	if last < p.proposedCount || p.batches[last].sizeBytes+sizeBytes > maxBatchBytes || p.batches[last].command.Snapshot != nil {
 		p.batches = append(p.batches, p.newBatch())
+		if len(p.batches) > len(p.inlineBatches) {
+			clear(p.inlineBatches[:]) // batches has left it.
+		}
 		last++
 		s.log.ScheduleFlush()
 	}

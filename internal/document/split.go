@@ -137,7 +137,7 @@ func makeEpochName(firstSeq uint64) string {
 // findEpoch returns the epoch that ordered the applied edit seq, and that epoch's first seq.
 func (s *Split) findEpoch(seq uint64) (epoch *wire.EpochStart, firstSeq uint64) {
 	if s.pipeline != nil && seq >= s.pipeline.firstSeq {
-		return s.pipeline.epoch, s.pipeline.firstSeq
+		return &s.pipeline.epoch, s.pipeline.firstSeq
 	}
 	s.log.Values().Scan(makeEpochName(seq), makeEpochName(0), func(name, value []byte) bool {
 		epoch, firstSeq = disk.Decode[wire.EpochStart](value), ^binary.BigEndian.Uint64(name[len(epochPrefix):])

@@ -6,7 +6,6 @@ import (
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/migration"
 	"github.com/bivane/fabric/internal/replication"
 	"github.com/bivane/fabric/internal/routing"
@@ -15,8 +14,7 @@ import (
 
 // ServeRequest implements routing.Handler.
 func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
-	if location.HasSingleVoter(replica.Configuration()) {
-		// A revived group would commit in one failure domain until repair has added voters (I2).
+	if !replica.IsInService() {
 		reply(replication.NewRedirect())
 		return
 	}

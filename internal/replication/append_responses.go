@@ -1,6 +1,10 @@
 package replication
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // appendResponse is an acknowledgement or a rejection that waits until the writes that it promises
 // are durable (I2). A leader acknowledges its own appends in the same way.
@@ -16,28 +20,29 @@ type appendResponse struct {
 func (r *Replica) respondAfterSync(response appendResponse) {
 	e := r.engine
 	response.replica, response.term = r, r.state.Term
-	if r.responseIndex < len(e.responses) && !response.isRejection {
-		if last := &e.responses[r.responseIndex]; last.replica == r && last.to == response.to && last.term == response.term && !last.isRejection {
+	if unsynced := e.responses[e.syncingCount:]; r.responseIndex < len(unsynced) && !response.isRejection {
+		if last := &unsynced[r.responseIndex]; last.replica == r && last.to == response.to && last.term == response.term && !last.isRejection {
 			last.index = max(last.index, response.index)
 			return
 		}
 	}
-	r.responseIndex, e.responses = len(e.responses), append(e.responses, response)
+	r.responseIndex = len(e.responses) - e.syncingCount
+	e.responses = append(e.responses, response)
 }
 
-// syncResponses requests one sync for the queued responses of all replicas.
+// syncResponses requests one sync for the new responses of all replicas.
 func (e *Engine) syncResponses() {
-	if len(e.responses) == 0 {
+	count := len(e.responses) - e.syncingCount
+	if count == 0 {
 		return
 	}
-	responses := e.responses
-	e.responses, e.spareResponses = e.spareResponses, nil
+	e.syncingCount += count
 	e.env.Disk.AfterSync(func() {
-		for index := range responses {
-			responses[index].deliver()
+		for _, response := range e.responses[:count] {
+			response.deliver()
 		}
-		clear(responses)
-		e.spareResponses = responses[:0]
+		e.responses = slices.Delete(e.responses, 0, count)
+		e.syncingCount -= count
 	})
 }
 

@@ -80,8 +80,9 @@ type Engine struct {
 	tails *simplelru.LRU[uint64, tailSummary]
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
-	// responses holds those of this turn, and spareResponses an array for reuse.
-	responses, spareResponses []appendResponse
+	// A sync has been requested for the first syncingCount responses.
+	responses    []appendResponse
+	syncingCount int
 	// monitored holds the leaders that wait for a member.
 	monitored       []*Replica
 	retransmitTimer *host.Timer

@@ -64,7 +64,7 @@ func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 	if hasEntries {
 		message.Entries, sizeBytes = r.log.readEntries(message.Entries, progress.Next, r.log.last.Index+1, maxMessageBytes)
 	}
-	progress.SentEntries(len(message.Entries), sizeBytes)
+	progress.recordSent(len(message.Entries), sizeBytes)
 	progress.SentCommit(message.Commit)
 	r.sendRaftMessage(recipient, message)
 	return hasEntries
@@ -141,7 +141,7 @@ func (r *Replica) commitAcknowledged() bool {
 		if !candidate.isVoter {
 			continue
 		}
-		if index := candidate.progress.Match; index > r.state.Commit && r.log.getTerm(index) == r.state.Term &&
+		if index := candidate.progress.Match; index > r.state.Commit && index >= r.leadership.firstIndex &&
 			r.hasQuorum(func(voter *contact) bool { return voter.progress.Match >= index }) {
 			r.state.Commit = index
 		}

@@ -10,6 +10,8 @@ import (
 
 // leadership is the state of one term as leader.
 type leadership struct {
+	// firstIndex is that of the first entry of the term.
+	firstIndex uint64
 	// isOwner is set once the leader has committed in its term.
 	isOwner bool
 	// earlyWaiterCount is the number of election waiters that arrived before the term's first entry
@@ -133,7 +135,7 @@ func (r *Replica) hasConfirmedNextRead(voter *contact) bool {
 }
 
 func (r *Replica) startLeading() {
-	r.leadership = &leadership{earlyWaiterCount: len(r.election.waiters), announcedIndex: r.log.last.Index + 1}
+	r.leadership = &leadership{firstIndex: r.log.last.Index + 1, earlyWaiterCount: len(r.election.waiters), announcedIndex: r.log.last.Index + 1}
 	r.election.leaderID, r.election.deferredPreVote = r.ID(), nil
 	r.engine.statistics.Elections++
 	for _, contact := range r.contacts {

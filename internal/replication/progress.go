@@ -19,6 +19,8 @@ const (
 type progress struct {
 	tracker.Progress
 	inflights tracker.Inflights
+	// untrackedBytes is the size of the appends sent since the last one in inflights.
+	untrackedBytes uint64
 	// confirmedReadCount is the number of the term's read batches that the member has confirmed.
 	confirmedReadCount uint64
 	stall              stall
@@ -37,6 +39,18 @@ func newProgress(nextIndex uint64) *progress {
 	created := &progress{inflights: *tracker.NewInflights(maxInflightMessages, maxInflightBytes)}
 	created.Next, created.Inflights = nextIndex, &created.inflights
 	return created
+}
+
+// recordSent is SentEntries, but tracks small pipelined appends together, which saves each a cache miss.
+func (p *progress) recordSent(entryCount int, sizeBytes uint64) {
+	const minTrackedBytes = maxInflightBytes / maxInflightMessages
+	p.untrackedBytes += sizeBytes
+	if p.State == tracker.StateReplicate && p.untrackedBytes < minTrackedBytes && entryCount > 0 {
+		p.Next += uint64(entryCount)
+		return
+	}
+	p.SentEntries(entryCount, p.untrackedBytes)
+	p.untrackedBytes = 0
 }
 
 // stopPipelining makes the leader wait for the answer to each append.

@@ -21,12 +21,15 @@ func (r *Replica) processReady() {
 		return
 	}
 	r.isProcessing = true
-	previous := r.state.Record
+	previous, previousTerm := r.state.Record, r.log.applied.Term
 	for r.log.applied.Index < r.state.Commit {
 		r.applyEntries()
 	}
 	r.isProcessing = false
-	r.reportProgress(previous)
+	if r.state.Record != previous || r.log.applied.Term != previousTerm {
+		r.reportProgress(previous)
+	}
+	r.completeReads()
 }
 
 // saveVote stores the term and the vote in it.
@@ -80,7 +83,7 @@ func (r *Replica) applyEntries() {
 	}
 }
 
-// reportProgress runs the callbacks that the last steps have made due. They may use the replica.
+// reportProgress runs the callbacks that a new configuration, term or leader makes due. They may use the replica.
 func (r *Replica) reportProgress(previous *wire.Record) {
 	state := r.state
 	if r.election.leaderID != 0 && r.log.applied.Term == state.Term && state.Record.Epoch < state.Term {
@@ -100,7 +103,6 @@ func (r *Replica) reportProgress(previous *wire.Record) {
 			r.endAttempt()
 		}
 	}
-	r.completeReads()
 }
 
 func (r *Replica) setRecord(record *wire.Record) {

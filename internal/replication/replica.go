@@ -24,9 +24,9 @@ type Replica struct {
 	role    raft.StateType
 	// contacts starts with the members, in the order of the applied configuration.
 	contacts []*contact
-	// groupID and isMoving are copied from the applied configuration, so that an edit does not read that.
-	groupID  uint64
-	isMoving bool
+	// groupID, isMoving and isInService are copied from the applied configuration, so that an edit does not read that.
+	groupID               uint64
+	isMoving, isInService bool
 
 	election election
 	// deferred is the last urgent message that arrived during the recovery, or nil.
@@ -34,7 +34,7 @@ type Replica struct {
 	// leadership is nil unless role is raft.StateLeader.
 	leadership *leadership
 
-	// responseIndex is the index of the last response that the replica added to Engine.responses.
+	// responseIndex is the index of the replica's last response among those of its sync.
 	responseIndex int
 	loadedIndex   int
 	pinCount      int
@@ -94,6 +94,10 @@ func (r *Replica) Configuration() *wire.Configuration { return r.state.Record.Co
 
 // ConfigurationAge returns the time since the replica applied its configuration, or loaded it.
 func (r *Replica) ConfigurationAge() time.Duration { return r.engine.now() - r.configuredAt }
+
+// IsInService reports whether the group is not deleted and has several voters. A revived group would
+// commit in one failure domain until repair has added voters (I2).
+func (r *Replica) IsInService() bool { return r.isInService }
 
 // StateMachine returns the replicated state.
 func (r *Replica) StateMachine() StateMachine { return r.machine }
@@ -216,6 +220,7 @@ func (r *Replica) updateContacts() {
 	}
 	r.contacts = append(r.inlineContactPointers[:0], contacts...)
 	r.groupID, r.isMoving = configuration.GroupId, location.IsMoving(configuration)
+	r.isInService = !configuration.Deleted && !location.HasSingleVoter(configuration)
 }
 
 func (r *Replica) hasQuorum(counts func(*contact) bool) bool {

@@ -38,7 +38,7 @@ func (a *arrival) dispatch() {
 			defer replica.Wake()
 		}
 	}
-	if canServe(replica) && !a.lacksQuorum(replica) {
+	if replica != nil && replica.IsOwner() && !replica.Configuration().Deleted && !a.lacksQuorum(replica) {
 		replica.MarkServed()
 		router.handler.ServeRequest(replica, a.from, a.request, func(response *wire.Response) {
 			if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {

@@ -2,7 +2,6 @@ package routing
 
 import (
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/replication"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -41,7 +40,7 @@ func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 		return false
 	}
 	replica, active := router.engine.Find(key), router.routes[key]
-	if !canServe(replica) || active != nil && active.target != router.links.Self() ||
+	if replica == nil || !replica.IsOwner() || !replica.IsInService() || active != nil && active.target != router.links.Self() ||
 		len(router.partitionChecks) > 0 && router.isQuorumOverdue(replica) {
 		return false
 	}
@@ -60,10 +59,6 @@ func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 		}
 	})
 	return true
-}
-
-func canServe(replica *replication.Replica) bool {
-	return replica != nil && replica.IsOwner() && !replica.Configuration().Deleted
 }
 
 // routeBlockedAppends moves the appends that wait for an overdue quorum to routes, which check for a partition.

@@ -21,6 +21,8 @@ type feed struct {
 	subscribers []*subscriber
 	sessions    []*session
 	editorCount uint32
+	// below caches the result of findLocalFeed.
+	below *feed
 	// replica is set on an owner feed, which needs no attachment.
 	replica *replication.Replica
 	attachment
@@ -173,12 +175,7 @@ func (f *feed) publish(page *wire.Page) {
 	if !f.advanceHead(page) {
 		return
 	}
-	if len(f.subscribers) > 0 {
-		message := f.newDelivery(&wire.Delivery{Page: page})
-		for _, recipient := range f.subscribers {
-			recipient.peer.Send(message)
-		}
-	}
+	f.sendPage(page)
 	f.deliverPage(page, previousSeq)
 }
 

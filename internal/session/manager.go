@@ -42,7 +42,8 @@ type Manager struct {
 	router  *routing.Router
 	handler Handler
 
-	feeds map[feedID]*feed
+	feeds      map[feedID]*feed
+	localPages localPages
 	// linkCounts is the number of subscriptions, in either direction, on the link to each peer.
 	linkCounts      link.WatchCounts
 	interestVersion uint64
@@ -54,11 +55,13 @@ type Manager struct {
 
 // NewManager returns a manager without sessions.
 func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overlay, router *routing.Router, handler Handler) *Manager {
-	return &Manager{
+	m := &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, attachments: env.Clock.NewPacer(attachmentsPerMillisecond),
 		resumptions: env.Clock.NewBackgroundPacer(1, time.Millisecond),
 	}
+	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)
+	return m
 }
 
 // SessionCount returns the number of open sessions.
