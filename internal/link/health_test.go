@@ -119,3 +119,15 @@ func TestBusyLinkThatFallsSilentIsSuspectedWithoutARequest(t *testing.T) {
 	b.pauseFor(time.Second)
 	n.waitUntil(2*rtt+400*time.Millisecond, a.getLink(b).IsSuspected)
 }
+
+func TestIsolationDoesNotWaitForASlowFirstPeer(t *testing.T) {
+	n, a, b := startPair(t)
+	require.NoError(t, a.runCall(n.startNode("c")))
+	a.runTurn(a.getLink(b).Probe)
+	b.pauseFor(200 * time.Millisecond) // The late answer lengthens the timeouts of b.
+	n.runFor(300 * time.Millisecond)
+	n.blocked[[2]string{"a", "b"}], n.blocked[[2]string{"a", "c"}] = true, true
+	a.startCall(b, "")
+	n.waitUntil(time.Second, a.IsIsolated)
+	require.False(t, a.getLink(b).IsSuspected())
+}

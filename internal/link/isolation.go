@@ -21,11 +21,14 @@ type isolationCheck struct {
 // and no node outside this failure domain has answered since.
 func (m *Manager) IsIsolated() bool {
 	sample := m.isolation.sample
-	if len(sample) < 2 || !sample[0].IsSuspected() {
+	if len(sample) < 2 || slices.ContainsFunc(sample, func(p *Peer) bool { return !p.IsOverdue() }) {
 		return false
 	}
-	// While the first peer went from overdue to suspected, the others have had time to answer.
-	return !slices.ContainsFunc(sample, func(p *Peer) bool { return !p.IsOverdue() || !m.isolation.startedEarly && !p.IsSuspected() })
+	if !m.isolation.startedEarly {
+		sample = sample[1:]
+	}
+	// While one peer went from overdue to suspected, the others have had time to answer.
+	return slices.ContainsFunc(sample, (*Peer).IsSuspected)
 }
 
 func (m *Manager) isInOtherDomain(p *Peer) bool {
