@@ -7,8 +7,12 @@ import (
 	"fmt"
 )
 
-// FormatVersion is the version of the stored format. A node refuses a store with a higher one.
-const FormatVersion = 1
+const (
+	// FormatVersion is the version of the stored format. A node refuses a store with a higher one.
+	FormatVersion = 2
+	// MinFormatVersion is the oldest format that a node opens. No release has written an older one.
+	MinFormatVersion = 2
+)
 
 // Table is the first byte of a key. Each table is one contiguous key range.
 type Table byte

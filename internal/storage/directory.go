@@ -41,6 +41,9 @@ func prepareDirectory(fs vfs.FS, directory string) error {
 	case version > disk.FormatVersion:
 		return fmt.Errorf("disk format %d is newer than format %d of this build: run a newer version of bivane",
 			version, disk.FormatVersion)
+	case err == nil && version < disk.MinFormatVersion:
+		return fmt.Errorf("disk format %d is older than format %d, the oldest that this build opens: "+
+			"make a backup with the older build, and restore it into an empty cluster", version, disk.MinFormatVersion)
 	case version < disk.FormatVersion:
 		return writeLine(fs, path, strconv.Itoa(disk.FormatVersion))
 	default:

@@ -18,7 +18,7 @@ const (
 	// maxInlineWriteBytes is the largest frame that is copied to the page cache without a goroutine.
 	maxInlineWriteBytes = 16 << 10
 	// maxSpareBufferBytes is the capacity of the largest buffer that is reused.
-	maxSpareBufferBytes = 512 << 10
+	maxSpareBufferBytes = 2 << 20
 )
 
 // frame collects the commits that share one write and one sync.

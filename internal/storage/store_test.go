@@ -223,13 +223,15 @@ func TestCorruptLogIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, storage.ErrCorrupt)
 }
 
-func TestNewerFormatIsRefusedUnchanged(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "BIVANE_FORMAT"), []byte("999\n"), 0o600))
-	_, err := tryOpenStore(t, storage.DiskFS, directory, 0)
-	require.ErrorContains(t, err, "disk format 999 is newer")
-	entries, _ := os.ReadDir(directory)
-	require.Len(t, entries, 1)
+func TestUnsupportedFormatIsRefusedUnchanged(t *testing.T) {
+	for version, expected := range map[string]string{"999": "disk format 999 is newer", "1": "disk format 1 is older"} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "BIVANE_FORMAT"), []byte(version+"\n"), 0o600))
+		_, err := tryOpenStore(t, storage.DiskFS, directory, 0)
+		require.ErrorContains(t, err, expected)
+		entries, _ := os.ReadDir(directory)
+		require.Len(t, entries, 1)
+	}
 }
 
 func TestNearlyFullDiskIsRefused(t *testing.T) {

@@ -24,7 +24,7 @@ func TestStoredClustersOpen(t *testing.T) {
 	if *shouldWriteFixture {
 		writeFixture(t, getFixturePath(disk.FormatVersion))
 	}
-	for version := 1; version <= disk.FormatVersion; version++ {
+	for version := disk.MinFormatVersion; version <= disk.FormatVersion; version++ {
 		t.Run(fmt.Sprint("format-", version), func(t *testing.T) {
 			archive, err := zip.OpenReader(getFixturePath(version))
 			require.NoError(t, err)
