@@ -168,7 +168,7 @@ func (f *feed) reattach() {
 // A new record also shows that the document is in use, so its queued sessions open.
 func (m *Manager) HandleRoute(key string, record *wire.Record) {
 	if gatewayFeed := m.feeds[feedID{key, wire.Tier_TIER_GATEWAY}]; gatewayFeed != nil && gatewayFeed.upstream == nil {
-		m.env.Clock.AfterFunc(0, gatewayFeed.startQueuedSessions)
+		m.env.Clock.AfterFunc(0, func() { m.opens.startFeedSessions(gatewayFeed) })
 	}
 	if siteFeed := m.feeds[feedID{key, wire.Tier_TIER_SITE}]; siteFeed != nil &&
 		siteFeed.upstream != nil && record.Epoch > siteFeed.upstreamEpoch {

@@ -48,7 +48,7 @@ type Manager struct {
 	linkCounts      link.WatchCounts
 	interestVersion uint64
 	attachments     *host.Pacer
-	resumptions     *host.Pacer
+	opens           openQueue
 	presenceVersion uint64
 	sessionCount    int
 }
@@ -58,7 +58,7 @@ func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overla
 	m := &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, attachments: env.Clock.NewPacer(attachmentsPerMillisecond),
-		resumptions: env.Clock.NewBackgroundPacer(1, time.Millisecond),
+		opens: openQueue{clock: env.Clock},
 	}
 	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)
 	return m

@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/routing"
@@ -24,8 +25,9 @@ type session struct {
 	// isReading is set from the start of a read until the next one may start.
 	isReading                    bool
 	isOpened, isPaused, isClosed bool
-	// isQueued is set while the open waits in Manager.resumptions.
-	isQueued bool
+	// queued is nil once the open has started, and slotTimer runs while it counts as active.
+	queued    *queuedOpen
+	slotTimer *host.Timer
 }
 
 // Open implements service.Service.
@@ -40,35 +42,13 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 		gatewayFeed.editorCount++
 	}
 	m.sessionCount++
-	if len(options.RouteToken) > 0 && gatewayFeed.upstream == nil {
-		// A failed site's clients all reconnect at once, and each open may need an election. Few of
-		// them are typing, so the others wait.
-		opened.isQueued = true
-		m.resumptions.Add(opened.startQueued)
-	}
-	opened.catchUp()
+	m.opens.addSession(opened)
 	return opened
-}
-
-// startQueued starts the open of a queued session, and those of its document's other sessions.
-func (s *session) startQueued() {
-	if s.isQueued {
-		s.feed.startQueuedSessions()
-	}
-}
-
-func (f *feed) startQueuedSessions() {
-	for _, queued := range slices.Clone(f.sessions) {
-		if queued.isQueued {
-			queued.isQueued = false
-			queued.catchUp()
-		}
-	}
 }
 
 // catchUp starts the read that opens the session or that fetches what it has missed.
 func (s *session) catchUp() {
-	if s.isClosed || s.isQueued || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.getDeliveredSeq() {
+	if s.isClosed || s.queued != nil || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.getDeliveredSeq() {
 		return
 	}
 	s.isReading = true
@@ -87,6 +67,10 @@ func (s *session) catchUp() {
 }
 
 func (s *session) handleRead(response *wire.Response) {
+	if s.slotTimer.IsPending() {
+		s.slotTimer.Reset(0)
+	}
+	s.slotTimer = nil
 	if s.isClosed {
 		return
 	}
@@ -156,7 +140,14 @@ func (s *session) handleError(failure *wire.Error) {
 
 // Append implements service.Session.
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
-	s.startQueued()
+	if s.queued != nil && len(s.options.RouteToken) == 0 {
+		s.queued.heldAppends = append(s.queued.heldAppends, func() { s.Append(edits, done) })
+		return
+	}
+	if s.queued != nil {
+		// The client had the document open before it reconnected, so a user is waiting in mid-edit.
+		s.feed.manager.opens.startFeedSessions(s.feed)
+	}
 	s.appends.add(edits, done)
 }
 

@@ -1,0 +1,41 @@
+package fabric_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/routing"
+	"github.com/bivane/fabric/internal/service"
+	"github.com/bivane/fabric/internal/wire"
+)
+
+func TestOnlyResumedEditorOvertakesQueuedOpens(t *testing.T) {
+	const openCount = 1500
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	node := c.getSiteNodes(0)[0]
+	for index, routeToken := range [][]byte{nil, routing.NewToken(1, getSiteName(0))} {
+		var viewers []*recorder
+		var response *wire.Response
+		node.Do(func() {
+			open := getFabric(node).Service().Open
+			for number := range openCount {
+				viewers = append(viewers, &recorder{})
+				open(service.OpenOptions{DocumentID: strconv.Itoa(number)}, viewers[number])
+			}
+			editor := open(service.OpenOptions{DocumentID: documentID, Editor: true, RouteToken: routeToken}, &recorder{})
+			editor.Append(newAppend(uint64(2+index), "next"), func(result *wire.Response) { response = result })
+			editor.Close()
+		})
+		require.True(t, c.RunUntil(service.RequestTimeout, func() bool { return response != nil }))
+		require.Nil(t, response.Error)
+		require.Equal(t, routeToken == nil, viewers[0].failure != nil)
+
+		c.RunFor(2 * service.RequestTimeout)
+		for _, viewer := range viewers {
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, viewer.failure.GetCode())
+		}
+	}
+}
