@@ -38,7 +38,7 @@ func New(
 	d := &Directory{
 		env: env, links: links, engine: engine, router: router, chooseMembers: chooseMembers,
 		publications: map[string]*publication{}, isQueued: map[*replication.Replica]bool{},
-		isDeferred: map[*replication.Replica]bool{}, deferredPublications: env.Clock.NewBackgroundPacer(1, maxPublicationPause),
+		isDeferred: map[*replication.Replica]bool{}, deferredPublications: env.Clock.NewBackgroundPacer(1),
 	}
 	d.dormantTimer = env.Clock.AfterFunc(0, d.reviewDormant)
 	return d

@@ -13,7 +13,6 @@ const (
 	publicationDelay      = 100 * time.Millisecond
 	publicationRetryDelay = time.Second
 	maxUpdateCount        = 256
-	maxPublicationPause   = 40 * time.Millisecond
 	// settledConfigurationAge is ample time for the previous owner to have published a configuration.
 	settledConfigurationAge = 5 * time.Second
 )

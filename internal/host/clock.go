@@ -11,6 +11,8 @@ const (
 	idleLag        = 2 * time.Millisecond
 	maxLagSample   = 100 * time.Millisecond
 	lagSampleCount = 16
+	// maxBackgroundPause keeps repair going on a node that is always short of CPU.
+	maxBackgroundPause = 40 * time.Millisecond
 	// stallPeriod is the time constant of Clock.meanStall.
 	stallPeriod = time.Second
 	lagLifetime = time.Second
@@ -75,7 +77,7 @@ func (c *Clock) Backoff() time.Duration {
 // with the square of the delay that edits suffer, so it is 1 ms at a delay of 1 ms and 25 ms at 5 ms.
 func (c *Clock) BackgroundPause() time.Duration {
 	stall := c.getMeanStall()
-	return stall * stall / time.Millisecond
+	return min(stall*stall/time.Millisecond, maxBackgroundPause)
 }
 
 func (c *Clock) getMeanStall() time.Duration {

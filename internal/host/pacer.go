@@ -24,10 +24,10 @@ func (c *Clock) NewPacer(stepsPerMillisecond int) *Pacer {
 }
 
 // NewBackgroundPacer is NewPacer for steps that no edit waits for. Clock.BackgroundPause lengthens
-// each millisecond, by maxPause at most.
-func (c *Clock) NewBackgroundPacer(stepsPerMillisecond int, maxPause time.Duration) *Pacer {
+// each millisecond.
+func (c *Clock) NewBackgroundPacer(stepsPerMillisecond int) *Pacer {
 	p := c.NewPacer(stepsPerMillisecond)
-	p.getPause = func() time.Duration { return min(c.BackgroundPause(), maxPause) }
+	p.getPause = c.BackgroundPause
 	return p
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	sweepConcurrency        = 2048
+	sweepConcurrency        = 1024
 	electionsPerMillisecond = 1
 	minRetryDelay           = time.Second
 	maxRetryDelay           = 30 * time.Second

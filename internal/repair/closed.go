@@ -44,7 +44,7 @@ func (c *closedSweep) EndPass() {
 // VisitReplica implements replication.SweepHandler.
 func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	r := c.repairer
-	downDuration, rank := c.inspectMembers(state)
+	downDuration, rank := c.inspectMembers(key, state)
 	c.isRetryDue = c.isRetryDue || downDuration > 0 || hasOwnDuties(state) || r.isDraining()
 	switch {
 	case !location.HasQuorum(state.Record.Configuration, r.isReachable):
@@ -52,7 +52,7 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	case r.isDraining():
 		c.requestReplacement(key, state)
 		clock := r.Env.Clock
-		deadline, pause := clock.Now()+replacementTimeout, maxRepairCount*min(clock.BackgroundPause(), maxPause)
+		deadline, pause := clock.Now()+replacementTimeout, maxRepairCount*clock.BackgroundPause()
 		clock.AfterFunc(pause, func() {
 			c.waitUntil(func() bool { return r.Engine.FindState(key) == nil || clock.Now() >= deadline }, done)
 		})
@@ -68,7 +68,7 @@ func (r *Repairer) isReachable(member *wire.Member) bool {
 }
 
 // inspectMembers returns the longest absence of a voter, and this replica's rank among the others.
-func (c *closedSweep) inspectMembers(state *wire.ReplicaState) (downDuration time.Duration, rank int) {
+func (c *closedSweep) inspectMembers(key string, state *wire.ReplicaState) (downDuration time.Duration, rank int) {
 	availableCount := 0
 	for _, member := range location.RankMembers(state.Record) {
 		peer := c.repairer.Links.GetPeer(member.Node)
@@ -82,6 +82,10 @@ func (c *closedSweep) inspectMembers(state *wire.ReplicaState) (downDuration tim
 		default:
 			downDuration = max(downDuration, peer.DownDuration(), time.Nanosecond)
 		}
+	}
+	if !c.repairer.isReachable(location.FindMember(state.Record.Configuration, state.Record.OwnerId)) {
+		// The key rotates the ranks, so that the remaining replicas share the lost owner's groups.
+		rank = int((location.Position(key) + uint64(rank)) % uint64(availableCount+1))
 	}
 	return downDuration, rank
 }

@@ -24,14 +24,17 @@ import (
 const (
 	// A member is replaced after it has been unavailable for this long.
 	openRepairDelay   = 5 * time.Second
-	closedRepairDelay = 30 * time.Second
+	closedRepairDelay = 25 * time.Second
 	reviewInterval    = time.Second
 	// maxRepairCount bounds the repairs that a node drives at a time. Admission bounds their bytes.
 	maxRepairCount   = 128
 	minStartInterval = 500 * time.Microsecond
 	maxStartBurst    = 2 * time.Millisecond
-	// maxPause keeps repair going on a node that is always short of CPU.
-	maxPause = 40 * time.Millisecond
+	// A site failure starts repairs on all its neighbours at once, before any of them has measured the
+	// effect. So after an idle slowStartPeriod the interval starts long, and each repair shortens it.
+	slowStartPeriod   = 5 * time.Second
+	slowStartInterval = 20 * time.Millisecond
+	slowStartDivisor  = 64
 )
 
 // Dependencies are the parts of the node that repair uses.
@@ -54,10 +57,10 @@ type Repairer struct {
 	Dependencies
 	reviewTimer, queueTimer *host.Timer
 	// queue holds the owned groups that wait for one of the maxRepairCount slots.
-	queue       []*replication.Replica
-	isQueued    map[*replication.Replica]bool
-	activeCount int
-	nextStartAt time.Duration
+	queue                      []*replication.Replica
+	isQueued                   map[*replication.Replica]bool
+	activeCount                int
+	nextStartAt, startInterval time.Duration
 	// completedCount is the number of repairs that have succeeded.
 	completedCount uint64
 	closed         closedSweep
@@ -73,7 +76,7 @@ func New(dependencies Dependencies) *Repairer {
 	r.closed.sweep = r.Engine.NewSweep(maxRepairCount, &r.closed)
 	r.census = censusSweep{repairer: r}
 	r.census.sweep = r.Engine.NewSweep(1, &r.census)
-	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1, maxPause)}
+	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1)}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
 	r.HandleMembershipChange()
 	return r
@@ -165,12 +168,21 @@ func (r *Repairer) startQueued() {
 		delete(r.isQueued, replica)
 		replica.Unpin()
 		if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
-			r.nextStartAt = max(r.nextStartAt, clock.Now()-maxStartBurst) + minStartInterval + min(clock.BackgroundPause(), maxPause)
+			r.delayNextStart()
 			r.startRepair(replica)
 		} else {
 			r.HandleOwnerChange(replica)
 		}
 	}
+}
+
+func (r *Repairer) delayNextStart() {
+	now := r.Env.Clock.Now()
+	if now-r.nextStartAt > slowStartPeriod {
+		r.startInterval = slowStartInterval
+	}
+	r.startInterval = max(minStartInterval, r.startInterval-r.startInterval/slowStartDivisor)
+	r.nextStartAt = max(r.nextStartAt, now-maxStartBurst) + max(r.startInterval, r.Env.Clock.BackgroundPause())
 }
 
 func (r *Repairer) startRepair(replica *replication.Replica) {

@@ -34,7 +34,6 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	}
 	replica.log.unapplied = append(replica.inlineEntries[:0], replica.log.unapplied...)
 	replica.updateContacts()
-	replica.machine = e.handler.NewStateMachine(replica)
 	replica.processReady()
 	return replica
 }

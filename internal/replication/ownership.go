@@ -101,7 +101,7 @@ func (r *Replica) flush() {
 		return
 	}
 	leadership := r.leadership
-	r.machine.Flush()
+	r.StateMachine().Flush()
 	if len(leadership.queuedReads) > 0 {
 		leadership.sentReads = append(leadership.sentReads, leadership.queuedReads)
 		leadership.queuedReads = nil
@@ -181,7 +181,7 @@ func (r *Replica) stopLeading() {
 		return
 	}
 	r.engine.statistics.OwnedGroups--
-	r.machine.StopOwnership()
+	r.StateMachine().StopOwnership()
 	for _, done := range slices.Concat(append(leadership.sentReads, leadership.queuedReads)...) {
 		done(false)
 	}

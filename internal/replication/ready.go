@@ -66,7 +66,7 @@ func (r *Replica) applyEntries() {
 			hasReconfigured = true
 		} else if isCommand(entry) {
 			r.uncheckpointedBytes += len(entry.Data)
-			r.machine.Apply(entry)
+			r.StateMachine().Apply(entry)
 		}
 	}
 	if r.log.applied.Index-r.state.CheckpointIndex >= checkpointEntryCount || r.uncheckpointedBytes >= checkpointBytes {

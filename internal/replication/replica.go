@@ -99,8 +99,13 @@ func (r *Replica) ConfigurationAge() time.Duration { return r.engine.now() - r.c
 // commit in one failure domain until repair has added voters (I2).
 func (r *Replica) IsInService() bool { return r.isInService }
 
-// StateMachine returns the replicated state.
-func (r *Replica) StateMachine() StateMachine { return r.machine }
+// StateMachine returns the replicated state, which it loads on first use: a vote does not need it.
+func (r *Replica) StateMachine() StateMachine {
+	if r.machine == nil {
+		r.machine = r.engine.handler.NewStateMachine(r)
+	}
+	return r.machine
+}
 
 // Values returns the stored values of the state machine.
 func (r *Replica) Values() Values { return Values{r.log.store, r.log.id} }
@@ -173,7 +178,9 @@ func (r *Replica) isVoter() bool {
 func (r *Replica) saveState() { r.engine.writeState(r.key, r.state) }
 
 func (r *Replica) writeCheckpoint() {
-	r.machine.Checkpoint()
+	if r.machine != nil {
+		r.machine.Checkpoint()
+	}
 	r.state.CheckpointTerm, r.state.CheckpointIndex = r.log.applied.Term, r.log.applied.Index
 	r.state.TruncatedTerm, r.state.TruncatedIndex = r.log.truncated.Term, r.log.truncated.Index
 	r.state.HasTail = r.log.last != r.log.applied

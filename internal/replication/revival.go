@@ -23,7 +23,7 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	r.writeEntries([]*wire.Entry{{Term: request.Term, Index: r.log.last.Index + 1}})
 	for r.log.applied != r.log.last {
 		if entry := r.log.takeNextUnapplied(); isCommand(entry) {
-			r.machine.Apply(entry)
+			r.StateMachine().Apply(entry)
 		}
 	}
 	next.Term, next.Index, next.NextReplicaId, next.TargetOwnerId = request.Term, r.log.last.Index, request.NextReplicaId, 0
