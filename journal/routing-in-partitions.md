@@ -37,4 +37,5 @@ quorum is down.
 On real processes, at 15% of the scenario's size on a busy machine, the longest ack was 4.1 s with the
 nearest unsuspected site as the third, and 4.5 s when one with a working link is preferred (one run
 each, so that preference has no measured gain). No edit waited for the heal. The slow cases are a site
-that is cut from its whole region, where every nearby candidate fails first.
+that is cut from its whole region, where every nearby candidate fails first. [parallel-detection.md](parallel-detection.md)
+replaced this check with one for each peer.

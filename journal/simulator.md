@@ -85,3 +85,16 @@ on an earlier commit, so a single count says little about the rate.
 
 The second has no scripted test and is not in the spin model. Seed 5039571 shows it at `6453376`; with the fix, the trace is
 identical up to that vote and the seed passes.
+
+## Seed 5087274: the wrong suspect
+
+Four readers of a document with a 2 MB snapshot had not caught up after 10 s, and the guess was that their downloads
+filled the link. The trace showed uploads instead. A router held 61 writes of that snapshot and sent them all with each
+attempt, which is twice the connection's bound of 64 MiB. The overflow reset the link, and the next attempt did the same.
+
+A router now holds a large request while 16 MiB are unacknowledged, and lets reads pass it. Appends stay in order.
+
+The downloads were merged too, because 20 readers at one site did fetch 20 copies. Answering several reads from one response is
+not linearizable for a read that arrived after the first was sent. So the owner confirms each read, and omits a snapshot that it
+has already sent to the same batch of reads. The first version identified a snapshot by its seq. Review found that one may be
+replaced at the same seq, and that overlapping reads then returned the old bytes. It is now identified by epoch and log index.
