@@ -17,19 +17,17 @@ const (
 	// burstDuration is how much unused rate an admission accumulates.
 	burstDuration = 5 * time.Millisecond
 
-	// A sync waits for the disk and twice for the event loop, so its duration above the recent
-	// minimum is the delay that the node's edits suffer. The admission of a new owner lasts
-	// congestionFactor times that, within maxCongestionCost.
-	congestionFactor  = 4
-	maxCongestionCost = 10 * time.Millisecond
-	baselinePeriod    = time.Minute
-	// drainPeriod after its last arrival, congestion no longer holds up the queue.
-	drainPeriod = 22 * time.Second
+	// maxOwnerInterval is the time between the admissions of two new owners, which leaves most of the
+	// CPU to edits. A queue that would last longer than drainPeriod shortens it.
+	maxOwnerInterval = 10 * time.Millisecond
+	drainPeriod      = 20 * time.Second
+	// Savings order only the moves that arrive in one priorityPeriod, so that none starves.
+	priorityPeriod = 4 * time.Second
 )
 
 var errQueueFull = errors.New("the admission queue is full")
 
-// admission paces transfers to a byte rate: repair first, then by saving per byte, then in order.
+// admission paces transfers to a byte rate: repair first, then companions, then by saving per byte.
 type admission struct {
 	clock          *host.Clock
 	bytesPerSecond int
@@ -38,22 +36,24 @@ type admission struct {
 	// paidUntil is when the bytes admitted so far have passed at the rate.
 	paidUntil time.Duration
 
-	getSyncDuration func() time.Duration
-	// baseline is the shortest sync since baselineAt.
-	baseline, baselineAt time.Duration
-	drainDeadline        time.Duration
+	// ownerInterval only shrinks until the queue is empty.
+	ownerInterval time.Duration
 }
 
 type applicant struct {
 	sizeBytes int
 	priority  *wire.Priority
 	done      func(error)
-	// isThrottled makes the applicant subject to congestion.
-	isThrottled bool
+	// isOwner makes the applicant subject to admission.ownerInterval.
+	isOwner bool
+	// isCompanion marks a part of a move that its next owner has already admitted.
+	isCompanion bool
+	// periodIndex is the arrival time divided by priorityPeriod.
+	periodIndex int
 }
 
-func newAdmission(clock *host.Clock, bytesPerSecond int, getSyncDuration func() time.Duration) *admission {
-	a := &admission{clock: clock, bytesPerSecond: bytesPerSecond, getSyncDuration: getSyncDuration}
+func newAdmission(clock *host.Clock, bytesPerSecond int) *admission {
+	a := &admission{clock: clock, bytesPerSecond: bytesPerSecond, ownerInterval: maxOwnerInterval}
 	a.timer = clock.NewTimer(a.release)
 	return a
 }
@@ -68,10 +68,9 @@ func (a *admission) addApplicant(added *applicant) {
 		added.done(errQueueFull)
 		return
 	}
-	if added.isThrottled {
-		a.drainDeadline = a.clock.Now() + drainPeriod
-	}
-	index := sort.Search(len(a.queue), func(index int) bool { return precedes(added.priority, a.queue[index].priority) })
+	a.ownerInterval = min(a.ownerInterval, drainPeriod/time.Duration(len(a.queue)+1))
+	added.periodIndex = int(a.clock.Now() / priorityPeriod)
+	index := sort.Search(len(a.queue), func(index int) bool { return added.precedes(a.queue[index]) })
 	a.queue = slices.Insert(a.queue, index, added)
 	a.timer.RunWithin(max(0, a.paidUntil-a.clock.Now()))
 }
@@ -85,31 +84,26 @@ func (a *admission) admitIfIdle(sizeBytes int, maxDebt time.Duration) bool {
 	return true
 }
 
-func (a *admission) chargeBytes(sizeBytes int, isThrottled bool) {
+func (a *admission) chargeBytes(sizeBytes int, isOwner bool) {
+	minCost := a.clock.Backoff()
+	if isOwner {
+		minCost = max(minCost, a.ownerInterval)
+	}
 	cost := time.Duration(sizeBytes) * time.Second / time.Duration(a.bytesPerSecond)
-	if isThrottled {
-		cost = max(cost, a.computeCongestionCost())
-	}
-	a.paidUntil = max(a.paidUntil, a.clock.Now()-burstDuration) + max(cost, a.clock.Backoff())
+	a.paidUntil = max(a.paidUntil, a.clock.Now()-burstDuration) + max(cost, minCost)
 }
 
-func (a *admission) computeCongestionCost() time.Duration {
-	now, duration := a.clock.Now(), a.getSyncDuration()
-	if duration <= a.baseline || a.baseline == 0 || now-a.baselineAt > baselinePeriod {
-		a.baseline, a.baselineAt = duration, now
+func (a *applicant) precedes(other *applicant) bool {
+	if a.priority.GetRepair() != other.priority.GetRepair() {
+		return a.priority.GetRepair()
 	}
-	cost := min(congestionFactor*(duration-a.baseline), maxCongestionCost)
-	if len(a.queue) > 0 {
-		cost = min(cost, (a.drainDeadline-now)/time.Duration(len(a.queue)))
+	if a.isCompanion != other.isCompanion {
+		return a.isCompanion
 	}
-	return cost
-}
-
-func precedes(priority, other *wire.Priority) bool {
-	if priority.GetRepair() != other.GetRepair() {
-		return priority.GetRepair()
+	if a.periodIndex != other.periodIndex {
+		return a.periodIndex < other.periodIndex
 	}
-	return priority.GetSavingPerByte() > other.GetSavingPerByte()
+	return a.priority.GetSavingPerByte() > other.priority.GetSavingPerByte()
 }
 
 func (a *admission) release() {
@@ -117,10 +111,12 @@ func (a *admission) release() {
 	for len(a.queue) > 0 && a.paidUntil <= now {
 		next := a.queue[0]
 		a.queue[0], a.queue = nil, a.queue[1:]
-		a.chargeBytes(max(next.sizeBytes, minCostBytes), next.isThrottled)
+		a.chargeBytes(max(next.sizeBytes, minCostBytes), next.isOwner)
 		next.done(nil)
 	}
 	if len(a.queue) > 0 {
 		a.timer.Reset(a.paidUntil - now)
+	} else {
+		a.ownerInterval = maxOwnerInterval
 	}
 }

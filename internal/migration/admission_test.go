@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ func runAllTimers(clock *host.Clock) {
 
 func TestAdmissionPacesRepairFirstAndThenBySaving(t *testing.T) {
 	clock := host.NewClock(time.Time{})
-	queue := newAdmission(clock, 10<<20, func() time.Duration { return time.Millisecond })
+	queue := newAdmission(clock, 10<<20)
 	var order []int
 	for index, priority := range []*wire.Priority{nil, {SavingPerByte: 1}, {SavingPerByte: 2}, {Repair: true}, {SavingPerByte: 1}} {
 		queue.admit(10<<20, priority, func(err error) {
@@ -35,8 +36,19 @@ func TestAdmissionPacesRepairFirstAndThenBySaving(t *testing.T) {
 	require.True(t, queue.admitIfIdle(1, time.Hour))
 }
 
+func TestCompanionDoesNotWaitForAStormOfOwners(t *testing.T) {
+	clock := host.NewClock(time.Time{})
+	queue := newAdmission(clock, defaultBytesPerSecond)
+	var order []bool
+	for _, isOwner := range []bool{true, true, false} {
+		queue.addApplicant(&applicant{isOwner: isOwner, isCompanion: !isOwner, done: func(error) { order = append(order, isOwner) }})
+	}
+	runAllTimers(clock)
+	require.Equal(t, []bool{false, true, true}, order)
+}
+
 func TestAdmissionQueueIsBounded(t *testing.T) {
-	queue := newAdmission(host.NewClock(time.Time{}), 1<<20, nil)
+	queue := newAdmission(host.NewClock(time.Time{}), 1<<20)
 	var failures []error
 	for range maxQueueLength + 1 {
 		queue.admit(1, nil, func(err error) { failures = append(failures, err) })
@@ -44,17 +56,36 @@ func TestAdmissionQueueIsBounded(t *testing.T) {
 	require.Equal(t, []error{errQueueFull}, failures)
 }
 
-func TestSlowSyncsThrottleNewOwnersWithinTheDrainPeriod(t *testing.T) {
-	measureDrainTime := func(applicantCount int, laterSyncDuration time.Duration) time.Duration {
-		clock, syncDuration := host.NewClock(time.Time{}), 5*time.Millisecond
-		queue := newAdmission(clock, defaultBytesPerSecond, func() time.Duration { return syncDuration })
+func TestNewOwnersArePacedWithinTheDrainPeriod(t *testing.T) {
+	clock := host.NewClock(time.Time{})
+	queue := newAdmission(clock, defaultBytesPerSecond)
+	measureDrainTime := func(applicantCount int, isOwner bool) time.Duration {
+		startedAt := clock.Now()
 		for range applicantCount {
-			queue.addApplicant(&applicant{isThrottled: true, done: func(error) { syncDuration = laterSyncDuration }})
+			queue.addApplicant(&applicant{isOwner: isOwner, done: func(error) {}})
 		}
 		runAllTimers(clock)
-		return clock.Now().Round(500 * time.Millisecond)
+		return (clock.Now() - startedAt).Round(500 * time.Millisecond)
 	}
-	require.Equal(t, 500*time.Millisecond, measureDrainTime(1000, 5*time.Millisecond))
-	require.Equal(t, 1000*maxCongestionCost, measureDrainTime(1000, 50*time.Millisecond))
-	require.Equal(t, drainPeriod, measureDrainTime(10_000, 50*time.Millisecond))
+	require.Equal(t, 500*time.Millisecond, measureDrainTime(1000, false))
+	require.Equal(t, drainPeriod, measureDrainTime(10_000, true))
+	require.Equal(t, 1000*maxOwnerInterval, measureDrainTime(1000, true))
+}
+
+func TestNoMoveStarvesInALongStorm(t *testing.T) {
+	clock := host.NewClock(time.Time{})
+	queue := newAdmission(clock, defaultBytesPerSecond)
+	var waits []time.Duration
+	for index := range 20_000 {
+		arrivedAt := time.Duration(index) * 6 * time.Millisecond
+		clock.AfterFunc(arrivedAt, func() {
+			queue.addApplicant(&applicant{isOwner: true, priority: &wire.Priority{SavingPerByte: float64(index % 100)}, done: func(err error) {
+				require.NoError(t, err)
+				waits = append(waits, clock.Now()-arrivedAt)
+			}})
+		})
+	}
+	runAllTimers(clock)
+	require.Len(t, waits, 20_000)
+	require.LessOrEqual(t, slices.Max(waits), drainPeriod+priorityPeriod)
 }

@@ -103,8 +103,8 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 		offers: offers, env: env, links: links, engine: engine, handler: handler,
 		moves: map[*replication.Replica]*move{}, outbound: map[*replication.Replica][]*sender{}, inbound: map[uint64]*receiver{},
 		waiters: map[*replication.Replica][]*host.Timer{},
-		ingress: newAdmission(env.Clock, bytesPerSecond, env.Disk.SyncDuration),
-		egress:  newAdmission(env.Clock, bytesPerSecond, env.Disk.SyncDuration),
+		ingress: newAdmission(env.Clock, bytesPerSecond),
+		egress:  newAdmission(env.Clock, bytesPerSecond),
 	}
 }
 

@@ -85,6 +85,6 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 	m.ingress.addApplicant(&applicant{
 		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority, done: done,
 		// The next owner has the most work, and its pace also limits that of its companions.
-		isThrottled: request.CompanionCount > 0,
+		isOwner: request.CompanionCount > 0, isCompanion: request.CompanionCount == 0,
 	})
 }
