@@ -80,3 +80,19 @@ func BenchmarkLoadReplica(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkOpen starts a store whose log segment is nearly full.
+func BenchmarkOpen(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		directory := b.TempDir()
+		store := openDirectory(b, directory)
+		for index := range uint64(120_000) {
+			store.Set(makeEntryKey(index%benchmarkReplicaCount, index), makeRandomBytes(200))
+			store.Commit(0)
+		}
+		store.close()
+		b.StartTimer()
+		openDirectory(b, directory).close()
+	}
+}

@@ -43,10 +43,9 @@ func appendNextPrefix(buffer, prefix []byte) []byte {
 	return next
 }
 
-func buildOptions(config Config, fail failureHandler) *pebble.Options {
+func buildOptions(config Config, fs *yieldingFS, fail failureHandler) *pebble.Options {
 	options := &pebble.Options{
-		// Ingest compares file systems with ==, so this is a pointer.
-		FS:       &yieldingFS{failStopFS{config.FS, fail}},
+		FS:       fs,
 		Comparer: newComparer(),
 		// A newer Pebble format cannot be read by older builds, so it needs a new disk.FormatVersion.
 		FormatMajorVersion:         pebble.FormatValueSeparation,

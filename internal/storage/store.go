@@ -73,7 +73,8 @@ func Open(config Config) (*Store, error) {
 		return nil, describeFailure(config.Directory, err)
 	}
 	fail := newFailureHandler(config)
-	options := buildOptions(config, fail)
+	fs := &yieldingFS{FS: failStopFS{config.FS, fail}}
+	options := buildOptions(config, fs, fail)
 	options.Cache = pebble.NewCache(config.CacheBytes)
 	// Pebble holds its own reference.
 	defer options.Cache.Unref()
@@ -91,6 +92,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(describeFailure(config.Directory, err), db.Close())
 	}
+	fs.isServing.Store(true)
 	s.startSegment(flushedNumber + 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.draining, s.stopGoroutines, s.eraser = ctx.Done(), cancel, newEraser(db, s.requestCommit, fail)

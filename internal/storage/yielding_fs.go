@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,20 +21,24 @@ const (
 
 // yieldingFS makes flushes and compactions pause between writes. While they occupy every processor,
 // the Go runtime polls sockets only every 10 ms, and runtime.Gosched does not make it poll.
-type yieldingFS struct{ vfs.FS }
+type yieldingFS struct {
+	vfs.FS
+	// isServing is false during Open, when nothing else needs the processor.
+	isServing atomic.Bool
+}
 
-func (f yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
 	if err != nil || !strings.HasSuffix(path, ".sst") {
 		return file, err
 	}
 	return &tableFile{
 		File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes),
-		isYielding: runtime.GOMAXPROCS(0) <= maxTableWriters, resumedAt: time.Now(),
+		isYielding: f.isServing.Load() && runtime.GOMAXPROCS(0) <= maxTableWriters, resumedAt: time.Now(),
 	}, nil
 }
 
-func (f yieldingFS) Unwrap() vfs.FS { return f.FS }
+func (f *yieldingFS) Unwrap() vfs.FS { return f.FS }
 
 // tableFile also merges the writes of blocks, each of which would be a system call.
 type tableFile struct {
