@@ -32,12 +32,19 @@ type libraryUser struct {
 	receivedSeq, typedCount uint64
 }
 
-// runLibraryUser types until ctx ends, and then waits for its acks and deliveries.
-func (w *workload) runLibraryUser(ctx context.Context, protocol string, open openLibrary) {
-	u := &libraryUser{
-		workload: w, protocol: protocol, document: w.selectHotDocument(), clientID: w.generateName(protocol),
-		seedURLs: []string{w.selectNode().ClientURL}, isViewer: w.drawBoolean(0.3),
+// startLibraryUsers makes every third user a viewer.
+func (w *workload) startLibraryUsers(ctx context.Context, protocol string, open openLibrary) {
+	for index := range w.scaleCount(8) {
+		user := &libraryUser{
+			workload: w, protocol: protocol, document: w.selectHotDocument(), clientID: w.generateName(protocol),
+			seedURLs: []string{w.selectNode().ClientURL}, isViewer: index%3 == 2,
+		}
+		w.tasks.Go(func() { user.runSession(ctx, open) })
 	}
+}
+
+// runSession types until ctx ends, and then waits for its acks and deliveries.
+func (u *libraryUser) runSession(ctx context.Context, open openLibrary) {
 	u.openEvent = u.beginUserEvent(newOperation(history.Open, u.document))
 	session, err := open(u)
 	if err != nil {
@@ -45,15 +52,14 @@ func (w *workload) runLibraryUser(ctx context.Context, protocol string, open ope
 		return
 	}
 	defer session.closeSession()
-	for w.sleepAround(ctx, 4*tickInterval) {
+	for u.sleepAround(ctx, 4*tickInterval) {
 		u.typeEdits(session)
 	}
-	drain := history.Event{Kind: history.Drain, Protocol: protocol, Subscriber: u.clientID, Start: w.recorder.GetTime()}
-	drain.Document = u.document
-	for drainSeq := w.getLastSeq(u.document); u.isBehind(drainSeq) && w.recorder.GetTime() < drain.Start+operationTimeout; {
+	drain := u.beginUserEvent(newOperation(history.Drain, u.document))
+	for drainSeq := u.getLastSeq(u.document); u.isBehind(drainSeq) && u.recorder.GetTime() < drain.Start+operationTimeout; {
 		time.Sleep(tickInterval)
 	}
-	w.recordEvent(drain)
+	u.recordEvent(drain)
 }
 
 func (u *libraryUser) beginUserEvent(request operation) history.Event {

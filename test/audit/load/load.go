@@ -133,9 +133,9 @@ func (w *workload) startClients(ctx context.Context) {
 		})
 	}
 	start(16, w.runEditor)
-	start(8, func(ctx context.Context) { w.runLibraryUser(ctx, history.GoLibrary, openGoLibrary) })
+	w.startLibraryUsers(ctx, history.GoLibrary, openGoLibrary)
 	if len(w.TypeScriptCommand) > 0 {
-		start(6, func(ctx context.Context) { w.runLibraryUser(ctx, history.TypeScriptLibrary, openTypeScriptLibrary) })
+		w.startLibraryUsers(ctx, history.TypeScriptLibrary, openTypeScriptLibrary)
 	}
 	start(10, w.runRequestWriter)
 	start(6, w.runConditionalWriter)
