@@ -16,8 +16,8 @@ import (
 
 const (
 	headerBytes = 4
-	// maxInlineBytes is the largest frame that the event loop writes itself: one TLS record.
-	maxInlineBytes = 16 << 10
+	// maxInlineBytes is the largest frame that the event loop writes itself.
+	maxInlineBytes = 128 << 10
 	// writeBatchBytes is how much the writer goroutine encrypts for each system call.
 	writeBatchBytes = 64 << 10
 	// maxPooledBytes is the largest read buffer that is kept for reuse.
