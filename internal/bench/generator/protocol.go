@@ -81,7 +81,7 @@ type Progress struct {
 type Update struct {
 	Stage Stage
 	Progress
-	// Measurements is set in the stage Finished.
+	// Measurements is set in the first update of the stages Drained and Finished.
 	Measurements *result.Measurements `json:",omitempty"`
 }
 
@@ -133,7 +133,7 @@ func (r *reporter) setStage(stage Stage) {
 	}
 	r.stage = max(r.stage, stage)
 	update := Update{Stage: r.stage, Progress: r.recorder.getProgress()}
-	if stage == Finished {
+	if stage == Drained || stage == Finished {
 		update.Measurements = r.recorder.copyMeasurements()
 	}
 	_ = r.encoder.Encode(update) // If the bench has exited, the end of the input stops the generator.

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -130,6 +131,7 @@ func (s *generatorSet) readUpdates(process *generatorProcess, decoder *json.Deco
 			return process.update.Stage
 		}
 		s.mutex.Lock()
+		update.Measurements = cmp.Or(update.Measurements, process.update.Measurements)
 		process.update = update
 		s.mutex.Unlock()
 		select {
@@ -165,7 +167,7 @@ func (s *generatorSet) getProgress() (generator.Stage, generator.Progress) {
 	return stage, total
 }
 
-// mergeMeasurements requires that every generator has finished.
+// mergeMeasurements requires that every generator has drained.
 func (s *generatorSet) mergeMeasurements(total *result.Measurements) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

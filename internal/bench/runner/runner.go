@@ -146,26 +146,35 @@ func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
 	r.origin = start.Add(r.plan.Scenario.Warmup.Duration)
 	r.generators.sendToAll(generator.Command{Origin: r.origin})
 
-	measured := &result.Measurements{Nodes: len(r.nodes)}
+	var cost result.Cost
 	var group sync.WaitGroup
 	group.Go(func() { r.injectFaults(ctx) })
-	group.Go(func() { measured.Cost = r.measureCost(ctx) })
-	_ = r.waitForStage(ctx, generator.Drained) // The next call returns the same error.
+	group.Go(func() { cost = r.measureCost(ctx) })
+	err = r.waitForStage(ctx, generator.Drained)
 	group.Wait()
+	if err != nil {
+		return nil, err
+	}
+	// Verifying a large run takes minutes, and an interruption must not discard what it has measured.
+	if err := r.buildResult(cost, "the final verification did not finish").Write(r.OutputDirectory); err != nil {
+		return nil, err
+	}
 	r.generators.sendToAll(generator.Command{Verify: true})
 	if err := r.waitForStage(ctx, generator.Finished); err != nil {
 		return nil, err
 	}
 	r.waitForOtherHosts(ctx)
-	r.generators.mergeMeasurements(measured)
-	r.countOwnerChanges(measured)
-	return r.buildResult(measured), context.Cause(ctx)
+	return r.buildResult(cost), context.Cause(ctx)
 }
 
-func (r *runner) buildResult(measured *result.Measurements) *result.Result {
+func (r *runner) buildResult(cost result.Cost, otherFailures ...string) *result.Result {
+	measured := &result.Measurements{Nodes: len(r.nodes)}
+	measured.Merge(&result.Measurements{Cost: cost})
+	r.generators.mergeMeasurements(measured)
+	r.countOwnerChanges(measured)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	measured.Failures = r.failures
+	measured.Failures = slices.Concat(r.failures, otherFailures)
 	return &result.Result{
 		Setup: result.Setup{
 			Scenario: *r.plan.Scenario, Disk: r.Disk, Placement: r.Placement, Sites: r.plan.Sites,
