@@ -14,15 +14,16 @@ import (
 // maxUnindexedClients is the number of active clients that are found without a map.
 const maxUnindexedClients = 4
 
-// clientTable holds the windows of a split's clients. Those that changed since the last checkpoint
-// are in memory, and the others only in the store.
+// clientTable holds the windows of a split's clients. Those that changed since the checkpoint before
+// the last are in memory, and the others only in the store.
 type clientTable struct {
 	values replication.Values
 	// absentMask is wire.DocumentState.AbsentClientMask. It saves most new clients a read of the store.
 	absentMask uint64
 	// active is in a deterministic order, and byID indexes all but its first maxUnindexedClients.
-	active []*client
-	byID   map[string]*client
+	active       []*client
+	byID         map[string]*client
+	inlineActive [2]*client
 }
 
 type client struct {
@@ -34,6 +35,8 @@ type client struct {
 	receipts      []receipt
 	acceptedCount int
 	isActive      bool
+	// isStored is set while the store has the window of an active client.
+	isStored bool
 }
 
 type receipt struct {
@@ -59,9 +62,14 @@ func (t *clientTable) findClient(clientID string) *client {
 
 func getClientBit(clientID string) uint64 { return 1 << (xxhash.Sum64String(clientID) % 64) }
 
+// activate keeps a client in memory, and has the next checkpoint write its window.
 func (t *clientTable) activate(changed *client) {
+	changed.isStored = false
 	if changed.isActive {
 		return
+	}
+	if t.active == nil {
+		t.active = t.inlineActive[:0]
 	}
 	changed.isActive, t.active = true, append(t.active, changed)
 	if len(t.active) > maxUnindexedClients {
@@ -97,14 +105,18 @@ func (t *clientTable) discardAccepted() {
 	}
 }
 
+// writeWindows stores the changed windows, and removes the others from memory.
 func (t *clientTable) writeWindows() {
-	active := t.active
+	active := slices.Clone(t.active)
 	t.active, t.byID = nil, nil
+	clear(t.inlineActive[:])
 	for _, author := range active {
-		t.values.Set(clientPrefix+author.id, disk.Encode(author.buildWindow()))
-		t.absentMask &^= getClientBit(author.id)
-		if author.isActive = false; author.acceptedCount > 0 {
+		author.isActive = false
+		if !author.isStored {
+			t.values.Set(clientPrefix+author.id, disk.Encode(author.buildWindow()))
+			t.absentMask &^= getClientBit(author.id)
 			t.activate(author)
+			author.isStored = author.acceptedCount == 0
 		}
 	}
 }
