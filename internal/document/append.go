@@ -31,21 +31,29 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 	author := s.clients.findClient(request.ClientId)
 	pending := &pendingReply{split: s, reply: reply}
 	response := &pending.response
-	response.Acks = pending.firstAck[:0]
 	for offset, data := range request.Edits {
 		var seq uint64
 		if seq, response.Error = s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, request.ExpectedSeq); response.Error != nil {
 			response.Error.Seq, response.Error.NextClientSeq = s.pipeline.state.Seq, author.getNextClientSeq()
 			break
 		}
-		if last := len(response.Acks) - 1; last >= 0 && response.Acks[last].FirstSeq+uint64(response.Acks[last].Count) == seq {
-			response.Acks[last].Count++
-		} else {
-			response.Acks = append(response.Acks, &wire.Ack{FirstSeq: seq, Count: 1})
-		}
+		pending.addAck(seq)
 	}
 	s.recordOutcome(arrival, response.Error)
 	s.awaitPipeline(pending)
+}
+
+// addAck acknowledges the request's next edit, which has seq.
+func (p *pendingReply) addAck(seq uint64) {
+	switch acks := p.response.Acks; {
+	case len(acks) == 0:
+		p.firstAck = wire.Ack{FirstSeq: seq, Count: 1}
+		p.response.Acks = append(p.inlineAcks[:0], &p.firstAck)
+	case acks[len(acks)-1].FirstSeq+uint64(acks[len(acks)-1].Count) == seq:
+		acks[len(acks)-1].Count++
+	default:
+		p.response.Acks = append(p.response.Acks, &wire.Ack{FirstSeq: seq, Count: 1})
+	}
 }
 
 // orderEdit returns the seq of an edit: its first one if it is a retry, or else the next one.

@@ -152,7 +152,9 @@ type pendingReply struct {
 	split    *Split
 	reply    func(*wire.Response)
 	response wire.Response
-	firstAck [1]*wire.Ack
+	// Most responses have one ack, which needs no allocation of its own.
+	firstAck   wire.Ack
+	inlineAcks [1]*wire.Ack
 }
 
 func (s *Split) replyWhenApplied(reply func(*wire.Response), failure *wire.Error) {
