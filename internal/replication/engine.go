@@ -1,6 +1,6 @@
 // Package replication runs the Raft groups of one node: the splits and the home shards.
 //
-// A group costs nothing while it is idle. Raft is never ticked to a timeout: elections start when a
+// A group costs nothing while it is idle. It has no ticks: elections start when a
 // request needs an owner, link health replaces heartbeats, and an unused group is unloaded. The log
 // is also the document's storage, so the bytes of an edit are written once for each replica.
 //
