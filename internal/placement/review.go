@@ -39,7 +39,8 @@ const (
 	movePriceRTTs    = 2
 	movePricePerByte = 250 * time.Nanosecond
 
-	busyRetryDelay = 250 * time.Millisecond
+	busyRetryDelay    = 250 * time.Millisecond
+	maxCongestedDelay = 10 * time.Second
 )
 
 func (t *tracker) reviewPlacement() {
@@ -156,11 +157,14 @@ func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, loca
 	return !slices.ContainsFunc(entries, func(entry weightedSite) bool { return p.estimateGain(entry.Site, target.site) < -minFollowGain })
 }
 
-// computeFollowTime returns when an immediate move may start. A node that is short of CPU does not
-// start a move of little gain for a session that may be about to close.
+// computeFollowTime returns when an immediate move may start. A session may be about to close, so it
+// waits while the links are congested, and if the gain is small, while the node is short of CPU.
 func (t *tracker) computeFollowTime(gain time.Duration) time.Duration {
 	clock := t.placer.env.Clock
 	followAt := t.getReconnectDeadline(clock.Now())
+	if t.placer.links.IsCongested() {
+		return max(followAt, min(clock.Now()+busyRetryDelay, t.changedAt+maxCongestedDelay))
+	}
 	if gain < minDisplacedGain && clock.Backoff() > 0 {
 		return max(followAt, t.changedAt+reviewInterval)
 	}
