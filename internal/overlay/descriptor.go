@@ -133,7 +133,11 @@ func (o *Overlay) handleNodesChange(site *Site) {
 	if site == o.local || site.isInTable {
 		o.scheduleSave()
 	}
-	o.scheduleRebuild()
+	if site == o.local || site.isInTable || slices.Contains(o.ring.listAround(o.local.ringID, false), site) {
+		o.scheduleRebuild()
+	} else {
+		o.table.timer.RunWithin(cachedSiteRebuildDelay)
+	}
 }
 
 // refuteDescriptor outbids a descriptor of this node that an earlier boot published. Versions

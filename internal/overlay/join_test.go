@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/overlay"
 	"github.com/bivane/fabric/internal/overlay/overlaytest"
 	"github.com/bivane/fabric/internal/simulation/world"
+	"github.com/bivane/fabric/internal/wire"
 )
 
 // checkReplicaSites returns a check that each node's nearest site in another failure domain is the
@@ -173,4 +174,20 @@ func TestIdleMaintenanceStaysWithinBudget(t *testing.T) {
 	cluster.RunFor(20 * time.Second)
 	bytesPerSecond := measureMaintenanceRate(cluster, time.Minute)
 	require.Less(t, bytesPerSecond, 0.02*35_000)
+}
+
+func TestEvictedSitesDoNotKeepReconciling(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 100, 1, withoutCache)
+	cluster.RunFor(10 * time.Second)
+	reconcileCount := 0
+	for _, node := range cluster.ListLiveNodes() {
+		node.OnMessage = func(message *wire.Message) {
+			if exchange := message.GetOverlay(); exchange != nil && exchange.Query == nil && message.CallId != 0 {
+				reconcileCount++
+			}
+		}
+	}
+	cluster.RunFor(10 * time.Second)
+	require.Less(t, reconcileCount, 15)
 }

@@ -91,6 +91,7 @@ func (o *Overlay) mergeAnnouncement(from *link.Peer, announcement *wire.Announce
 	if announcement == nil {
 		return nil
 	}
+	wasKnown := o.sites[from.Node().Site] != nil
 	site := o.registerPeer(from)
 	if site == nil {
 		return nil
@@ -102,8 +103,13 @@ func (o *Overlay) mergeAnnouncement(from *link.Peer, announcement *wire.Announce
 	}
 	state := o.getPeerState(from)
 	state.receivedDigest = announcement.SiteDigest
-	if site.digest != announcement.SiteDigest && !state.isReconciling {
+	switch {
+	case site.digest == announcement.SiteDigest || state.isReconciling:
+	case wasKnown:
 		o.reconcileNodes(from, state, site)
+	default:
+		// The site was evicted, and the next rebuild probably evicts it again.
+		o.reconcileLater(from, state, site)
 	}
 	return site
 }
@@ -113,11 +119,20 @@ func (o *Overlay) reconcileNodes(peer *link.Peer, state *peerState, site *Site) 
 	state.isReconciling = true
 	request := &wire.OverlayMessage{Sites: []*wire.SiteReport{o.buildReport(site, nil)}}
 	o.exchangeWithPeer(peer, request, func(_ *wire.OverlayMessage, err error) {
-		o.env.Clock.AfterFunc(reconcileInterval, func() {
-			state.isReconciling = false
-			if err == nil && o.sites[site.name] == site && site.digest != state.receivedDigest {
-				o.reconcileNodes(peer, state, site)
-			}
-		})
+		state.isReconciling = false
+		if err == nil {
+			o.reconcileLater(peer, state, site)
+		}
+	})
+}
+
+// reconcileLater calls reconcileNodes after reconcileInterval, if site is still known and still differs.
+func (o *Overlay) reconcileLater(peer *link.Peer, state *peerState, site *Site) {
+	state.isReconciling = true
+	o.env.Clock.AfterFunc(reconcileInterval, func() {
+		state.isReconciling = false
+		if o.sites[site.name] == site && site.digest != state.receivedDigest {
+			o.reconcileNodes(peer, state, site)
+		}
 	})
 }

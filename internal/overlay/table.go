@@ -18,6 +18,9 @@ const (
 	rebuildDelay          = 10 * time.Millisecond
 	congestedRebuildDelay = 500 * time.Millisecond
 	maxLazyRebuildDelay   = 2 * time.Second
+	// cachedSiteRebuildDelay follows a change of a site outside the table. It is below
+	// reconcileInterval, so a site that does not stay is evicted before it is reconciled.
+	cachedSiteRebuildDelay = 500 * time.Millisecond
 )
 
 // table is the routing table. It is a function of the known sites, and rebuildTable recomputes all
