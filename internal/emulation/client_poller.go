@@ -1,12 +1,15 @@
 package emulation
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
 
 // The poll interval is just under the least one-way delay of any connection, from minPollInterval to maxPollInterval.
 const minPollInterval = 100 * time.Microsecond
+
+const processorsPerPoller = 2
 
 // clientPoller reads client sockets periodically. Their delays start at the kernel's arrival time, so
 // reading early gains nothing. Waiting in Go's poller would make each write of a node wake this process,
@@ -24,7 +27,12 @@ type clientPoller struct {
 }
 
 var getClientPollers = sync.OnceValues(func() (pollers []*clientPoller, err error) {
-	for _, s := range getSchedulers() {
+	pollerCount := max(1, runtime.GOMAXPROCS(0)/processorsPerPoller)
+	for range pollerCount {
+		s := getScheduler()
+		if pollerCount > 1 {
+			s = newScheduler() // The reads of a large audience must not delay the timers that send edits.
+		}
 		p := &clientPoller{scheduler: s, conns: map[int]*clientConn{}, interval: maxPollInterval}
 		if p.descriptors, err = newDescriptorSet(); err != nil {
 			return nil, err

@@ -2,31 +2,17 @@ package emulation
 
 import (
 	"context"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/nonblocking"
 )
 
-// processorsPerScheduler spreads a load generator's delayed reads and writes over several goroutines.
-const processorsPerScheduler = 2
-
 var (
 	processStart = time.Now()
-	timerCount   atomic.Uint64
-	// getSchedulers starts the schedulers on first use. They run until the process ends.
-	getSchedulers = sync.OnceValue(func() []*scheduler {
-		schedulers := make([]*scheduler, max(1, runtime.GOMAXPROCS(0)/processorsPerScheduler))
-		for index := range schedulers {
-			s := &scheduler{clock: host.NewClock(processStart)}
-			s.alarm = nonblocking.NewAlarm(s.runDueTimers)
-			schedulers[index] = s
-		}
-		return schedulers
-	})
+	// getScheduler starts the scheduler of NewTimer on first use.
+	getScheduler = sync.OnceValue(newScheduler)
 )
 
 // getNow returns the monotonic time that this package uses.
@@ -42,6 +28,13 @@ type scheduler struct {
 	clock *host.Clock
 	// armedAt is the time that the alarm is set to, or 0.
 	armedAt time.Duration
+}
+
+// newScheduler returns a scheduler that runs until the process ends.
+func newScheduler() *scheduler {
+	s := &scheduler{clock: host.NewClock(processStart)}
+	s.alarm = nonblocking.NewAlarm(s.runDueTimers)
+	return s
 }
 
 func (s *scheduler) runDueTimers() {
@@ -74,8 +67,7 @@ type Timer struct {
 
 // NewTimer returns a stopped timer. callback shares a goroutine with other timers and must not block.
 func NewTimer(callback func()) *Timer {
-	schedulers := getSchedulers()
-	return schedulers[timerCount.Add(1)%uint64(len(schedulers))].newTimer(callback)
+	return getScheduler().newTimer(callback)
 }
 
 func (s *scheduler) newTimer(callback func()) *Timer {

@@ -25,3 +25,6 @@ func transferBytes(number, descriptor uintptr, data []byte) (int, error) {
 		}
 	}
 }
+
+// yieldThread runs a kernel worker that is bound to this CPU, such as the one that completes a sync.
+func yieldThread() { unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -13,3 +13,5 @@ func callWrite(descriptor uintptr, data []byte) (int, error) {
 	byteCount, err := syscall.Write(int(descriptor), data)
 	return max(byteCount, 0), err
 }
+
+func yieldThread() {}

@@ -12,6 +12,7 @@ var pipePool sync.Pool
 // runtime.Gosched those would wait for up to 10 ms, because Go polls the network only when no goroutine
 // is runnable. Yield returns at once if the process has no free descriptors.
 func Yield() {
+	yieldThread()
 	pipe, found := pipePool.Get().(*[2]*os.File)
 	if !found {
 		reader, writer, err := os.Pipe()
