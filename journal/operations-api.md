@@ -34,8 +34,5 @@ Only the third was built; the figures of the first two are arithmetic.
 
 ## Known gaps
 
-A drain is paced by a fixed rate, not by spare CPU. On five one-core nodes of a busy machine, it moved about 300 of 25,000
-replicas each second, and the median ack was 70 ms against a floor of 16 ms.
-
 A split whose replicas are all unreachable is in no count; finding it would take a scan of the home shards. A site
 that is down is forgotten if no table or cache holds it, and then needs `--force`.

@@ -83,7 +83,7 @@ on an earlier commit, so a single count says little about the rate.
 | A `create` got the answer to a move that the node's previous boot had sent. | Call IDs started at 1 in each boot, and the guard trusted the frame's hello. The simulator moved the reply into a later frame, which TCP does not do but the fault model allows. | Call IDs start at a value taken from the boot ID, which replaces three guards and costs about 5 bytes in each call and reply. |
 | A recovered replica campaigned with a log that lacked an earlier commit (I8). | A move committed during its survey. The new voters had reported before they caught up, and the one current report no longer counted because its voter was removed. | The minimum position is at least that of the newest committed configuration. |
 
-The second has no scripted test and is not in the spin model. Seed 5039571 shows it at `6453376`; with the fix, the trace is
+`TestMinimumPositionCoversMoveThatCommitsDuringRecovery` and `model/recovery.pml` hold the second. Seed 5039571 shows it at `6453376`; with the fix, the trace is
 identical up to that vote and the seed passes.
 
 ## Seed 5087274: the wrong suspect

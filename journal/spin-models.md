@@ -11,7 +11,7 @@ are ours. The rules of I8 had passed 50,000 seeds of a random model, which is ev
 |---|---|---|---|
 | `creation.pml` | 2 creators, 3 nodes, 1 wipe | 89,327 | 6 |
 | `life_cycle.pml` | One move of 3 replicas, any power losses | 305,830 | 2 |
-| `recovery.pml` | 4 replicas, 2 terms, 2 entries, 1 rollback | 13,347,491 | 6 |
+| `recovery.pml` | 4 replicas, 2 terms, 2 entries, 1 rollback | 17,958,295 | 7 |
 | `recovery.pml -DMAX_LENGTH=3` | 3 entries, which reach the removal of the retired voter | 145,186,410 | not run |
 | `forwarding.pml` | 4 nodes, 4 versions | 21,074 | 3 |
 
@@ -34,6 +34,15 @@ a move from ABC to ABD:
 | Skip them once every other voter has applied the configuration | Shortens that interval further, for one more rule to get right. Not built. |
 
 Once the removal is committed, a majority of the new voters has a longer log than any campaign of C, so C need not be asked.
+
+## A hole that the model missed
+
+The simulator found that a move which commits during a recovery could lower the minimum position
+(`simulator.md`). The model missed it for two reasons. Its first leader stayed in the group, so the case needed a third
+entry. And with a single rollback Raft's own properties still hold, because both other voters have the newer log; only a
+second disk fault would lose an edit. The model now also starts with the leader that the move removes, and asserts that a
+recovered replica supports no log behind an earlier commit. Without the rule that fails within 12,922 states. The 3-entry
+search predates this change.
 
 ## A rule that is not needed
 
