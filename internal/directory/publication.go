@@ -13,6 +13,8 @@ const (
 	publicationDelay      = 100 * time.Millisecond
 	publicationRetryDelay = time.Second
 	maxUpdateCount        = 256
+	// maxDeferredHintCount is the queue length at which a renewal of hints is dropped.
+	maxDeferredHintCount = 256
 	// settledConfigurationAge is ample time for the previous owner to have published a configuration.
 	settledConfigurationAge = 5 * time.Second
 )
@@ -33,21 +35,26 @@ func (d *Directory) HandleOwnerChange(replica *replication.Replica) {
 			replica.Erase()
 		}
 	case replica.ConfigurationAge() >= settledConfigurationAge:
-		d.deferPublication(replica)
+		d.DeferPublication(replica)
 	default:
 		d.queuePublication(replica)
 	}
 }
 
-// deferPublication publishes a record in which only the owner is new, when the node has CPU to spare.
-// Until then the previous owner's record still leads to this replica.
-func (d *Directory) deferPublication(replica *replication.Replica) {
-	if d.isDeferred[replica] {
+// DeferPublication publishes a record whose configuration is not new, when the node has CPU to spare.
+// Until then the previous record still leads to this replica. If only the epoch is new, it renews the hints.
+func (d *Directory) DeferPublication(replica *replication.Replica) {
+	if d.isDeferred[replica] || replica.IsPublished() && len(d.isDeferred) >= maxDeferredHintCount {
 		return
 	}
 	d.isDeferred[replica] = true
 	d.deferredPublications.Add(func() {
-		if delete(d.isDeferred, replica); replica.IsOwner() && !replica.IsPublished() {
+		delete(d.isDeferred, replica)
+		switch {
+		case !replica.IsOwner():
+		case replica.IsPublished():
+			d.router.PushRecord(replica.Key(), replica.Record())
+		default:
 			d.queuePublication(replica)
 		}
 	})

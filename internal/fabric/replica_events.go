@@ -66,7 +66,7 @@ func findOwnershipCause(replica *replication.Replica, previous *wire.Record) str
 
 func (w wiring) startDocumentOwnership(replica *replication.Replica, cause, previousSite string) {
 	if replica.IsPublished() {
-		w.router.PushRecord(replica.Key(), replica.Record())
+		w.directory.DeferPublication(replica)
 	}
 	if previousSite != w.env.Self.Site && cause != CauseCreated {
 		w.operations.RecordOwnerChange(location.DocumentID(replica.Key()), previousSite, cause == CauseFailover)
