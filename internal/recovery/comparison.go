@@ -67,7 +67,7 @@ func (r *Recovery) compareAfterRecovery(peer *link.Peer, deadline time.Duration)
 		delete(r.postponed, peer)
 		r.retryDelay = minRetryDelay
 		r.VerifyAgain(peer)
-		r.sweep.RequestPass(0)
+		r.sweep.RequestUrgentPass(0)
 	})
 }
 

@@ -95,7 +95,7 @@ func (r *Repairer) HandleHealthChange(peer *link.Peer) {
 // HandleMembershipChange looks for members that are now declared lost.
 func (r *Repairer) HandleMembershipChange() {
 	r.reviewTimer.RunWithin(0)
-	r.closed.sweep.RequestPass(reviewInterval)
+	r.closed.sweep.RequestUrgentPass(reviewInterval)
 	r.shards.timer.RunWithin(shardReviewDelay)
 }
 

@@ -53,6 +53,12 @@ func (s *Sweep) DelayNextPass() {
 	s.earliestStartAt = s.engine.now() + time.Duration(s.engine.statistics.StoredReplicas)*passDelayPerReplica
 }
 
+// RequestUrgentPass is RequestPass that cancels DelayNextPass.
+func (s *Sweep) RequestUrgentPass(delay time.Duration) {
+	s.earliestStartAt = 0
+	s.RequestPass(delay)
+}
+
 func (s *Sweep) startPass() {
 	if delay := s.earliestStartAt - s.engine.now(); delay > 0 {
 		s.RequestPass(delay)
