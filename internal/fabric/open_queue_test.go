@@ -39,3 +39,24 @@ func TestOnlyResumedEditorOvertakesQueuedOpens(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitInOpenQueueCountsTowardRequestTimeout(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	for _, holder := range c.listHolders() {
+		holder.Pause()
+	}
+	node := c.getSiteNodes(5)[0]
+	var last *recorder
+	var response *wire.Response
+	node.Do(func() {
+		for range 3500 {
+			last = &recorder{}
+			last.Session = getFabric(node).Service().Open(service.OpenOptions{DocumentID: documentID}, last)
+		}
+		last.Append(newAppend(2, "second"), func(result *wire.Response) { response = result })
+	})
+	c.RunFor(service.RequestTimeout + nearRTT)
+	require.True(t, response.GetError().IsRetryable())
+	require.True(t, last.failure.IsRetryable())
+}

@@ -17,6 +17,8 @@ type appendQueue struct {
 	key     string
 	// unfinished is in the client's order.
 	unfinished []*queuedAppend
+	// isHeld defers every append while the session's open is queued.
+	isHeld bool
 	// lastFailure is the last retryable error, and failedClientSeq the last edit that got one.
 	lastFailure     *wire.Error
 	failedClientSeq uint64
@@ -35,7 +37,7 @@ type queuedAppend struct {
 func (q *appendQueue) add(edits *wire.Append, done func(*wire.Response)) {
 	added := &queuedAppend{edits: edits, done: done, addedAt: q.manager.env.Clock.Now()}
 	q.unfinished = append(q.unfinished, added)
-	if slices.ContainsFunc(q.unfinished, func(earlier *queuedAppend) bool { return earlier.isDeferred }) {
+	if q.isHeld || slices.ContainsFunc(q.unfinished, func(earlier *queuedAppend) bool { return earlier.isDeferred }) {
 		q.deferAppend(added)
 	} else {
 		q.send(added)

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/service"
+	"github.com/bivane/fabric/internal/wire"
 )
 
 const (
 	maxActiveOpenCount = 256
 	// An open that has run for openSlotTimeout waits for the network or a failure, not for the CPU.
 	openSlotTimeout = 250 * time.Millisecond
-	// maxOpenDelay is the longest wait in the queue, so that requests keep their timeouts.
+	// maxOpenDelay is the longest wait in the queue. It counts toward service.RequestTimeout.
 	maxOpenDelay = 3 * time.Second
 )
 
@@ -24,14 +26,9 @@ type openQueue struct {
 	sessions []*session
 }
 
-// queuedOpen is the state of a session that waits in the openQueue.
-type queuedOpen struct {
-	deadline    time.Duration
-	heldAppends []func()
-}
-
 func (q *openQueue) addSession(added *session) {
-	added.queued = &queuedOpen{deadline: q.clock.Now() + maxOpenDelay}
+	added.isQueued, added.appends.isHeld = true, true
+	added.queuedAt = q.clock.Now()
 	q.sessions = append(q.sessions, added)
 	q.startSessions()
 }
@@ -39,7 +36,7 @@ func (q *openQueue) addSession(added *session) {
 func (q *openQueue) startSessions() {
 	for len(q.sessions) > 0 {
 		next := q.sessions[0]
-		if next.queued != nil && q.activeCount >= maxActiveOpenCount && q.clock.Now() < next.queued.deadline {
+		if next.isQueued && q.activeCount >= maxActiveOpenCount && q.clock.Now() < next.queuedAt+maxOpenDelay {
 			return
 		}
 		q.sessions[0] = nil
@@ -49,18 +46,24 @@ func (q *openQueue) startSessions() {
 }
 
 func (q *openQueue) startSession(started *session) {
-	queued := started.queued
-	if queued == nil {
+	if !started.isQueued {
 		return
 	}
-	started.queued = nil
+	started.isQueued, started.appends.isHeld = false, false
 	if !started.isClosed {
 		q.activeCount++
 		started.slotTimer = q.clock.AfterFunc(openSlotTimeout, q.releaseSlot)
 	}
+	if delay := q.clock.Now() - started.queuedAt; delay > 0 {
+		started.expiryTimer = q.clock.AfterFunc(service.RequestTimeout-delay, started.reportOpenTimeout)
+	}
 	started.catchUp()
-	for _, submit := range queued.heldAppends {
-		submit()
+	started.appends.sendDeferred()
+}
+
+func (s *session) reportOpenTimeout() {
+	if !s.isClosed {
+		s.handleError(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the open timed out after it waited behind other opens"))
 	}
 }
 

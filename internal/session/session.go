@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
@@ -25,9 +26,11 @@ type session struct {
 	// isReading is set from the start of a read until the next one may start.
 	isReading                    bool
 	isOpened, isPaused, isClosed bool
-	// queued is nil once the open has started, and slotTimer runs while it counts as active.
-	queued    *queuedOpen
-	slotTimer *host.Timer
+	// isQueued is set until the open starts. slotTimer then runs while the open counts as active, and
+	// expiryTimer until its first answer if it had to wait.
+	isQueued               bool
+	queuedAt               time.Duration
+	slotTimer, expiryTimer *host.Timer
 }
 
 // Open implements service.Service.
@@ -48,7 +51,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 
 // catchUp starts the read that opens the session or that fetches what it has missed.
 func (s *session) catchUp() {
-	if s.isClosed || s.queued != nil || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.getDeliveredSeq() {
+	if s.isClosed || s.isQueued || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.getDeliveredSeq() {
 		return
 	}
 	s.isReading = true
@@ -70,7 +73,8 @@ func (s *session) handleRead(response *wire.Response) {
 	if s.slotTimer.IsPending() {
 		s.slotTimer.Reset(0)
 	}
-	s.slotTimer = nil
+	s.expiryTimer.Stop()
+	s.slotTimer, s.expiryTimer = nil, nil
 	if s.isClosed {
 		return
 	}
@@ -140,11 +144,7 @@ func (s *session) handleError(failure *wire.Error) {
 
 // Append implements service.Session.
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
-	if s.queued != nil && len(s.options.RouteToken) == 0 {
-		s.queued.heldAppends = append(s.queued.heldAppends, func() { s.Append(edits, done) })
-		return
-	}
-	if s.queued != nil {
+	if s.isQueued && len(s.options.RouteToken) > 0 {
 		// The client had the document open before it reconnected, so a user is waiting in mid-edit.
 		s.feed.manager.opens.startFeedSessions(s.feed)
 	}
