@@ -36,6 +36,11 @@ func (m *Model) GetPath(entrySite, owner int) time.Duration {
 	return m.rtts[entrySite][owner] + m.replicaRTTs[owner]
 }
 
+// GetHandoverPath returns how long an edit may wait for the network while its document changes sites.
+func (m *Model) GetHandoverPath(previousOwner, owner int) time.Duration {
+	return 3 * m.rtts[previousOwner][owner]
+}
+
 // GetMeanPath returns the mean of GetPath over entrySites, which has one element per editor. The
 // editors of a document have equal long-run rates.
 func (m *Model) GetMeanPath(entrySites []int, owner int) time.Duration {

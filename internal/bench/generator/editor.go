@@ -147,7 +147,11 @@ func (m *member) measureAck(edit *pendingEdit, ack *client.Ack, now time.Duratio
 	}
 	latency := now - edit.start
 	if d.location.wasInHandover(ack.Epoch, edit.start) {
-		d.updateGroup(func(group *result.Group) { group.HandoverAck.Record(toMilliseconds(latency)) })
+		path := m.getUserRTT(entrySite) + g.world.Floor.GetHandoverPath(g.siteIndexes[d.location.previousOwner], owner)
+		d.updateGroup(func(group *result.Group) {
+			group.HandoverAck.Record(toMilliseconds(latency))
+			group.HandoverExcess.Record(toMilliseconds(latency - path))
+		})
 	}
 	excess := latency - edit.floor
 	if excess > slowEditExcess && (d.slowestEdit == nil || toMilliseconds(excess) > d.slowestEdit.AckMs-d.slowestEdit.FloorMs) {

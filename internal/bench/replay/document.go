@@ -27,7 +27,7 @@ type document struct {
 	members                   []*member
 	clientCount, pendingCount int
 	owner                     int
-	movedAt                   time.Duration
+	movedAt, handoverPath     time.Duration
 	phase                     *phase
 }
 

@@ -152,6 +152,7 @@ func (d *document) recordLatency(start, userRTT, bestPath, actualPath time.Durat
 	}
 	if start <= d.movedAt {
 		group.HandoverAck.Record(latencyMs)
+		group.HandoverExcess.Record(toMilliseconds(elapsed - d.handoverPath))
 	}
 	if second := d.run.findSecond(); second != nil {
 		second.Ack.RecordCoarse(latencyMs)

@@ -177,6 +177,7 @@ func (r *run) observeOwnership(key string, record *wire.Record, cause, previousS
 		return
 	}
 	d.movedAt = r.getTime()
+	d.handoverPath = r.plan.Floor.GetHandoverPath(r.siteIndexes[previousSite], d.owner)
 	result.AddCount(&d.group.MoveCounts, d.plan.ID, 1)
 	r.measurements.AddMoves(previousSite, site, 1)
 	if second := r.findSecond(); second != nil {

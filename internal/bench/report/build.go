@@ -54,7 +54,10 @@ func getRatio[T uint64 | float64](numerator, denominator T) Number {
 }
 
 func buildGroup(group *result.Group, duration time.Duration) Group {
-	moves := Moves{FollowMs: newDistribution(&group.Follow), AckMs: newDistribution(&group.HandoverAck)}
+	moves := Moves{
+		FollowMs: newDistribution(&group.Follow), AckMs: newDistribution(&group.HandoverAck),
+		AckExcessMs: newDistribution(&group.HandoverExcess),
+	}
 	for _, count := range group.MoveCounts {
 		moves.Count += count
 		moves.MaxPerDocument = max(moves.MaxPerDocument, count)

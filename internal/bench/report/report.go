@@ -122,6 +122,7 @@ type Moves struct {
 	MaxPerDocument int          `json:"max_per_document"`
 	FollowMs       Distribution `json:"follow_ms"`
 	AckMs          Distribution `json:"ack_ms"`
+	AckExcessMs    Distribution `json:"ack_excess_ms"`
 }
 
 // Routing describes how requests found their owners.

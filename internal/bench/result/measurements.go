@@ -40,6 +40,8 @@ type Group struct {
 	Offered, Acknowledged, Retried, Under50ms uint64
 
 	Ack, Floor, Excess, Overhead, Delivery, DeliveryExcess, Open, Read, Follow, HandoverAck histogram.Histogram
+	// HandoverExcess is the part of HandoverAck above the user's RTT and floor.Model.GetHandoverPath.
+	HandoverExcess histogram.Histogram
 	// MoveCounts counts moves by document ID.
 	MoveCounts map[string]int
 }
@@ -160,6 +162,7 @@ func (g *Group) Merge(other *Group) {
 	g.Read.Merge(&other.Read)
 	g.Follow.Merge(&other.Follow)
 	g.HandoverAck.Merge(&other.HandoverAck)
+	g.HandoverExcess.Merge(&other.HandoverExcess)
 	for document, count := range other.MoveCounts {
 		AddCount(&g.MoveCounts, document, count)
 	}
