@@ -83,7 +83,9 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 		source.PrepareBulk()
 	}
 	m.ingress.addApplicant(&applicant{
-		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority, done: done,
+		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority,
+		// The node may fill while the applicant waits.
+		done: func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
 		// The next owner has the most work, and its pace also limits that of its companions.
 		isOwner: request.CompanionCount > 0, isCompanion: request.CompanionCount == 0,
 	})

@@ -29,6 +29,8 @@ type cluster struct {
 	*world.World
 	t                *testing.T
 	owner, moveCount int
+	// moveCounts counts the moves by their target site.
+	moveCounts map[int]int
 	// extraRTTs is added to the RTT of a pair of sites, the lower index first.
 	extraRTTs   map[[2]int]time.Duration
 	clientCount int
@@ -40,7 +42,7 @@ func startCluster(t *testing.T, policy placement.Config) *cluster {
 
 func startSeededCluster(t *testing.T, policy placement.Config, seed uint64) *cluster {
 	t.Parallel()
-	c := &cluster{t: t, extraRTTs: map[[2]int]time.Duration{}}
+	c := &cluster{t: t, moveCounts: map[int]int{}, extraRTTs: map[[2]int]time.Duration{}}
 	c.World = world.New(world.Config{Seed: seed, Jitter: 0.05, RTT: func(from, to *world.Node) time.Duration {
 		a, b := min(from.Index, to.Index), max(from.Index, to.Index)
 		return time.Duration(sitePositionsMs[b]-sitePositionsMs[a])*time.Millisecond + c.extraRTTs[[2]int{a, b}]
@@ -52,6 +54,7 @@ func startSeededCluster(t *testing.T, policy placement.Config, seed uint64) *clu
 			if !location.IsShardKey(key) {
 				if c.owner = site; cause == fabric.CauseMove {
 					c.moveCount++
+					c.moveCounts[site]++
 					t.Logf("moved to site %d at %v", site, c.Now())
 				}
 			}
@@ -93,6 +96,24 @@ func (c *cluster) newClientID() string {
 func (c *cluster) appendWithoutSession(site int) {
 	edit := &wire.Append{ClientId: c.newClientID(), FirstClientSeq: 1, Edits: [][]byte{{1}}}
 	c.submitRequest(site, &wire.Request{Operation: &wire.Request_Append{Append: edit}})
+}
+
+// createDocuments creates count more documents in the west, in the one home shard that exists.
+func (c *cluster) createDocuments(count int) (ids []string) {
+	getShardIndex := func(id string) int { return location.HomeShardIndex(location.DocumentKey(id)) }
+	for number := 0; len(ids) < count; number++ {
+		if id := fmt.Sprint("document", number); getShardIndex(id) == getShardIndex(documentID) {
+			ids = append(ids, id)
+		}
+	}
+	c.runAt(west, func(f *fabric.Fabric) {
+		for _, id := range ids {
+			request := &wire.Request{Operation: &wire.Request_Append{Append: &wire.Append{ClientId: id, FirstClientSeq: 1, Edits: [][]byte{{1}}}}}
+			f.Service().Submit(id, request, func(response *wire.Response) { require.Nil(c.t, response.Error) })
+		}
+	})
+	c.RunFor(5 * time.Second)
+	return ids
 }
 
 func (c *cluster) locateDocument() *wire.Location {

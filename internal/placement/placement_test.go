@@ -9,6 +9,7 @@ import (
 
 	"github.com/bivane/fabric/internal/fabric"
 	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/service"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -187,6 +188,22 @@ func TestFullSiteSpillsToTheNextBest(t *testing.T) {
 	c.runAt(east, func(f *fabric.Fabric) { f.SetDiskLow(false) })
 	editor.typeFor(time.Minute)
 	require.Equal(t, east, c.owner)
+}
+
+func TestSiteThatFillsInAStormSpillsItsQueue(t *testing.T) {
+	const documentCount = 300
+	c := startCluster(t, placement.Config{})
+	documentIDs := c.createDocuments(documentCount)
+	c.runAt(east, func(f *fabric.Fabric) {
+		for _, id := range documentIDs {
+			f.Service().Open(service.OpenOptions{DocumentID: id, ClientID: id, Editor: true, SkipHistory: true}, &client{cluster: c})
+		}
+	})
+	c.RunFor(time.Second)
+	c.runAt(east, func(f *fabric.Fabric) { f.SetDiskLow(true) })
+	c.RunFor(10 * time.Second)
+	require.InDelta(t, 80, c.moveCounts[east], 40)
+	require.Equal(t, documentCount, c.moveCounts[east]+c.moveCounts[east+1])
 }
 
 func TestReplicasReturnAfterAFault(t *testing.T) {
