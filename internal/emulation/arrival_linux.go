@@ -41,3 +41,11 @@ func readWithArrivalTime(descriptor uintptr, buffer []byte) (byteCount int, arri
 	}
 	return int(result), arrivedAt, nil
 }
+
+// delayAck makes the next read acknowledge its bytes only if a full segment is unacknowledged.
+func delayAck(descriptor int) {
+	var isQuick int32
+	// It fails only on a closed socket.
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+		uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+}

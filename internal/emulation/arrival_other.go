@@ -19,3 +19,5 @@ func readWithArrivalTime(descriptor uintptr, buffer []byte) (byteCount int, arri
 	byteCount, err = nonblocking.Read(descriptor, buffer)
 	return byteCount, getNow(), err
 }
+
+func delayAck(int) {}

@@ -9,7 +9,11 @@ import (
 // The poll interval is just under the least one-way delay of any connection, from minPollInterval to maxPollInterval.
 const minPollInterval = 100 * time.Microsecond
 
-const processorsPerPoller = 2
+const (
+	processorsPerPoller = 2
+	// minBurstSize is the number of readable sockets in one poll that indicates a large audience.
+	minBurstSize = 16
+)
 
 // clientPoller reads client sockets periodically. Their delays start at the kernel's arrival time, so
 // reading early gains nothing. Waiting in Go's poller would make each write of a node wake this process,
@@ -75,7 +79,7 @@ func (p *clientPoller) pollConns() {
 	}
 	p.mutex.Unlock()
 	for _, c := range p.readable {
-		c.receiveSegments()
+		c.receiveSegments(len(p.readable) >= minBurstSize)
 	}
 	clear(p.readable)
 	p.readable = p.readable[:0]

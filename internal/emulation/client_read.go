@@ -34,7 +34,7 @@ func (c *clientConn) Read(buffer []byte) (int, error) {
 }
 
 // receiveSegments moves what the socket holds to the incoming queue, as far as the window allows.
-func (c *clientConn) receiveSegments() {
+func (c *clientConn) receiveSegments(isInBurst bool) {
 	buffer := readBuffers.Get().(*[segmentBytes]byte)
 	defer readBuffers.Put(buffer)
 	c.mutex.Lock()
@@ -43,6 +43,9 @@ func (c *clientConn) receiveSegments() {
 		defer c.incoming.scheduleHead(c.readTimer)
 	}
 	for hasMore := c.lingerUntil == 0; hasMore && c.incoming.byteCount < windowBytes; {
+		if isInBurst {
+			delayAck(c.descriptor) // On loopback, the reader runs both ends of each TCP ack.
+		}
 		byteCount, arrivedAt, err := readWithArrivalTime(uintptr(c.descriptor), buffer[:])
 		if byteCount > 0 {
 			c.incoming.push(bytes.Clone(buffer[:byteCount]), nil, arrivedAt)

@@ -30,7 +30,7 @@ func TestOnlyAReadWithinAKnownSeqSkipsTheQuorum(t *testing.T) {
 func TestLargeAudienceReceivesEveryEditOnceWithoutReads(t *testing.T) {
 	c, expected := newCluster(t), []string{"0"}
 	c.appendEdits(0, 1, expected...)
-	viewers := make([]*recorder, 150)
+	viewers := make([]*recorder, 600)
 	for index := range viewers {
 		viewers[index] = c.openSession(1, service.OpenOptions{ClientID: strconv.Itoa(index)})
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// minAudienceSize is the number of sessions from which a feed delivers in passes.
 	minAudienceSize = 64
-	sessionsPerTurn = 128
+	sessionsPerTurn = 512
 	// passInterval is the least time between the starts of two passes.
 	passInterval       = 3 * time.Millisecond
 	maxMergedPageBytes = 32 << 10

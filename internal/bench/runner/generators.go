@@ -97,7 +97,7 @@ func (r *runner) countGenerators() (generatorCount, processorCount, documentCoun
 	needed := max(connectionCount/connectionsPerGenerator, sessionCount/sessionsPerGenerator, messageRate/messagesPerGenerator)
 	generatorCount = max(1, min(documentCount, int(math.Ceil(needed))))
 	processorCount = int(math.Ceil(max(highestRate, messageRate/float64(generatorCount)) / messagesPerGenerator))
-	return generatorCount, max(1, min(processorCount, runtime.GOMAXPROCS(0)/2)), documentCount
+	return generatorCount, max(1, min(processorCount, runtime.GOMAXPROCS(0)*3/4)), documentCount
 }
 
 func (s *generatorSet) startProcess(command *exec.Cmd, job generator.Job) error {

@@ -31,7 +31,8 @@ func (f *flusher) addConnections(conns ...*Conn) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.pending = append(f.pending, conns...)
-	for ; len(f.pending) > f.workerCount*connectionsPerWorker && f.workerCount < runtime.GOMAXPROCS(0); f.workerCount++ {
+	maxWorkers := max(1, runtime.GOMAXPROCS(0)-1) // One processor is left to the event loop.
+	for ; len(f.pending) > f.workerCount*connectionsPerWorker && f.workerCount < maxWorkers; f.workerCount++ {
 		go f.runWorker()
 	}
 }
