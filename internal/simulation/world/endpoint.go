@@ -63,7 +63,7 @@ func (e *endpoint) transmit(outgoing packet) {
 	if w.config.BytesPerSecond > 0 {
 		e.busyUntil += time.Duration(len(outgoing.data)) * time.Second / time.Duration(w.config.BytesPerSecond)
 	}
-	outgoing.arrivesAt = e.busyUntil + delay
+	outgoing.arrivesAt = e.busyUntil + delay + e.passUplink(outgoing.kind)
 	receiver := e.peer
 	if outgoing.kind == packetFrame {
 		receiver.undeliveredFrameCount++

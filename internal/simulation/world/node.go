@@ -27,6 +27,8 @@ type Node struct {
 	Disk  *Disk
 	// SentBytes counts the encoded frames of all boots.
 	SentBytes int
+	// Uplink limits the packets that the node sends. Nil is unlimited.
+	Uplink *Uplink
 
 	world        *World
 	newProgram   func(*host.Environment) Program
