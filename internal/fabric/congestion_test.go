@@ -19,7 +19,7 @@ import (
 
 var (
 	congestionSeed = flag.Uint64("congestion-seed", 1, "seed of BenchmarkColdOpensUnderCongestion")
-	packetRate = flag.Int("packet-rate", 150, "packets a second that a node's share of its uplink carries")
+	packetRate     = flag.Int("packet-rate", 150, "packets a second that a node's share of its uplink carries")
 )
 
 // BenchmarkColdOpensUnderCongestion writes and reads each open document at a random site, in a closed
@@ -35,9 +35,7 @@ func BenchmarkColdOpensUnderCongestion(b *testing.B) {
 		node.Uplink.PacketsPerSecond += *packetRate
 	}
 	frameCount := 0
-	counts := map[string]int{} //DBG
-	w.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
-		if len(frame.Messages) == 0 { counts[fmt.Sprint("empty ping=", frame.Ping, " hello=", frame.Hello != nil)]++ } else { counts[fmt.Sprintf("%T", frame.Messages[0].Body)[14:]]++ } //DBG
+	w.OnSend = func(_, _ *world.Node, _ *wire.Frame) bool {
 		frameCount++
 		return true
 	}
@@ -48,7 +46,6 @@ func BenchmarkColdOpensUnderCongestion(b *testing.B) {
 		suspicionCount += getFabric(node).Links().Statistics().SuspicionCount
 		failoverCount += getFabric(node).Statistics().Failovers
 	}
-	fmt.Println(counts) //DBG
 	b.ReportMetric(float64(finishedCount)/(w.Now()-startedAt).Seconds(), "opens/s")
 	b.ReportMetric(float64(frameCount)/float64(finishedCount), "frames/open")
 	b.ReportMetric(float64(suspicionCount), "suspicions")
@@ -117,4 +114,28 @@ func retryRequest(node *world.Node, submit func(func(*wire.Response)), done func
 			node.Environment().Clock.AfterFunc(500*time.Millisecond, func() { retryRequest(node, submit, done) })
 		}
 	})
+}
+
+func TestCongestedNodeStopsSuspectingItsPeers(t *testing.T) {
+	c := newCluster(t)
+	c.RunFor(20 * time.Second) // The home shards settle first.
+	node := c.Nodes()[0]
+	node.Uplink = &world.Uplink{PacketsPerSecond: 30}
+	links := getFabric(node).Links()
+	for _, other := range c.Nodes()[nodesPerSite:] {
+		var callPeer func()
+		callPeer = func() {
+			links.GetPeer(other.Self).Call(wire.NewLookupMessage("dnotes", false), time.Minute, func(*wire.Message, error) {
+				node.Environment().Clock.AfterFunc(10*time.Millisecond, callPeer)
+			})
+		}
+		node.Do(callPeer)
+	}
+	c.RunFor(20 * time.Second)
+	suspicionCount := links.Statistics().SuspicionCount
+	c.RunFor(10 * time.Second)
+	require.Equal(t, suspicionCount, links.Statistics().SuspicionCount)
+	for _, peer := range links.Peers() {
+		require.False(t, peer.IsSuspected(), peer.Node().Name)
+	}
 }

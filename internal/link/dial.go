@@ -114,9 +114,13 @@ func (p *Peer) ensureBulk() *connection {
 func (p *Peer) computeDialTimeout() time.Duration {
 	// Without an RTT, an occasional long attempt reaches a peer behind a very slow path.
 	if _, isMeasured := p.RTT(); !isMeasured && p.failedDialCount%4 == 1 {
-		return helloTimeout
+		return max(helloTimeout, p.getSilenceTimeout())
 	}
-	return silenceTimeout + 4*p.rtt.UpperBound() + 10*p.manager.lag.Estimate(p.manager.env.Clock.Now())
+	return p.getSilenceTimeout() + 10*p.manager.lag.Estimate(p.manager.env.Clock.Now())
+}
+
+func (p *Peer) getSilenceTimeout() time.Duration {
+	return silenceTimeout + 4*(p.rtt.UpperBound()+p.manager.QueueingDelay())
 }
 
 func (p *Peer) addAddress(address string) {

@@ -34,8 +34,11 @@ type dialWindow struct {
 
 // IsCongested reports that optional work should not open connections now.
 func (m *Manager) IsCongested() bool {
-	return m.dials.counts[dialQueued] > 0 || m.lag.Estimate(m.env.Clock.Now()) >= congestedLag
+	return m.dials.counts[dialQueued] > 0 || m.lag.Estimate(m.env.Clock.Now()) >= congestedLag || m.QueueingDelay() > 0
 }
+
+// QueueingDelay returns what congestion of the network has recently added to a round trip.
+func (m *Manager) QueueingDelay() time.Duration { return m.congestion.Estimate(m.env.Clock.Now()) }
 
 // admitDial starts the dial of a new control connection, or queues it.
 func (m *Manager) admitDial(c *connection) {

@@ -11,6 +11,8 @@ const (
 	// From minAwaitedFrameRTT, the receiver acknowledges awaited frames by a timer, which saves the
 	// round trip of a probe. On a shorter link the saving does not pay for the timer.
 	minAwaitedFrameRTT = 25 * time.Millisecond
+	// With more than maxOverdueCount overdue peers, the cause is not one lost packet.
+	maxOverdueCount = 3
 	// handshakeMargin allows for the CPU time of many simultaneous TLS handshakes.
 	handshakeMargin = 100 * time.Millisecond
 )
@@ -78,6 +80,11 @@ func (p *Peer) setHealth(next health) {
 	m := p.manager
 	if p.health.isAvailable() {
 		p.unavailableAt = m.env.Clock.Now()
+	}
+	if next.isOverdue && !p.health.isOverdue {
+		m.overdueCount++
+	} else if p.health.isOverdue && !next.isOverdue {
+		m.overdueCount--
 	}
 	p.health = next
 	m.deferCallback(func() { m.handler.HandleHealthChange(p) })
@@ -151,6 +158,7 @@ func (t detectorTarget) EstimateResponseTime() time.Duration {
 	if _, isMeasured := t.RTT(); isMeasured {
 		rtt = t.rtt.UpperBound()
 	}
+	rtt += 2 * t.manager.QueueingDelay()
 	switch {
 	case t.control.isEstablished:
 		return rtt
@@ -168,6 +176,11 @@ func (t detectorTarget) FindAwaitedFrame() (time.Duration, bool) {
 		}
 	}
 	return 0, false
+}
+
+// IsCongested also covers the onset, when no late answer has arrived yet.
+func (t detectorTarget) IsCongested() bool {
+	return t.manager.overdueCount > maxOverdueCount || t.manager.QueueingDelay() > 0
 }
 
 func (t detectorTarget) SendProbe() { t.sendProbe() }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -40,19 +39,31 @@ func (m *Manager) startIsolationCheck(silent *Peer) {
 	if len(m.isolation.sample) > 1 || !m.isInOtherDomain(silent) {
 		return
 	}
-	candidates := slices.Clone(m.peers)
-	slices.SortStableFunc(candidates, func(a, b *Peer) int { return cmp.Compare(a.estimateProbeTime(), b.estimateProbeTime()) })
 	sample := []*Peer{silent}
-	for _, p := range candidates {
-		isSameDomain := func(other *Peer) bool { return other.node.FailureDomain == p.node.FailureDomain }
-		if len(sample) < isolationSampleSize && m.isInOtherDomain(p) && !slices.ContainsFunc(sample, isSameDomain) {
-			sample = append(sample, p)
+	for len(sample) < isolationSampleSize {
+		next := m.findNearestPeer(sample)
+		if next == nil {
+			break
 		}
+		sample = append(sample, next)
 	}
 	m.isolation = isolationCheck{sample, !silent.health.isSuspected}
 	for _, p := range sample[1:] {
 		p.Probe()
 	}
+}
+
+// findNearestPeer returns the peer that can answer soonest in a failure domain that sample lacks, or nil.
+func (m *Manager) findNearestPeer(sample []*Peer) (nearest *Peer) {
+	var nearestTime time.Duration
+	for _, p := range m.peers {
+		isSameDomain := func(other *Peer) bool { return other.node.FailureDomain == p.node.FailureDomain }
+		probeTime := p.estimateProbeTime()
+		if (nearest == nil || probeTime < nearestTime) && m.isInOtherDomain(p) && !slices.ContainsFunc(sample, isSameDomain) {
+			nearest, nearestTime = p, probeTime
+		}
+	}
+	return nearest
 }
 
 func (m *Manager) endIsolationCheck(responsive *Peer) {

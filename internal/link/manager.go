@@ -55,13 +55,15 @@ type Manager struct {
 	callbacks     []func()
 	localTimer    *host.Timer
 
-	lag        liveness.LagEstimator
-	disk       *liveness.DiskMonitor
-	isolation  isolationCheck
-	sweepTimer *host.Timer
-	sweepDueAt time.Duration
-	busyLinks  []busyLink
-	busyTimer  *host.Timer
+	lag          liveness.LagEstimator
+	overdueCount int
+	congestion   liveness.CongestionEstimator
+	disk         *liveness.DiskMonitor
+	isolation    isolationCheck
+	sweepTimer   *host.Timer
+	sweepDueAt   time.Duration
+	busyLinks    []busyLink
+	busyTimer    *host.Timer
 
 	statistics       Statistics
 	nextRefusalLogAt time.Duration

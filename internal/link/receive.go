@@ -111,9 +111,14 @@ func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
 			p.detector.Stop()
 		}
 	}
-	if sample := now - sentAt - hold; isTracked && !c.isBulk && hold <= maxSampleHold && sample >= 0 && p.rtt.AddSample(now, sample) {
+	sample := now - sentAt - hold
+	if !isTracked || c.isBulk || hold > maxSampleHold || sample < 0 {
+		return
+	}
+	if p.rtt.AddSample(now, sample) {
 		c.newSample, c.hasNewSample = sample, true
 	}
+	m.congestion.Observe(now, p.node.FailureDomain, sample-p.rtt.Minimum())
 }
 
 // deliverFrame runs the handler, which may close c at any point.

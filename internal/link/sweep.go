@@ -61,6 +61,11 @@ func (p *Peer) sendKeepalive(now time.Duration) {
 	if p.isKeepaliveResponder || p.watchCount == 0 {
 		silence = responderSilence
 	}
+	queueingDelay := p.manager.QueueingDelay()
+	if queueingDelay > 0 && c.awaitedNumber > c.acknowledgedNumber {
+		return
+	}
+	silence += 4 * queueingDelay
 	if p.health.isSuspected {
 		p.sendProbe()
 	} else if now-c.progressAt >= silence && (p.watchCount > 0 || p.health.isDiskStalled || c.hasUnacknowledgedMessages()) {
@@ -84,7 +89,7 @@ func (p *Peer) checkExpiry(c *connection, now time.Duration) error {
 	switch {
 	case !c.isEstablished:
 	case c == p.control && p.health.isSuspected:
-		if now-p.suspectedAt > silenceTimeout+4*p.rtt.UpperBound() {
+		if now-p.suspectedAt > p.getSilenceTimeout() {
 			return errSilent
 		}
 	case c.isBulk && c.hasUnacknowledgedMessages():

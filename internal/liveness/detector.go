@@ -30,6 +30,7 @@ type Target interface {
 	EstimateResponseTime() time.Duration
 	// FindAwaitedFrame returns when the oldest frame was sent that the peer must acknowledge without a probe.
 	FindAwaitedFrame() (sentAt time.Duration, isFound bool)
+	IsCongested() bool
 	SendProbe()
 	HandleOverdue()
 	HandleSilence()
@@ -131,10 +132,17 @@ func (d *Detector) runStep() {
 		d.scheduleNextStep()
 		d.target.HandleOverdue()
 	case suspicionStepCount:
-		d.target.HandleSilence()
+		// The estimate rises if congestion has shown meanwhile.
+		if remaining := d.target.EstimateResponseTime() - d.SilenceDuration(); remaining > 0 {
+			d.scheduleStep(d.step, remaining)
+		} else {
+			d.target.HandleSilence()
+		}
 	default:
 		// Further segments let TCP repair a lost probe before its retransmission timeout.
-		d.target.SendProbe()
+		if !d.target.IsCongested() && d.peerLag.Estimate(d.clock.Now()) < stepInterval {
+			d.target.SendProbe()
+		}
 		d.scheduleNextStep()
 	}
 }

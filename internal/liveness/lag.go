@@ -10,19 +10,20 @@ const (
 // LagEstimator tracks the recent peak of a delay: how late the node's own timers run, or how late a
 // peer answers probes. Either shows a shortage of CPU, which a failover would only make worse, so
 // detectors wait longer. The zero value is ready for use.
-type LagEstimator struct {
-	peak   time.Duration
-	peakAt time.Duration
-}
+type LagEstimator struct{ decayingPeak }
 
 // Observe records that something happened lateness after it was due.
-func (l *LagEstimator) Observe(now, lateness time.Duration) {
-	if lateness > l.Estimate(now) {
-		l.peak, l.peakAt = min(lateness, maxLag), now
+func (l *LagEstimator) Observe(now, lateness time.Duration) { l.observe(now, min(lateness, maxLag)) }
+
+type decayingPeak struct{ peak, peakAt time.Duration }
+
+func (d *decayingPeak) observe(now, value time.Duration) {
+	if value > d.Estimate(now) {
+		d.peak, d.peakAt = value, now
 	}
 }
 
-// Estimate returns the recent peak lateness, which decays linearly to 0 over lagDecayTime.
-func (l *LagEstimator) Estimate(now time.Duration) time.Duration {
-	return l.peak * max(0, lagDecayTime-(now-l.peakAt)) / lagDecayTime
+// Estimate returns the recent peak, which decays linearly to 0 over lagDecayTime.
+func (d *decayingPeak) Estimate(now time.Duration) time.Duration {
+	return time.Duration(float64(d.peak) * max(0, 1-float64(now-d.peakAt)/float64(lagDecayTime)))
 }

@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// Above maxQueueingDelay, surveys would measure the congestion, and moves would add to it.
+	maxQueueingDelay = 500 * time.Millisecond
 	// minFollowGain is the least gain of an immediate move, and the most that any editor may lose by it.
 	minFollowGain = 4 * time.Millisecond
 	// minDisplacedGain is the least gain for which a document moves after a failover without an edit.
@@ -53,6 +55,8 @@ func (t *tracker) reviewPlacement() {
 	case t.replica.Configuration().Deleted || t.deferUntil(max(t.notBefore, t.heldUntil)):
 	case !p.migrator.CanMove(t.replica):
 		t.scheduleReview(busyRetryDelay)
+	case p.links.QueueingDelay() > maxQueueingDelay:
+		t.scheduleReview(reviewInterval)
 	case p.config.Mode == ModeCentral:
 		t.returnToCentralSite()
 	case p.config.Score == ScoreCentroid:

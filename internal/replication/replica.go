@@ -245,7 +245,7 @@ func (c *contact) isLost() bool { return c.absentBootID != 0 && c.absentBootID =
 
 func (c *contact) isReachable() bool { return !c.isLost() && !c.peer.IsSuspected() }
 
-// getMaxRTT returns the longest RTT to a reachable member.
+// getMaxRTT returns the longest RTT to a reachable member, with any queueing delay.
 func (r *Replica) getMaxRTT() time.Duration {
 	const unmeasuredRTT = 300 * time.Millisecond
 	var longest time.Duration
@@ -259,5 +259,5 @@ func (r *Replica) getMaxRTT() time.Duration {
 		}
 		longest = max(longest, rtt)
 	}
-	return longest
+	return longest + r.engine.links.QueueingDelay()
 }

@@ -40,7 +40,10 @@ func (t *route) startLookup() {
 		t.askShardPosition()
 		return
 	}
-	t.askSites(t.router.overlay.HintHolders(location.Position(t.key)))
+	// Hints save time, not packets.
+	if t.router.links.QueueingDelay() == 0 || t.suspectedSite != "" || t.lookup.homeFailureCount > 0 {
+		t.askSites(t.router.overlay.HintHolders(location.Position(t.key)))
+	}
 	if !t.askHomeShard() || t.lookup.homeFailureCount > 0 {
 		t.askShardPosition()
 	}
@@ -57,12 +60,14 @@ func (t *route) askSites(sites []*overlay.Site) {
 
 func (t *route) askPeer(peer *link.Peer, done func(*wire.LookupResult)) {
 	t.lookup.outstandingCount++
-	peer.Call(wire.NewLookupMessage(t.key, false), lookupTimeout, func(reply *wire.Message, _ error) {
+	peer.Call(wire.NewLookupMessage(t.key, false), t.router.getLookupTimeout(), func(reply *wire.Message, _ error) {
 		if result := reply.GetLookupResult(); t.takeResult(result) {
 			done(result)
 		}
 	})
 }
+
+func (r *Router) getLookupTimeout() time.Duration { return lookupTimeout + 8*r.links.QueueingDelay() }
 
 // takeResult learns from result, which may be nil, and reports whether requests still wait.
 func (t *route) takeResult(result *wire.LookupResult) bool {
@@ -107,7 +112,7 @@ func (r *Router) estimateCall(peer *link.Peer) time.Duration {
 func (t *route) askShardPosition() {
 	t.lookup.outstandingCount++
 	position := location.Position(location.HomeShardKey(t.key))
-	t.router.overlay.Route(position, wire.NewLookupMessage(t.key, true), lookupTimeout, func(reply *wire.Message, hopCount int, _ error) {
+	t.router.overlay.Route(position, wire.NewLookupMessage(t.key, true), t.router.getLookupTimeout(), func(reply *wire.Message, hopCount int, _ error) {
 		for _, pending := range t.requests {
 			pending.lookupHops = uint32(hopCount)
 		}
@@ -135,7 +140,8 @@ func (t *route) handleHomeResult(result *wire.LookupResult) {
 func (t *route) searchWidely() {
 	router, now := t.router, t.router.env.Clock.Now()
 	t.lookup.homeFailureCount++
-	if t.record != nil && t.failureCount <= 2*immediateRetryCount || t.lookup.searchCount == 2 || router.searchPaidUntil > now {
+	if t.record != nil && t.failureCount <= 2*immediateRetryCount || t.lookup.searchCount == 2 || router.searchPaidUntil > now ||
+		router.links.QueueingDelay() > 0 {
 		return
 	}
 	sites := router.overlay.NearestSites()

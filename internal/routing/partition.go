@@ -43,7 +43,7 @@ func (t *route) checkPartition() {
 		t.referClients("site %q reaches no other site")
 		return
 	}
-	if neededCount <= 0 || location.IsShardKey(t.key) {
+	if neededCount <= 0 || location.IsShardKey(t.key) || router.links.QueueingDelay() > 0 {
 		return
 	}
 	for _, peer := range overdue {

@@ -75,6 +75,7 @@ func (t *route) removeRequest(pending *pendingRequest) bool {
 	pending.call.Cancel()
 	t.requests = slices.Delete(t.requests, index, index+1)
 	t.endReadBatch()
+	t.releaseAdmission()
 	t.router.countRequest(pending, -1)
 	if t.isClosed() {
 		t.retryTimer.Stop()

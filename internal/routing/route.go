@@ -34,6 +34,7 @@ type route struct {
 	lastFailure             *wire.Error
 	retryTimer, expiryTimer *host.Timer
 	lookup                  lookupState
+	admission               admissionState
 	// avoided is a voter that the next attempt skips, and dialTimer limits the wait for a dial to target.
 	avoided   *link.Peer
 	dialTimer *host.Timer
@@ -121,7 +122,7 @@ func (t *route) startAttempt() {
 		return
 	}
 	t.router.probeSuspected(t.record)
-	if t.checkPartition(); t.isClosed() {
+	if t.checkPartition(); t.isClosed() || !t.requestAdmission() {
 		return
 	}
 	t.target = t.chooseTarget()

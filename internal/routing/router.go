@@ -68,6 +68,7 @@ type Router struct {
 	// searchPaidUntil is when the wide searches so far have used up their budget.
 	searchPaidUntil time.Duration
 	reports         suspicionReports
+	cold            coldWindow
 	// sentSnapshots holds the last large snapshot that each peer was sent.
 	sentSnapshots map[*link.Peer]sentSnapshot
 	// partitionChecks has entries only for overdue peers.

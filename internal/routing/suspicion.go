@@ -81,7 +81,7 @@ func (r *Router) probeSuspected(record *wire.Record) {
 // checked it when the requests reach them, and relay these if it is alive.
 func (t *route) handleOverdueTarget() {
 	t.reportSilence(t.target, t.target.SilenceDuration())
-	if rtt, _ := t.target.RTT(); rtt >= distantRTT && t.record != nil && t.failureCount == 0 && t.avoided == nil {
+	if rtt, _ := t.target.RTT(); rtt >= distantRTT && t.record != nil && t.failureCount == 0 && t.avoided == nil && !t.router.links.IsCongested() {
 		t.avoidTarget()
 	}
 }

@@ -13,7 +13,7 @@ const (
 // Uplink is a queue that nodes share for their packets to other sites.
 type Uplink struct {
 	PacketsPerSecond int
-	busyUntil time.Duration
+	busyUntil        time.Duration
 }
 
 // enqueuePackets returns the delay that the queue, and the retransmission after a loss, add.
