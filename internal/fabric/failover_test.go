@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/routing"
 	"github.com/bivane/fabric/internal/service"
 	"github.com/bivane/fabric/internal/simulation/world"
@@ -80,4 +81,20 @@ func TestOwnerWithoutQuorumIsReplacedWithinASecond(t *testing.T) {
 			require.Less(t, c.Now()-startedAt, 800*time.Millisecond)
 		})
 	}
+}
+
+func TestDeletionSucceedsWhenTheRoutingNodeFailsBeforeItsReply(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	router := c.getSiteNodes(5)[1]
+	c.OnSend = func(_, to *world.Node, frame *wire.Frame) bool {
+		if to == router && to.IsRunning() && slices.ContainsFunc(frame.Messages, func(message *wire.Message) bool {
+			return message.Key == location.DocumentKey(documentID) && message.GetResponse() != nil
+		}) {
+			router.Crash()
+		}
+		return true
+	}
+	require.Nil(t, c.submitRequest(5, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}).Error)
+	require.False(t, router.IsRunning())
 }

@@ -20,6 +20,8 @@ type arrival struct {
 	forwardCount uint32
 	hasWaited    bool
 	hasForwarded bool
+	// isInDoubt is set once a forward has ended without a result, and so may have taken effect.
+	isInDoubt bool
 }
 
 // HandleRequest serves a request if this node is the owner. Otherwise it forwards the request, waits
@@ -114,6 +116,7 @@ func (a *arrival) forward(record *wire.Record) {
 	owner.Call(wire.NewRequestMessage(key, request), GetTimeout(request.SizeVT()), func(reply *wire.Message, err error) {
 		response := reply.GetResponse()
 		a.forwardCount = max(a.forwardCount, response.GetForwardCount())
+		a.isInDoubt = response == nil || response.Error.IsRetryable()
 		if errors.Is(err, link.ErrTimeout) {
 			// The router has given up too. With the record, its next request goes to the owner directly.
 			a.from.Send(newHint(key, record))
@@ -136,6 +139,9 @@ func GetEntrySite(from *link.Peer, request *wire.Request) string {
 }
 
 func (a *arrival) reply(response *wire.Response, record *wire.Record) {
+	if a.isInDoubt {
+		ResolveRetry(a.request, response)
+	}
 	response = a.reducePage(response)
 	response.ForwardCount = a.forwardCount
 	if location.VersionOf(record).IsAfter(a.getFollowedVersion()) {

@@ -25,10 +25,18 @@ type pendingRequest struct {
 }
 
 func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
-	if p.isInDoubt && p.request.GetDelete() != nil && response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_DELETED {
-		response.Error = nil
+	if p.isInDoubt {
+		ResolveRetry(p.request, response)
 	}
 	p.done(response, responder)
+}
+
+// ResolveRetry corrects the response to a request whose earlier attempt may have taken effect: a
+// deletion that finds the document deleted has succeeded.
+func ResolveRetry(request *wire.Request, response *wire.Response) {
+	if request.GetDelete() != nil && response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_DELETED {
+		response.Error = nil
+	}
 }
 
 func (t *route) addRequest(pending *pendingRequest) {

@@ -102,8 +102,15 @@ func (m *Manager) callSite(message *wire.Message, deadline, timeout time.Duratio
 		case m.env.Clock.Now() >= deadline:
 			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q did not answer: %v", peer.Node().Name, err), nil)
 		default:
-			m.env.Clock.AfterFunc(siteRetryDelay, func() { m.callSite(message, deadline, deadline-m.env.Clock.Now(), done) })
+			m.env.Clock.AfterFunc(siteRetryDelay, func() { m.retrySite(message, deadline, done) })
 		}
+	})
+}
+
+func (m *Manager) retrySite(message *wire.Message, deadline time.Duration, done func(*wire.Response, *link.Peer)) {
+	m.callSite(message, deadline, deadline-m.env.Clock.Now(), func(response *wire.Response, responder *link.Peer) {
+		routing.ResolveRetry(message.GetRequest(), response)
+		done(response, responder)
 	})
 }
 
