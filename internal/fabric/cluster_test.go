@@ -31,6 +31,8 @@ const (
 type cluster struct {
 	*world.World
 	t testing.TB
+	// rttStep makes the RTTs within an area differ.
+	rttStep time.Duration
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -47,7 +49,7 @@ func startClusterWithRTT(t testing.TB, areaRTT time.Duration) *cluster {
 		case from.Self.Site == to.Self.Site:
 			return 100 * time.Microsecond
 		case from.Index/(sitesPerArea*nodesPerSite) == to.Index/(sitesPerArea*nodesPerSite):
-			return nearRTT
+			return nearRTT + c.rttStep*time.Duration(from.Index+to.Index)
 		default:
 			return areaRTT
 		}

@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -44,6 +45,34 @@ func TestEditCostsOneRoundTripAndFourMessages(t *testing.T) {
 	require.Less(t, c.Now()-start, nearRTT+time.Millisecond)
 	c.RunFor(5 * time.Second)
 	require.Equal(t, 4, messageCount)
+}
+
+func TestSpareVoterCommitsWhenTheNearestOneStalls(t *testing.T) {
+	c := newCluster(t)
+	c.rttStep = time.Millisecond
+	for clientSeq := range uint64(20) {
+		c.appendEdits(0, clientSeq+1, "a")
+		c.RunFor(time.Second)
+	}
+	var nearest *world.Node
+	var sendTimes []time.Duration
+	isStalled := false
+	c.OnSend = func(_, to *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if len(message.GetRaft().GetEntries()) > 0 {
+				nearest = cmp.Or(nearest, to)
+				sendTimes = append(sendTimes, c.Now())
+			}
+		}
+		return !isStalled || to != nearest
+	}
+	c.appendEdits(0, 21, "b")
+	c.RunFor(time.Second)
+	require.Equal(t, 160*time.Millisecond, sendTimes[1]-sendTimes[0])
+
+	isStalled = true
+	c.appendEdits(0, 22, "c")
+	require.Equal(t, 40*time.Millisecond, sendTimes[3]-sendTimes[2])
 }
 
 func TestClosedDocumentLeavesMemoryAndReopens(t *testing.T) {

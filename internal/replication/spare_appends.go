@@ -11,8 +11,10 @@ import (
 // A commit needs only the nearest quorum. Appends to the other, spare voters wait briefly, so that
 // the edits of many documents share one frame and one sync there. journal/cpu-per-edit.md has the figures.
 const (
-	// spareAppendDelay is also what a commit loses when a voter of the nearest quorum stalls.
-	spareAppendDelay = 40 * time.Millisecond
+	// maxUncommittedDelay is what a commit loses when a voter of the nearest quorum stalls.
+	maxUncommittedDelay = 40 * time.Millisecond
+	// maxSpareDelay is below retransmitInterval, so that a spare voter does not count as stalled.
+	maxSpareDelay = 160 * time.Millisecond
 	// lateCommitMargin is how much sooner a spare voter must have been able to commit for the next
 	// append to go to every voter at once.
 	lateCommitMargin    = 5 * time.Millisecond
@@ -22,9 +24,17 @@ const (
 
 // spareQueue holds the delayed appends for one peer.
 type spareQueue struct {
-	peer     *link.Peer
-	messages []*wire.Message
-	timer    *host.Timer
+	peer    *link.Peer
+	clock   *host.Clock
+	appends []spareAppend
+	timer   *host.Timer
+}
+
+type spareAppend struct {
+	message  *wire.Message
+	replica  *Replica
+	index    uint64
+	queuedAt time.Duration
 }
 
 func (r *Replica) delayAppend(recipient *contact, message *wire.Message) {
@@ -33,23 +43,38 @@ func (r *Replica) delayAppend(recipient *contact, message *wire.Message) {
 	r.leadership.commitDeadline = e.now() + rtt + lateCommitMargin
 	queue := e.spareQueues[recipient.peer]
 	if queue == nil {
-		queue = &spareQueue{peer: recipient.peer}
-		queue.timer = e.env.Clock.NewTimer(queue.flush)
+		queue = &spareQueue{peer: recipient.peer, clock: e.env.Clock}
+		queue.timer = e.env.Clock.NewTimer(queue.flushIfDue)
 		e.spareQueues[recipient.peer] = queue
 	}
 	recipient.spareQueue = queue
-	queue.timer.RunWithin(spareAppendDelay)
-	if queue.messages = append(queue.messages, message); len(queue.messages) == maxSpareAppendCount {
+	queue.timer.RunWithin(maxUncommittedDelay)
+	queue.appends = append(queue.appends, spareAppend{message, r, r.log.last.Index, e.now()})
+	if len(queue.appends) == maxSpareAppendCount {
 		queue.flush()
 	}
 }
 
-func (q *spareQueue) flush() {
-	for _, message := range q.messages {
-		q.peer.SendAwaited(message)
+func (q *spareQueue) flushIfDue() {
+	dueAt := q.appends[0].queuedAt + maxSpareDelay
+	for _, delayed := range q.appends {
+		if delayed.index > delayed.replica.state.Commit {
+			dueAt = min(dueAt, delayed.queuedAt+maxUncommittedDelay)
+		}
 	}
-	clear(q.messages)
-	q.messages = q.messages[:0]
+	if remaining := dueAt - q.clock.Now(); remaining > 0 {
+		q.timer.Reset(remaining)
+	} else {
+		q.flush()
+	}
+}
+
+func (q *spareQueue) flush() {
+	for _, delayed := range q.appends {
+		q.peer.SendAwaited(delayed.message)
+	}
+	clear(q.appends)
+	q.appends = q.appends[:0]
 	q.timer.Stop()
 }
 
