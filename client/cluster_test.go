@@ -32,7 +32,8 @@ type testCluster struct {
 // testNode injects faults between clients and one gateway.
 type testNode struct {
 	*gatewaytest.Server
-	health atomic.Pointer[wire.Error]
+	health        atomic.Pointer[wire.Error]
+	healthChanges chan struct{}
 
 	mutex       sync.Mutex
 	crashed     bool
@@ -46,6 +47,8 @@ func startCluster(t testing.TB, config gateway.Config, siteNames ...string) *tes
 	for index, name := range siteNames {
 		node := &testNode{}
 		config.Service, config.Site, config.Node, config.CheckHealth = cluster.Service, name, name+"-1", node.health.Load
+		node.healthChanges = make(chan struct{}, 1)
+		config.HealthChanges = node.healthChanges
 		config.ListSites = func() (sites []gateway.SiteInfo) {
 			for offset := range cluster.sites {
 				site := cluster.sites[(index+offset)%len(cluster.sites)]

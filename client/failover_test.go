@@ -100,6 +100,7 @@ func TestIsolationMovesIdleViewer(t *testing.T) {
 	_, err := c.Create(newContext(t), "notes")
 	require.NoError(t, err)
 	cluster.nodes["paris"].health.Store(wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "no other site answers"))
+	cluster.nodes["paris"].healthChanges <- struct{}{}
 	require.Equal(t, "london", receiveValue(t, connects))
 }
 

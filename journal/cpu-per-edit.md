@@ -52,5 +52,5 @@ late commit sends the next append to every voter, so a slow disk is paid for onc
 
 **Transparent huge pages** set to `always` saved 5 to 20% in nine of nine pairs. That is the host's setting.
 
-**Rejected without a run:** a log of our own beside Pebble. Pebble's commit is 8% of the samples, and a second format
-would need its own checksums, erasure and migration.
+**Rejected without a run, wrongly:** a log of our own beside Pebble, because Pebble's commit was 8% of the samples.
+It was [built later](storage.md).

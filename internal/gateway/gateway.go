@@ -48,6 +48,8 @@ type Config struct {
 	ListSites func() []SiteInfo
 	// CheckHealth returns why clients should use another node, or nil. It does not block.
 	CheckHealth func() *wire.Error
+	// HealthChanges receives a value after the result of CheckHealth has changed.
+	HealthChanges <-chan struct{}
 	// Turn tracks the event loop on which Service runs its callbacks.
 	Turn *socket.Turn
 	// Verifier is nil on a node that requires no tokens.
@@ -108,7 +110,7 @@ func New(config Config) (*Gateway, error) {
 	g.Handle("/v1/sites", httpapi.RequireGet(func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteSites(w, config.Site, config.Node, g.listSites())
 	}))
-	if config.CheckHealth != nil {
+	if config.HealthChanges != nil {
 		go g.watchIsolation()
 	}
 	return g, nil
@@ -160,14 +162,18 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 // watchIsolation sends idle clients to another site, who would learn of the isolation only from their
 // next keepalive. It acts on the second check in a row, so that a brief false verdict moves no crowd.
 func (g *Gateway) watchIsolation() {
-	ticks := time.Tick(isolationCheckInterval)
-	for wasIsolated := false; !g.shuttingDown.Load(); <-ticks {
-		isIsolated := g.config.CheckHealth().GetCode() == wire.ErrorCode_ERROR_CODE_SITE_ISOLATED
-		if isIsolated && wasIsolated {
-			_ = g.hub.CloseAll(context.Background()) // It fails only with its context.
+	for range g.config.HealthChanges {
+		for wasIsolated := false; g.isIsolated(); wasIsolated = true {
+			if wasIsolated {
+				_ = g.hub.CloseAll(context.Background()) // It fails only with its context.
+			}
+			time.Sleep(isolationCheckInterval)
 		}
-		wasIsolated = isIsolated
 	}
+}
+
+func (g *Gateway) isIsolated() bool {
+	return !g.shuttingDown.Load() && g.config.CheckHealth().GetCode() == wire.ErrorCode_ERROR_CODE_SITE_ISOLATED
 }
 
 func (g *Gateway) checkHealth() *protocol.Error {

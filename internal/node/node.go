@@ -63,6 +63,7 @@ type node struct {
 func Run(ctx context.Context, config *config.Config, logger *slog.Logger) error {
 	configureCollector()
 	n := &node{config: config, logger: logger, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
+	n.state.healthChanges = make(chan struct{}, 1)
 	stopped := make(chan error, 1)
 	// A store operation that fails never returns, so this goroutine only waits for the outcome.
 	go func() { stopped <- n.serveUntil(ctx) }()
@@ -192,7 +193,8 @@ func (n *node) buildFabricConfig() fabric.Config {
 func (n *node) startGateway(context.Context) (err error) {
 	n.gateway, err = gateway.New(gateway.Config{
 		Service: &concurrentService{loop: n.loop, service: n.fabric.Service(), ackLatency: n.metrics.ackLatency},
-		Site:    n.self.Site, Node: n.self.Name, ListSites: n.state.listSites, CheckHealth: n.state.clientRefusal.Load, Turn: &n.turn,
+		Site:    n.self.Site, Node: n.self.Name, ListSites: n.state.listSites, Turn: &n.turn,
+		CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.config.MaxConnections, MessagesPerSecond: n.config.MessagesPerSecond},
 		Logger: n.logger, Registerer: n.metrics.registry,

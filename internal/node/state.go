@@ -36,6 +36,8 @@ type publishedState struct {
 	sites                           atomic.Pointer[[]gateway.SiteInfo]
 	// peerRefusal is why a peer has recently refused this node, or "".
 	peerRefusal atomic.Value
+	// healthChanges has capacity 1, and receives a value after clientRefusal has changed.
+	healthChanges chan struct{}
 	// sitesExpireAt belongs to the event loop.
 	sitesExpireAt time.Duration
 }
@@ -45,6 +47,16 @@ func (s *publishedState) listSites() []gateway.SiteInfo {
 		return *sites
 	}
 	return nil
+}
+
+func (s *publishedState) setClientRefusal(refusal *wire.Error) {
+	if s.clientRefusal.Swap(refusal) == refusal {
+		return
+	}
+	select {
+	case s.healthChanges <- struct{}{}:
+	default:
+	}
 }
 
 // hasStarted reports whether the event loop runs.
@@ -60,7 +72,7 @@ func (n *node) publishState() {
 	n.state.sites.Store(&sites)
 	n.state.sitesExpireAt = now + siteListMaxAge
 	n.state.peerRefusal.Store(n.fabric.Links().RecentRefusal(peerRefusalMaxAge))
-	n.state.clientRefusal.Store(clientRefusal)
+	n.state.setClientRefusal(clientRefusal)
 	if n.state.readinessRefusal.Swap(readinessRefusal) != readinessRefusal {
 		n.logger.Info("readiness changed", "ready", readinessRefusal == nil, "reason", readinessRefusal.GetMessage())
 	}
