@@ -40,6 +40,6 @@ at once, and each answer started an election (I8). A starved committer then look
 every group. Pacing that work was the fix that mattered.
 
 On 128 hosts the peak then had 291 false failovers and a p99 of 290 ms. The host count changed too. The crash of the busiest
-site still kept its region saturated for a minute. Two later changes address that and have not run at full size: only a
-replica that a quorum needs is recovered ahead of the paced batches, and an idle document does not follow displaced editors.
-With both, seed 2 above has an excess p99 of 1,648 ms and 83 false failovers, and its recovery falls from 10.1 to 6.9 s.
+site still kept its region saturated for a minute. `crash-and-return.md` continues from
+two later changes: only a replica that a quorum needs is recovered ahead of the paced batches, and an idle document does not follow
+displaced editors. With both, seed 2 above had an excess p99 of 1,648 ms and 83 false failovers, and its recovery fell from 10.1 to 6.9 s.
