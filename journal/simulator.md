@@ -51,29 +51,37 @@ the design was found by [the spin model](spin-models.md).
 
 ## Planted bugs
 
-`go run ./internal/simulation/mutation -runs 1000` at f290c7b. Seeds run from 1, so the first failing seed is the number needed.
+`go run ./internal/simulation/mutation -runs 1000` at fbb9db4. Seeds run from 1, so the first failing seed is the number needed.
 
-| bug | seeds | violation | a scripted test fails |
+| bug | seeds | violation | a scripted or unit test fails |
 |---|---|---|---|
 | ack-before-sync | 1 | I2 response before sync | yes |
-| vote-not-stored | 77 | I2 response before sync | no |
-| read-without-epoch-check | 29 | I3 read is not linearizable | yes |
+| vote-before-sync | 1 | I2 response before sync | yes |
+| two-votes-in-a-term | 8 | P3 two owners | yes |
+| vote-for-a-shorter-log | 20 | I8 support for a stale log | yes |
+| vote-not-stored | 17 | I2 response before sync | yes |
+| read-without-epoch-check | 10 | I3 read is not linearizable | yes |
 | late-reads-share-the-election | over 1,000 |  | yes |
-| client-windows-not-stored | 1 | unexpected ERROR_CODE_CLIENT_SEQ_GAP | yes |
-| last-creation-wins | 3 | I6 two groups | yes |
+| client-windows-not-stored | 1 | panic | yes |
+| last-creation-wins | 4 | I6 group was not chosen | yes |
 | abort-not-recorded | over 1,000 |  | yes |
-| erase-before-home-shard | 1 | I7 member deleted | yes |
-| transfer-into-any-boot | 37 | I7 replica created in another boot | no |
+| transfer-into-any-boot | 53 | I7 replica created in another boot | no |
 | no-recovery | 1 | I8 message before recovery | yes |
-| recovery-from-a-majority | 3 | I8 recovery without every voter | yes |
-| no-minimum-position | 7 | I8 support for a stale log | yes |
+| recovery-from-a-majority | 1 | I8 recovery without every voter | yes |
+| no-minimum-position | 2 | I8 support for a stale log | yes |
 | report-before-sync | 1 | I8 report before sync | yes |
-| forward-along-any-record | 3 | I5 forward without progress | yes |
-| subscription-skips-gaps | 5 | missed_delivery | yes |
-| no-resubscription-after-reset | 57 | P5 client is stuck | no |
+| forward-along-any-record | 2 | I5 forward without progress | yes |
+| subscription-skips-gaps | 2 | missed_delivery | yes |
+| no-resubscription-after-reset | 34 | P5 client is stuck | no |
 | no-commit-in-votes | over 1,000 |  | yes |
+| commit-of-an-earlier-term | over 1,000 |  | yes |
+| ack-of-an-earlier-term | over 1,000 |  | yes |
+| append-after-any-entry | 153 | I2 divergent logs | yes |
+| commit-beyond-the-append | over 1,000 |  | yes |
+| read-confirmed-by-any-heartbeat | over 1,000 |  | yes |
+| erase-before-home-shard | 1 | I7 member deleted | yes |
 
-Random runs are weak on the three bugs that only scripted tests find. `no-commit-in-votes` took 32 seeds
+Random runs are weak on the seven bugs that only scripted or unit tests find. `no-commit-in-votes` took 32 seeds
 on an earlier commit, so a single count says little about the rate.
 
 ## Two findings at one in 100,000 seeds
