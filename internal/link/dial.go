@@ -146,12 +146,21 @@ func (p *Peer) adoptControl(c *connection, hello *wire.Hello) {
 	p.handleProgress()
 }
 
+// isPreferredTo gives both ends the same order. Seed dials lack preferredRank, so those of two ends can tie.
+func (c *connection) isPreferredTo(other *connection) bool {
+	if c.rank != other.rank {
+		return c.rank > other.rank
+	}
+	isDialled := c.address != ""
+	return isDialled == (c.peer.manager.env.Self.Name < c.peer.node.Name)
+}
+
 // selectControl switches to the established control connection of the highest rank, and reports
 // whether there is one.
 func (p *Peer) selectControl() bool {
 	var best *connection
 	for _, c := range p.connections {
-		if c.isEstablished && !c.isBulk && (best == nil || c.rank > best.rank) {
+		if c.isEstablished && !c.isBulk && (best == nil || c.isPreferredTo(best)) {
 			best = c
 		}
 	}

@@ -179,3 +179,17 @@ func TestDialSeed(t *testing.T) {
 	require.Equal(t, 2, a.Statistics().ConnectionCount)
 	require.Zero(t, a.resetCount+b.resetCount)
 }
+
+func TestMutualSeedDialsWithEqualRanksLeaveOneConnection(t *testing.T) {
+	n := newNetwork(t, 1)
+	a, b := n.startNode("a"), n.startNode("b")
+	requireSuccess := func(_ *link.Peer, err error) { require.NoError(t, err) }
+	a.runTurn(func() { a.DialSeed("b:1", requireSuccess) })
+	// Each real process numbers its own connections.
+	n.lastID = 0
+	b.runTurn(func() { b.DialSeed("a:1", requireSuccess) })
+	n.runFor(10 * time.Second)
+	require.Equal(t, 2, a.Statistics().ConnectionCount+b.Statistics().ConnectionCount)
+	require.NoError(t, a.runCall(b))
+	require.Zero(t, a.resetCount+b.resetCount)
+}

@@ -89,7 +89,7 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 	}
 	for _, acknowledgement := range frame.BulkAcknowledgements {
 		for _, bulk := range p.connections {
-			if bulk.rank == acknowledgement.Rank && acknowledgement.Number > bulk.acknowledgedNumber {
+			if bulk.isBulk && bulk.rank == acknowledgement.Rank && acknowledgement.Number > bulk.acknowledgedNumber {
 				bulk.acknowledgeFrames(acknowledgement.Number, c.receivedAt)
 			}
 		}
