@@ -45,7 +45,9 @@ not measured alone. With everything, on new seeds and real syncs:
 | `2b4eb23`, seed 2 on the same hosts | 6464, 1216, 1912 | 712, 968, 1192 | 9.1, 3.7, 4.6 | 548, 0, 0 |
 
 The remaining tail is at the site that took over the documents, while 12,000 probes arrive at once. In the worst run it fell behind for
-9 s and lost documents to its neighbour. We have no profile of that run.
+9 s and lost documents to its neighbour. We have no profile of that run; in a milder one the profile of such a node was flat, with 16% in
+catching up the returned followers. Two further attempts, one run each on 12 shared cores, showed no gain against a p99.9 of 1,140 and
+1,612 ms: an open holds its slot longer under load (1,324 ms), and comparisons also wait for spare CPU (1,276 ms).
 
 ## Keeping the term
 
