@@ -54,6 +54,7 @@ func (c *connection) start() {
 	c.sessions, c.requests = map[uint32]*Session{}, map[uint32]chan<- *protocol.Response{}
 	c.timer = time.AfterFunc(c.client.config.KeepaliveInterval, c.checkLiveness)
 	c.sendPing() // The handshake gives only an upper bound of the RTT.
+	time.AfterFunc(addJitter(remeasureDelay), c.remeasureRTT)
 	go c.runReader()
 }
 

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"strconv"
 	"testing"
 	"time"
@@ -198,4 +199,32 @@ func TestEditsApplyOnceAndInOrderUnderRandomFaults(t *testing.T) {
 	}
 	require.Equal(t, expected, delivered)
 	require.Equal(t, expected, cluster.readEdits("notes"))
+}
+
+func TestNewConnectionMeasuresItsRTTAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, gateway.Config{}, "paris")
+	writes := make(chan struct{}, 10)
+	c, err := client.New(client.Config{
+		Sites: cluster.sites, KeepaliveInterval: time.Hour,
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := cluster.dialNode(ctx, network, address)
+			return reportingConn{conn, writes}, err
+		},
+	})
+	require.NoError(t, err)
+	defer c.Close()
+	for range 3 { // The upgrade request and two pings.
+		receiveValue(t, writes)
+	}
+}
+
+type reportingConn struct {
+	net.Conn
+	writes chan<- struct{}
+}
+
+func (c reportingConn) Write(data []byte) (int, error) {
+	c.writes <- struct{}{}
+	return c.Conn.Write(data)
 }

@@ -12,8 +12,9 @@ import (
 // so the latency of an owner plays no part. Both times grow with the connection's queueing delay, so
 // that overload causes neither more pings nor reconnects.
 const (
-	pingDelay   = 100 * time.Millisecond
-	pongTimeout = 200 * time.Millisecond
+	pingDelay      = 100 * time.Millisecond
+	pongTimeout    = 200 * time.Millisecond
+	remeasureDelay = time.Second
 	// queueingHalfLife is how fast a queueing delay is forgotten.
 	queueingHalfLife = 2 * time.Second
 )
@@ -56,6 +57,15 @@ func (c *connection) addAwaited(delta int) {
 	if previousCount == 0 && delta > 0 {
 		c.awaitedSince = readClock()
 		c.timer.Reset(pingDelay)
+	}
+}
+
+// remeasureRTT corrects the first sample, which has any queueing delay of the crowd that connected with it.
+func (c *connection) remeasureRTT() {
+	c.client.mutex.Lock()
+	defer c.client.unlockAndDispatch()
+	if c.client.connection == c && c.pingedAt <= time.Duration(c.readingSince.Load()) {
+		c.sendPing()
 	}
 }
 
