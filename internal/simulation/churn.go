@@ -195,7 +195,8 @@ func (r *churn) redirectEditors(node *world.Node) {
 		return
 	}
 	for _, editor := range r.editors {
-		if editor.attempt == nil || editor.attempt.node != node {
+		// An editor that the node has refused is between two attempts.
+		if editor.attempt == nil && editor.chooseNode() != node || editor.attempt != nil && editor.attempt.node != node {
 			continue
 		}
 		isSilent := node.IsPaused() && len(editor.pending) > 0 && r.Now()-editor.pending[0].submittedAt >= clientSilenceTimeout
