@@ -142,3 +142,10 @@ their spans resident. About 27 MB came from `malloc`, which had an arena for eac
 `GOGC=200` against 100, saturated and quiet: with 50,000 documents 56.5, 59.8 and 66.4 against 59.7, 65.9 and 71.1 µs an edit,
 for 43% more memory. With 1,000 documents, 18 runs each show no difference (24.9 to 41.8 against 24.8 to 43.1); three earlier
 pairs in a fixed order had 200 slower by 8 to 36%.
+
+## Idle CPU
+
+The same nodes used 0.6 to 1.4% of a core. A trace showed two causes. The gateway polled for isolation four times a second;
+without that, 51 to 58 context switches a second became 42 to 45. In some clusters, two nodes had dialled each other as seeds
+with equal ranks, chose different connections, and probed each other three times a second for ever. With both fixed, nine
+nodes use 0.39 to 0.47%.
