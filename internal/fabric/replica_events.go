@@ -40,7 +40,7 @@ func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wir
 		w.failoverCount++
 	}
 	if observe := w.config.Observer.OnOwnership; observe != nil {
-		observe(replica.Key(), replica.Record(), cause, getPreviousSite(replica, previous, cause))
+		observe(replica.Key(), replica.Record(), cause, previousSite)
 	}
 	if location.IsShardKey(replica.Key()) {
 		// Its voters are far apart, so an election would add much to each creation.
@@ -75,17 +75,6 @@ func (w wiring) startDocumentOwnership(replica *replication.Replica, cause, prev
 		}
 	}
 	w.placer.HandleOwnershipStart(replica, previousSite, cause == CauseMove, cause == CauseFailover)
-}
-
-// getPreviousSite returns the site that replica took over from. In a failover during a move, that is the
-// target's site if the owner had already given up its vote.
-func getPreviousSite(replica *replication.Replica, previous *wire.Record, cause string) string {
-	configuration := replica.Configuration()
-	owner, target := location.FindMember(configuration, previous.OwnerId), location.FindMember(configuration, configuration.TargetOwnerId)
-	if cause == CauseFailover && owner != nil && !location.IsVoter(owner) && target != nil {
-		return target.Node.Site
-	}
-	return location.Owner(previous).Site
 }
 
 // HandleOwnershipStop implements replication.Handler.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/fabric"
@@ -36,7 +37,17 @@ func (l *ownershipLog) recordEvent(key string, record *wire.Record, cause, previ
 	}
 	_ = json.NewEncoder(&l.buffer).Encode(admin.OwnershipEvent{
 		Time: time.Now(), DocumentID: location.DocumentID(key), Epoch: record.Epoch, Site: l.site, PreviousSite: previousSite, Cause: cause,
+		HandoverSite: findHandoverSite(record.Configuration, previousSite),
 	})
+}
+
+func findHandoverSite(configuration *wire.Configuration, previousSite string) string {
+	if slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool {
+		return member.Node.Site == previousSite && location.IsVoter(member)
+	}) {
+		return ""
+	}
+	return location.FindMember(configuration, configuration.TargetOwnerId).GetNode().GetSite()
 }
 
 // flushEvents writes the events of a turn. They are diagnostics, so a failed write loses them and no more.

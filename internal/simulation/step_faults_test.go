@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -132,14 +131,4 @@ func TestFaultDuringAMoveDelaysAnEditByUnderASecond(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestFailoverFromTheTargetOfAMoveNamesItsSite(t *testing.T) {
-	var trace strings.Builder
-	s := newScript(t, func(config *clusterConfig) { config.trace = &trace })
-	s.startMove("A", "XYZ")
-	s.runUntilStep(stepHandover, "A", "X")
-	s.getNode("X").Pause()
-	s.writeAt("Y")
-	require.Contains(t, trace.String(), "owns "+s.key+" (failover from X)")
 }

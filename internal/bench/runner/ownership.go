@@ -39,15 +39,16 @@ func (r *runner) countOwnerChanges(measured *result.Measurements) {
 	}
 }
 
-// countFalseFailover counts a failover if neither its old nor its new site has had a fault that
+// countFalseFailover counts a failover if none of its old, new and handover sites has had a fault that
 // could cause one: since the fault's start, until 10 s after its heal. A closed document fails over
 // only when it is next used, so a fault that loses a disk excuses any later failover from its site.
 func (r *runner) countFalseFailover(measured *result.Measurements, event admin.OwnershipEvent, at time.Duration) {
 	from, to := r.plan.FindSite(event.PreviousSite), r.plan.FindSite(event.Site)
 	for index, injection := range r.injections {
 		isRecent := at < max(injection.End, r.healTimes[index])+checker.MaxRecoveryTime
+		isSuccessorHit := injection.HitsSite(to) || event.HandoverSite != "" && injection.HitsSite(r.plan.FindSite(event.HandoverSite))
 		if injection.Start <= at && injection.Kind != scenario.ClockSkew &&
-			(injection.HitsSite(from) && (isRecent || losesDisk(injection)) || injection.HitsSite(to) && isRecent) {
+			(injection.HitsSite(from) && (isRecent || losesDisk(injection)) || isSuccessorHit && isRecent) {
 			return
 		}
 	}

@@ -52,4 +52,6 @@ type OwnershipEvent struct {
 	Site         string    `json:"site"`
 	PreviousSite string    `json:"previous_site"`
 	Cause        string    `json:"cause"`
+	// HandoverSite is the target of a move for which PreviousSite had already given up its vote.
+	HandoverSite string `json:"handover_site,omitempty"`
 }
