@@ -68,8 +68,14 @@ func (m *Migrator) HandleReserve(from *link.Peer, message *wire.Message) {
 }
 
 func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
+	// The next owner has the most work, and its pace also limits that of its companions.
+	isOwner := request.CompanionCount > 0
 	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
-		done(nil)
+		if isOwner {
+			m.ingress.addApplicant(&applicant{priority: request.Priority, done: done, isOwner: true})
+		} else {
+			done(nil)
+		}
 		return
 	}
 	if err := m.handler.CheckCapacity(); err != nil || request.Source == nil {
@@ -85,8 +91,7 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 	m.ingress.addApplicant(&applicant{
 		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority,
 		// The node may fill while the applicant waits.
-		done: func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
-		// The next owner has the most work, and its pace also limits that of its companions.
-		isOwner: request.CompanionCount > 0, isCompanion: request.CompanionCount == 0,
+		done:    func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
+		isOwner: isOwner, isCompanion: !isOwner,
 	})
 }

@@ -116,6 +116,14 @@ func (c *cluster) createDocuments(count int) (ids []string) {
 	return ids
 }
 
+func (c *cluster) openDocuments(site int, ids []string) {
+	c.runAt(site, func(f *fabric.Fabric) {
+		for _, id := range ids {
+			f.Service().Open(service.OpenOptions{DocumentID: id, ClientID: id, Editor: true, SkipHistory: true}, &client{cluster: c})
+		}
+	})
+}
+
 func (c *cluster) locateDocument() *wire.Location {
 	return c.submitRequest(c.owner, wire.NewLocateRequest()).Location
 }

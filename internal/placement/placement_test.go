@@ -9,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/internal/fabric"
 	"github.com/bivane/fabric/internal/placement"
-	"github.com/bivane/fabric/internal/service"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -193,17 +192,22 @@ func TestFullSiteSpillsToTheNextBest(t *testing.T) {
 func TestSiteThatFillsInAStormSpillsItsQueue(t *testing.T) {
 	const documentCount = 300
 	c := startCluster(t, placement.Config{})
-	documentIDs := c.createDocuments(documentCount)
-	c.runAt(east, func(f *fabric.Fabric) {
-		for _, id := range documentIDs {
-			f.Service().Open(service.OpenOptions{DocumentID: id, ClientID: id, Editor: true, SkipHistory: true}, &client{cluster: c})
-		}
-	})
+	c.openDocuments(east, c.createDocuments(documentCount))
 	c.RunFor(time.Second)
 	c.runAt(east, func(f *fabric.Fabric) { f.SetDiskLow(true) })
 	c.RunFor(10 * time.Second)
 	require.InDelta(t, 80, c.moveCounts[east], 40)
 	require.Equal(t, documentCount, c.moveCounts[east]+c.moveCounts[east+1])
+}
+
+func TestStormIsPacedAtASiteThatHoldsItsReplicas(t *testing.T) {
+	const holder = west + 2
+	c := startCluster(t, placement.Config{})
+	c.openDocuments(holder, c.createDocuments(300))
+	c.RunFor(time.Second)
+	require.InDelta(t, 100, c.moveCounts[holder], 10)
+	c.RunFor(3 * time.Second)
+	require.Equal(t, 300, c.moveCounts[holder])
 }
 
 func TestReplicasReturnAfterAFault(t *testing.T) {
