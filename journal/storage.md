@@ -29,7 +29,7 @@ The two commits, which differ in nothing else, ran alternately on quiet machines
 | Saturated, 100,000 documents | 135, 169, 150 | 82, 102, 115 |
 
 A saturated node needs 45 MB more. The saturated runs last 15 s, which is about when level 0 first reaches the eight
-tables that start a compaction, so a longer run pays more.
+tables that start a compaction, so a longer run pays more. One run of 120 s at `1c62750` held 72,400 edits/s at 35.9 µs (busy).
 
 ## The system calls of a sync
 
