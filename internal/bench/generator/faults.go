@@ -2,6 +2,7 @@ package generator
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ import (
 const (
 	maxConcurrentProbes        = 2048
 	maxConcurrentRepairQueries = 64
+	// probeProcessorCount keeps the probes of a large fault from waiting for the generator, and from delaying its editors.
+	probeProcessorCount = 4
 )
 
 // trackedFault is an injection as a generator sees it.
@@ -100,6 +103,7 @@ func (t *faultTracker) startNextFault() {
 }
 
 func (t *faultTracker) healFault(fault *trackedFault, at time.Duration) {
+	runtime.GOMAXPROCS(max(t.generator.job.Processors, probeProcessorCount))
 	fault.healedAt.Store(int64(at))
 	if !fault.isInForce() {
 		t.addSiteFaults(fault, -1)
@@ -107,6 +111,15 @@ func (t *faultTracker) healFault(fault *trackedFault, at time.Duration) {
 	for _, d := range t.generator.documents {
 		d.withLock(func() { d.handleFaultHeal(fault) })
 	}
+	t.generator.requests.startTask(t.releaseProbeProcessors)
+}
+
+// releaseProbeProcessors returns to the job's processor count when no probe runs.
+func (t *faultTracker) releaseProbeProcessors(ctx context.Context) {
+	for isProbing := true; isProbing; {
+		isProbing = sleepFor(ctx, pollInterval) && len(t.probeSlots) > 0
+	}
+	runtime.GOMAXPROCS(t.generator.job.Processors)
 }
 
 func (t *faultTracker) addSiteFaults(fault *trackedFault, count int32) {
