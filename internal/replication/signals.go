@@ -62,6 +62,10 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 		sender.isDraining = true
 		r.noteChange()
 	}
+	if signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE && signal.From == r.state.Record.OwnerId {
+		// The old owner has already waited for the target of its handover.
+		r.election.awaitedTargetTerm = signal.Term
+	}
 	switch {
 	case r.leadership != nil && signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE:
 		// The sender may have found another member lost or behind.
