@@ -135,7 +135,6 @@ func (o *Overlay) selectNearest() {
 	if len(nearest) > 0 {
 		measuredRadius = nearest[len(nearest)-1].rtt
 	}
-	o.handleMeasuredRadius(measuredRadius)
 	for index := 0; index < len(byRTT) && len(nearest) < nearestCount; index++ {
 		nearest = appendUnique(nearest, byRTT[index])
 	}

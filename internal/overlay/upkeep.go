@@ -44,8 +44,6 @@ type upkeep struct {
 	isOnRing bool
 	onRingAt time.Duration
 	isJoined bool
-	// measuredRadius is the RTT to the farthest site of the measured set, as of its last large change.
-	measuredRadius time.Duration
 }
 
 // Refresh repeats the active search of a join. Call it when many sites may have started.
@@ -54,22 +52,9 @@ func (o *Overlay) Refresh() {
 	o.upkeep.timer.RunWithin(minRoundInterval)
 }
 
-func (o *Overlay) isStarting() bool {
-	return !o.upkeep.isJoined || o.env.Clock.Now()-o.upkeep.refreshedAt < startupDuration
-}
-
-// handleMeasuredRadius shortens the rounds if radius shows that the nearest sites were wrong. A new
-// shortlist entry does not show that: among many equally near sites, coordinate noise keeps adding them.
-func (o *Overlay) handleMeasuredRadius(radius time.Duration) {
-	if (radius - o.upkeep.measuredRadius).Abs() > max(coordinateThreshold, radius/10) {
-		o.upkeep.measuredRadius = radius
-		o.handleTableChange()
-	}
-}
-
 func (o *Overlay) handleTableChange() {
 	limit := churnRoundInterval
-	if o.isStarting() {
+	if !o.upkeep.isJoined || o.env.Clock.Now()-o.upkeep.refreshedAt < startupDuration {
 		limit = minRoundInterval
 	}
 	o.upkeep.interval = min(o.upkeep.interval, limit)
@@ -141,9 +126,7 @@ func (o *Overlay) probeShortlist() bool {
 		if !site.isExchanging && probeCount < maxConcurrentProbes {
 			probeCount++
 			o.exchangeWithSite(site, 0)
-			if o.isStarting() {
-				o.handleTableChange()
-			}
+			o.handleTableChange()
 		}
 	}
 	return isMeasured
