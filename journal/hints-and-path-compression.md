@@ -15,7 +15,22 @@ Off: `startLookup` does not ask the hint holders. `scenarios/cold-open.toml`, 30
 
 The first scenario opened at London what Paris had created. It passed, and this comparison showed why: without hints it
 is as fast, because so near a site holds a replica. The present one opens at a site that holds none. Its 50 ms bound is
-on the whole open, election included, and two of three seeds miss it. Hints stay on.
+on the whole open, election included, and two of three seeds missed it. Hints stay on.
+
+## How many holders
+
+Two nearby sites share only part of their nearest 8, so they often chose different inner holders, and the outer one usually needs a dial.
+A static model on 303 sites, with the owner among the requester's nearest 8, gives these lookup times in ms:
+
+| inner holders asked, and told | p50 | p90 |
+|---|---|---|
+| 1, 1 | 16 | 140 |
+| 2, 2 | 10 | 63 |
+| **3, 3** | 8 | 24 |
+| all, 1 | 9 | 21 |
+
+Asking all costs eight calls for every miss, also a creation's. With three, a replay of `cold-open.toml` (seed 32) went from 44 / 283 to 34 / 178 ms.
+Voters no longer get hints, which offsets part of the extra messages.
 
 ## Push against pull
 

@@ -42,8 +42,31 @@ documents arrived over 2 minutes. In the simulator, which charges no CPU time, i
 | change | effect by itself |
 |---|---|
 | Frequent messages above 16 KiB use the bulk connection | None in the simulator: p99 1.7, 5.8, 2.5 before and 1.7, 5.7, 2.5 after. It has no shared bandwidth cap, which is where this should matter. Not measured on real nodes. |
-| Fewer new owners are admitted while syncs are slow | One target node on an overloaded machine: p99 722, 423, 656 before and 402, 238, 295 after. The storm lasted about twice as long, so the throttle now has a deadline. |
+| Fewer new owners are admitted while syncs are slow | One target node on an overloaded machine: p99 722, 423, 656 before and 402, 238, 295 after. The storm lasted about twice as long, so the throttle got a deadline. |
 | Compactions pause between writes (after the six-host run) | `BenchmarkPollDelay`: 92, 111, 101 gaps above 5 ms between socket polls before, and 22, 36, 22 after, at the same write rate. |
+
+### What bystanders wait for
+
+Mostly the target's CPU, which goes to the wake-ups and socket writes of many small messages, and its syncs. A trace of one move
+showed the new owner replicating to the three retired members, dialling two of them, and offering itself again. Both are gone. The
+store, the event loop and the engine changed in the same period, so the gain of this alone was not measured.
+
+One target node's share of the storms (3,333 documents, 6 nodes, a core each, emulated disk, 30 s). Bystanders' excess p99 in ms, three alternating runs:
+
+| commit and throttle | 333 arrivals a second | slowest follow, s | 28 a second |
+|---|---|---|---|
+| a59d49b, by sync duration | 42, 57, 44 | 2.7 | 10.4, 11.7, 13.5 |
+| a59d49b, 100 owners a second | 42, 46, 32 | 17.9 | 10.6, 9.3, 10.5 |
+| c7abadc, by sync duration | 9.9, 11.2, 10.4 | 0.9 | 4.8, 3.9, 4.1 |
+| **c7abadc, 100 owners a second** | 9.2, 7.7, 7.4 | 17.9 | 4.8, 4.1, 4.4 |
+
+The fixed rate spends the allowed settling time on the bystanders, and it is simpler. Its longer queue exposed three more faults. Large
+documents could starve behind small ones, so savings now order only 4 s of arrivals. A node that filled still took its whole queue. And documents
+from neighbouring sites, of which the target held a replica, bypassed admission and doubled its rate.
+
+At full size on one 32-core machine, before that last fix, p99 went from 116 to 32 ms. Two more pairs of runs were on a host that withheld most of the
+CPU: 1,040 ms and a timeout before, 1,056 and 928 ms after, and one of those settled only after 42 s. On 21 hosts it was 43 ms with six
+nodes on each disk and 20 ms with emulated syncs.
 
 ## Not done
 

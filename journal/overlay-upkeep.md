@@ -41,8 +41,19 @@ only in a staggered start.
 Slower rounds during a join, 1 s instead of 250 ms, saved at most 23% of the CPU of a start. But the median coordinate
 error at the moment of joining rose from 3% to between 6 and 12%, when the first replicas are placed. They were not kept.
 
-## Open
+## Idle traffic that grew with the number of sites
 
-At 3,000 sites with the cache off, a node still sent 3,324 bytes/s in its second minute. That is about what rounds every 4 s
-cost, so the likely cause is a shortlist that keeps changing among many equally near sites and restarts the backoff. This has not
-been verified.
+With the cache off, a node sent 3,324 bytes/s at 3,000 sites. The guess was a shortlist that keeps changing and restarts
+the backoff. It was wrong: a trace at 700 sites showed no restart. Counting messages by kind showed four reconciliations a second for
+each node, without end. An announcement from an evicted site registered it with an incomplete node list, and the reconciliation's own
+announcement did the same at the peer. Now such a site is reconciled only if it is still known a second later.
+
+| idle bytes/s for each node, one run each | 1,000 sites | 3,000 |
+|---|---|---|
+| before | 1,201 | 3,324 |
+| restart the backoff only when the nearest sites' RTT changes (commit 3807ecb) | 1,441 | |
+| **reconcile later** | 381 | 423 |
+| both | 381 | 420 |
+
+The same loop made the simulations slow, because each registration rebuilt the routing table at once. A site outside the table now waits
+500 ms for that, and the benchmark has a fixed number of lookups. What remains is flat: rebuilds are 20% of it, and the start is a quarter.

@@ -33,6 +33,46 @@ show Koala's rule. `scenarios/ping-pong.toml --scale 0.5`, 200 documents, 150 s,
 
 The plain mean does not flip here. Stability comes from the weights and the least gain, not from the square.
 
+## The peak's p99
+
+The peak's ack p99 was 190 to 200 ms before any fault. The first guess was the blend. A static model of `peak.toml` (every document
+at its best site, paths 2.5% longer plus 1.5 ms) refuted that: the blend gives 154 ms. The cause was the wait. Most
+two-location documents see a burst every few minutes, and a burst ends before the move that it pays for.
+
+A replay of two-location documents alone shows it: 303 sites, 3,000 documents, 1,000 edits/s, Zipf 0.5, 20 s of warmup and 100 s
+measured, seed 1. They are 8% of the peak's edits, so their p90 is about its p99.2. A replay is deterministic, so each row is one run.
+
+| change | mean | p90 | p99 | moves after warmup |
+|---|---|---|---|---|
+| before | 76.7 | 202 | 316 | 526 |
+| each open counts as 32 expected edits | 76.3 | 164 | 259 | 27 |
+| that, and 0.25 of the root mean square of the latency above 120 ms | 78.4 | 160 | 232 | 25 |
+| **that, and 0.6 of the latency between 130 and 160 ms** | 76.7 | 157 | 266 | 31 |
+
+With seed 94, the first and last rows have a p90 of 205 and 157 ms, and on the measured map 234 and 176 ms.
+
+The unbounded penalty has the best far tail, but it moved a 2:1 document with 200 ms between its regions to the middle, 47% above
+its mean floor. It was not kept; `--score squared` makes a similar trade. In the static model, seeds 1 and 2 and then the measured map:
+
+| score | peak p99 | mean of two-location documents |
+|---|---|---|
+| mean | 185, 185, 182 | 76.1, 76.7, 85.3 |
+| blend | 154, 153, 165 | 78.6, 79.2, 87.1 |
+| squared | 147, 143, 159 | 82.4, 83.1, 89.9 |
+| blend and 0.75 of 130 to 160 ms | 144, 143, 158 | 79.5, 80.0, 87.7 |
+
+The penalty's range was chosen on this model, so it suits a planet-sized map with this share of distant editors. Minimising the square or the
+maximum among sites within 8% + 3 ms of the best mean gained nothing (155 ms). On the 63 sites of `baseline.toml` no score
+that was tried gets below 167 ms, because few sites lie between regions.
+
+The price is a move for documents that are opened and never edited.
+
+## A document that never followed
+
+One run of `baseline.toml` had an infinite `follow_ms`. Its logs were gone, and two causes were found since. After a failover, an idle document
+waited for an edit even when its site and editors were back; that is fixed. And the figure is infinite when the editors' own site is
+down as their phase ends, which a run of `stale-routes.toml` showed and no placement avoids.
+
 ## The weights
 
 Edit counts let a closed-loop editor beside the owner outweigh everyone, so they were never used.
