@@ -57,3 +57,8 @@ nodes in the same runs. The profile is flat: 45% is in the kernel (socket calls 
 scheduler, which includes building and recording each edit, is about 7%. On a saturated machine
 `generator_lag_ms` p99 reached 126 ms, so it is printed in every summary: a run with high lag measures
 the machine.
+
+Half of that profile was Go waking its second thread. A generator now runs the load on one processor unless a single document needs more.
+Side by side on an idle machine, two processors used 323, 309 and 290 µs an edit, and one used 232, 215 and 207, with the same lag and
+latency. On a busy machine one processor had more lag: a p99 of 4 to 24 ms, against 5 ms in a single run with two. Polling the client sockets on a
+timer took it from 298 to 258 µs in one pair of runs. [Fan-out](fan-out.md) has the generator's figures for a large audience.

@@ -12,7 +12,8 @@ The alternatives in this table were reasoned about and not built.
 | Choice | Alternative | Why |
 |---|---|---|
 | gobwas/ws on the raw socket | coder/websocket | The gateway owns the buffers, so an idle connection has no write buffer |
-| A writer goroutine only while output is queued | One for each connection | It halves the stacks |
+| A writer goroutine only for large output or a full socket | One for each connection | It halves the stacks |
+| A backlog below TLS takes what the socket refuses | A write deadline of zero | TLS cannot resume a partial write |
 | Writes start when the loop's turn ends | Start at each send | The writer could wake between an ack and its delivery, and write twice |
 | Frames are parsed one message at a time | Read whole frames | The size limit is then for a message, and a client may batch freely |
 | An upload reserves its whole size after its first 64 KiB | Reserve as it grows | Partial reservations can deadlock |
@@ -30,7 +31,36 @@ over the three parts; they have not been profiled separately.
 
 Opening a million edits takes 245 pages, and each was a linearizable read. Only the first has to be. Committed edits never
 change, so the owner now serves the others directly. Alternating runs on a busy machine took 6.8, 5.4 and 6.7 s before, and
-1.5, 3.2 and 3.4 s after. HTTP reads still pay the round for each page, because each is a linearizable read by contract.
+1.5, 3.2 and 3.4 s after.
+
+A plain read is linearizable by contract, so HTTP, `ReadAll` and the CLI kept paying the round. They now pass the first page's seq as
+`known_seq`, and an owner that has reached it answers directly. A mere flag would let a deposed owner end a read early. The split also
+remembers where the last page ended, because the binary search was half of a page's CPU. HTTP went from 3.6 s to 1.0 to 1.3 s and the
+CLI from 4.7 s to 1.3 to 1.7 s, but the first figures are single runs on a busy machine, where WebSocket took 1.0 s and not 0.6 to 0.7.
+Larger pages were rejected, because a page blocks other documents' edits.
+
+## Which node a client uses
+
+Only one node of a site routes a document, and a client on any other costs a hop for each edit and delivery. A client that started from a
+seed URL stayed there, and the bench's shared connections went to random nodes. Both libraries now move to the node of the document
+that they edit, and the bench shares a connection only among users who would pick the same node.
+
+42 nodes, 6 a site, 2,000 edits/s, on 12 cores of a busy machine; µs of node CPU an edit in alternating runs:
+
+| variant | CPU |
+|---|---|
+| the product | 1,568, 1,526, 1,703 |
+| clients on random nodes | 2,044, 1,906, 2,076 |
+| a writer goroutine for each write | 1,591, 1,442, 1,694 |
+
+So writing from the event loop gains nothing measurable on an ordinary edit, where we had expected it to: the cost is the system call and
+the wake-up, not the goroutine. It stays for [large audiences](fan-out.md). Saturated, the gateway takes 3.4 µs an edit.
+
+## Checking a snapshot
+
+A PUT must learn whether the document is a Yjs document, and read the stored snapshot, of up to 128 MiB, to do so. A prefix cannot
+decide it, because arbitrary bytes often look like a truncated update. The gateway now marks a snapshot that is not Yjs when it writes it,
+and the next check skips it. A Yjs snapshot is still read, because the new one is compared with it.
 
 ## Erasure
 
