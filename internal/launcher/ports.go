@@ -19,8 +19,8 @@ const (
 
 const (
 	// Free ports are taken below the ephemeral range, where no outgoing connection can occupy the
-	// port of a node that is down.
-	firstEphemeralPort    = 32768
+	// port of a node that is down. The range starts at 32768 by default, and lower on some hosts.
+	firstEphemeralPort    = 16384
 	firstUnprivilegedPort = 1024
 	portBlockSize         = 16
 )
