@@ -134,3 +134,23 @@ func TestRepairsStartSlowlyAfterEachIdlePeriod(t *testing.T) {
 		require.IsDecreasing(t, intervals[1:])
 	}
 }
+
+func TestDrainDoesNotShrinkHomeShardsWhileOtherNodesAreFull(t *testing.T) {
+	c := newCluster(t)
+	for _, node := range c.Nodes() {
+		node.Do(func() { getFabric(node).SetDiskLow(true) })
+	}
+	c.RunFor(5 * time.Second)
+	setLocalDraining(c.Nodes()[2], true)
+	c.RunFor(10 * time.Second)
+	shardCount := 0
+	for _, node := range c.Nodes() {
+		for _, replica := range getFabric(node).Engine().ListLoaded() {
+			if replica.IsOwner() && location.IsShardKey(replica.Key()) {
+				shardCount++
+				require.GreaterOrEqual(t, len(replica.Configuration().Members), 5)
+			}
+		}
+	}
+	require.Positive(t, shardCount)
+}

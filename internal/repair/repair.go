@@ -211,9 +211,7 @@ func (r *Repairer) startRepair(replica *replication.Replica) {
 		voters = r.Placer.ChooseNodes(replica.Key(), r.Overlay.KnownSites(), voters, voterCount)
 	}
 	if len(voters) < voterCount {
-		// Only a home shard shrinks, and only when an operator leaves fewer than 5 failure domains.
-		if !location.IsShardKey(replica.Key()) || len(voters) < 3 ||
-			!slices.ContainsFunc(members, func(member *wire.Member) bool { return r.isRetiring(replica, member) }) {
+		if !r.canShrink(replica, voters) {
 			r.reviewTimer.RunWithin(openRepairDelay)
 			return
 		}
@@ -226,6 +224,21 @@ func (r *Repairer) startRepair(replica *replication.Replica) {
 	r.moveTo(replica, migration.Plan{
 		Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
 	})
+}
+
+// canShrink reports whether the group may continue with 3 of voters. Only a home shard does, and only
+// when an operator leaves too few failure domains, not while a remaining one is full.
+func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) bool {
+	for _, site := range r.Overlay.KnownSites() {
+		isUsed := slices.ContainsFunc(voters, func(voter *wire.Node) bool { return voter.FailureDomain == site.FailureDomain() })
+		for _, node := range site.Nodes() {
+			if !isUsed && node.Full && !node.Draining && !r.Membership.IsLost(node.Node) {
+				return false
+			}
+		}
+	}
+	isRetiring := func(member *wire.Member) bool { return r.isRetiring(replica, member) }
+	return location.IsShardKey(replica.Key()) && len(voters) >= 3 && slices.ContainsFunc(location.RankMembers(replica.Record()), isRetiring)
 }
 
 // isRetiring reports whether an operator is taking the node of member out of the cluster.
