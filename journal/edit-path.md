@@ -63,3 +63,16 @@ flushes and compactions 8%. Loads and elections do not appear.
 - Not tried: prefetching the replicas of a frame before its messages run. Estimated from the profile, it would save a sixth.
 
 One stream has no state for each document, so its cost barely depends on their number.
+
+## Result
+
+All changes to the edit path, the store and the gateway together, with 1,000 documents and real syncs, alternately on an idle
+machine that is about twice as fast as the one in the problem above:
+
+| commit | acks/s | µs an edit |
+|---|---|---|
+| a59d49b | 47,479, 51,744, 47,338 | 56, 51, 56 |
+| e2d405a | 130,978, 172,603, 129,792 | 21, 16, 21 |
+
+[Performance](../docs/performance.md#saturation-against-nats-jetstream) has JetStream's figures from the same rounds. The owner of the
+busiest document saturates first: in a profile the other two nodes were idle for a fifth of the time.
