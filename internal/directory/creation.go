@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
@@ -82,16 +83,13 @@ func (d *Directory) callMembers(groups []*wire.KeyedRecord, done func(error), ne
 			shares[peer] = append(shares[peer], group)
 		}
 	}
-	remainingCount := len(peers)
 	var firstError error
-	for _, peer := range peers {
+	host.RunForEach(peers, func(peer *link.Peer, finish func()) {
 		peer.Call(newMessage(shares[peer]), memberTimeout, func(reply *wire.Message, err error) {
 			firstError = cmp.Or(firstError, wire.CheckOutcome(reply, err))
-			if remainingCount--; remainingCount == 0 {
-				done(firstError)
-			}
+			finish()
 		})
-	}
+	}, func() { done(firstError) })
 }
 
 // HandlePrepare stores dormant replicas durably.

@@ -59,21 +59,21 @@ func (s *Split) readPage(request *wire.Read, assembled *snapshotReader) *wire.Pa
 		page.Snapshot, after = s.readSnapshot(assembled), s.state.SnapshotSeq
 	}
 	sizeBytes := 0
-	hasRoom := func() bool { return after < s.state.Seq && len(page.Edits) < limit && sizeBytes < maxPageBytes }
-	for isAtPart := true; isAtPart && hasRoom(); {
+	hasCapacity := func() bool { return after < s.state.Seq && len(page.Edits) < limit && sizeBytes < maxPageBytes }
+	for isAtPart := true; isAtPart && hasCapacity(); {
 		// A search for the next edit is cheaper than a scan over the parts of a snapshot.
 		s.log.ScanCommands(s.findScanStart(after), func(entry *wire.Entry) bool {
 			command := disk.Decode[wire.DocumentCommand](entry.Data)
 			for _, edit := range command.Edits {
-				if edit.Seq > after && hasRoom() {
+				if edit.Seq > after && hasCapacity() {
 					page.Edits, after, sizeBytes = append(page.Edits, edit), edit.Seq, sizeBytes+len(edit.Data)
 				}
 			}
 			isAtPart = len(command.SnapshotPart) > 0 && after > 0
-			if !isAtPart && !hasRoom() {
+			if !isAtPart && !hasCapacity() {
 				s.lastPageEnd = pageEnd{after, entry.Index}
 			}
-			return !isAtPart && hasRoom()
+			return !isAtPart && hasCapacity()
 		})
 	}
 	return page

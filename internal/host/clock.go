@@ -2,20 +2,7 @@ package host
 
 import (
 	"container/heap"
-	"math"
 	"time"
-)
-
-const (
-	// idleLag is how late the timers of an idle process run.
-	idleLag        = 2 * time.Millisecond
-	maxLagSample   = 100 * time.Millisecond
-	lagSampleCount = 16
-	// maxBackgroundPause keeps repair going on a node that is always short of CPU.
-	maxBackgroundPause = 40 * time.Millisecond
-	// stallPeriod is the time constant of Clock.meanStall.
-	stallPeriod = time.Second
-	lagLifetime = time.Second
 )
 
 // NextTurnDelay is not 0, which would run a timer in the current turn.
@@ -54,34 +41,11 @@ func (c *Clock) SetNow(now time.Duration) { c.now = max(c.now, now) }
 // RunTimers runs every timer that is due, in deadline order and then in scheduling order.
 func (c *Clock) RunTimers() {
 	if len(c.timers) > 0 && c.timers[0].deadline < c.now {
-		sample := min(c.now-c.timers[0].deadline, maxLagSample)
-		c.lag += (sample - c.lag) / lagSampleCount
-		c.meanStall = c.getMeanStall() + max(0, sample-idleLag)*sample/stallPeriod
-		c.laggedAt = c.now
+		c.recordLateness(c.now - c.timers[0].deadline)
 	}
 	for len(c.timers) > 0 && c.timers[0].deadline <= c.now {
 		heap.Pop(&c.timers).(*Timer).callback()
 	}
-}
-
-// Backoff returns how long background work pauses after a step that takes about a millisecond of
-// CPU. It is 0 until late timers show that the node is short of CPU, and then leaves that to edits.
-func (c *Clock) Backoff() time.Duration {
-	if c.now-c.laggedAt > lagLifetime {
-		return 0
-	}
-	return 4 * max(0, c.lag-idleLag)
-}
-
-// BackgroundPause returns how long work that no request waits for pauses after each step. It grows
-// with the square of the delay that edits suffer, so it is 1 ms at a delay of 1 ms and 25 ms at 5 ms.
-func (c *Clock) BackgroundPause() time.Duration {
-	stall := c.getMeanStall()
-	return min(stall*stall/time.Millisecond, maxBackgroundPause)
-}
-
-func (c *Clock) getMeanStall() time.Duration {
-	return time.Duration(float64(c.meanStall) * math.Exp(float64(c.laggedAt-c.now)/float64(stallPeriod)))
 }
 
 // NextDeadline returns the earliest deadline, or false if no timer is pending.

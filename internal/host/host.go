@@ -6,6 +6,7 @@ package host
 import (
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -25,4 +26,12 @@ type Environment struct {
 // NewID returns a random ID that is not 0.
 func (e *Environment) NewID() uint64 {
 	return e.Random.Uint64() | 1
+}
+
+// DrawBackoff returns a retry delay that doubles from minDelay with each failure, up to maxDelay, less a
+// random part of up to 1/jitterDivisor.
+func (e *Environment) DrawBackoff(minDelay, maxDelay time.Duration, failureCount, jitterDivisor int) time.Duration {
+	const maxDoublingCount = 8
+	delay := min(minDelay<<min(failureCount, maxDoublingCount), maxDelay)
+	return delay - time.Duration(e.Random.Int64N(int64(delay)/int64(jitterDivisor)))
 }

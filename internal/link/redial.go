@@ -30,8 +30,7 @@ func (p *Peer) scheduleRedial() {
 		return
 	}
 	env := p.manager.env
-	delay := min(minRedialDelay<<min(p.failedDialCount, 8), maxRedialDelay)
-	delay -= time.Duration(env.Random.Int64N(int64(delay / 4)))
+	delay := env.DrawBackoff(minRedialDelay, maxRedialDelay, p.failedDialCount, 4)
 	p.redialTimer = env.Clock.AfterFunc(max(0, p.dialledAt+delay-env.Clock.Now()), p.redial)
 }
 

@@ -90,6 +90,11 @@ func ListCurrentConfigurations(committed *wire.Configuration, pending []*wire.Co
 	return current
 }
 
+// HasVoter reports whether replicaID votes in either half of configuration.
+func HasVoter(configuration *wire.Configuration, replicaID uint64) bool {
+	return IsVoter(FindMember(configuration, replicaID))
+}
+
 // IsJoint reports whether configuration has two sets of voters.
 func IsJoint(configuration *wire.Configuration) bool {
 	return HasRole(configuration, wire.Role_ROLE_INCOMING) || HasRole(configuration, wire.Role_ROLE_OUTGOING)

@@ -44,7 +44,7 @@ type applicant struct {
 	sizeBytes int
 	priority  *wire.Priority
 	done      func(error)
-	// isOwner makes the applicant subject to admission.ownerInterval.
+	// isOwner makes the request subject to admission.ownerInterval.
 	isOwner bool
 	// isCompanion marks a part of a move that its next owner has already admitted.
 	isCompanion bool
@@ -75,9 +75,9 @@ func (a *admission) addApplicant(added *applicant) {
 	a.timer.RunWithin(max(0, a.paidUntil-a.clock.Now()))
 }
 
-// admitIfIdle admits sizeBytes at once, unless applicants wait or the rate is spent maxDebt ahead.
-func (a *admission) admitIfIdle(sizeBytes int, maxDebt time.Duration) bool {
-	if len(a.queue) > 0 || a.paidUntil > a.clock.Now()+maxDebt {
+// admitIfIdle admits sizeBytes at once, unless requests wait or the rate is spent maxBacklog ahead.
+func (a *admission) admitIfIdle(sizeBytes int, maxBacklog time.Duration) bool {
+	if len(a.queue) > 0 || a.paidUntil > a.clock.Now()+maxBacklog {
 		return false
 	}
 	a.chargeBytes(sizeBytes, true)

@@ -59,9 +59,9 @@ func TestAdmissionQueueIsBounded(t *testing.T) {
 func TestNewOwnersArePacedWithinTheDrainPeriod(t *testing.T) {
 	clock := host.NewClock(time.Time{})
 	queue := newAdmission(clock, defaultBytesPerSecond)
-	measureDrainTime := func(applicantCount int, isOwner bool) time.Duration {
+	measureDrainTime := func(requestCount int, isOwner bool) time.Duration {
 		startedAt := clock.Now()
-		for range applicantCount {
+		for range requestCount {
 			queue.addApplicant(&applicant{isOwner: isOwner, done: func(error) {}})
 		}
 		runAllTimers(clock)

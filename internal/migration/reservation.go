@@ -90,7 +90,7 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 	}
 	m.ingress.addApplicant(&applicant{
 		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority,
-		// The node may fill while the applicant waits.
+		// The node may fill while the request waits.
 		done:    func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
 		isOwner: isOwner, isCompanion: !isOwner,
 	})

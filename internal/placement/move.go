@@ -82,8 +82,7 @@ func (t *tracker) runPlan(plan migration.Plan, gain time.Duration) {
 			env.Logger.Debug("move failed", "key", t.replica.Key(), "site", plan.Voters[0].Site, "error", err)
 			t.failureCount, t.failedSite = t.failureCount+1, plan.Voters[0].Site
 		}
-		delay := min(minRetryDelay<<min(t.failureCount, 8), maxRetryDelay)
-		t.notBefore = env.Clock.Now() + delay - time.Duration(env.Random.Int64N(int64(delay/2)))
+		t.notBefore = env.Clock.Now() + env.DrawBackoff(minRetryDelay, maxRetryDelay, t.failureCount, 2)
 		t.deferUntil(t.notBefore)
 	})
 }

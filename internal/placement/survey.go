@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/overlay"
@@ -111,22 +112,17 @@ func (p *Placer) HandleSurvey(from *link.Peer, message *wire.Message) {
 			addSite(site.Name(), p.overlay.EstimateRTT(p.overlay.LocalSite(), site))
 		}
 	}
-	remainingCount := len(nodes) + 1
-	finishPart := func() {
-		if remainingCount--; remainingCount == 0 {
-			from.Reply(message, &wire.Message{Body: &wire.Message_SurveyResult{SurveyResult: result}})
-		}
-	}
-	for _, node := range nodes {
+	host.RunForEach(nodes, func(node *wire.Node, finish func()) {
 		peer := p.links.GetPeer(node)
 		p.pingPeer(peer, surveyTimeout, p.env.Clock.Now()+surveyTimeout, func(err error) {
 			if rtt, isMeasured := peer.RTT(); isMeasured && err == nil {
 				addSite(node.Site, rtt)
 			}
-			finishPart()
+			finish()
 		})
-	}
-	finishPart()
+	}, func() {
+		from.Reply(message, &wire.Message{Body: &wire.Message_SurveyResult{SurveyResult: result}})
+	})
 }
 
 // pingPeer refreshes the link's RTT. It repeats a ping that needed a dial, because its sample includes

@@ -154,5 +154,5 @@ func (r *Recovery) HandleUnload(state *wire.ReplicaState) {
 }
 
 func isVoter(state *wire.ReplicaState) bool {
-	return location.IsVoter(location.FindMember(state.Record.Configuration, state.ReplicaId))
+	return location.HasVoter(state.Record.Configuration, state.ReplicaId)
 }

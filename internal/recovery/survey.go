@@ -74,10 +74,7 @@ func (s *survey) isFull() bool { return s.comparedPeers == nil }
 // advance queries the voters of the newest and the pending configurations that it has not asked yet.
 func (s *survey) advance() {
 	var required []*answer
-	for index, configuration := range append([]*wire.Configuration{s.newest.Configuration}, s.pending...) {
-		if index > 0 && configuration.Index <= s.newest.Configuration.Index {
-			continue
-		}
+	for _, configuration := range location.ListCurrentConfigurations(s.newest.Configuration, s.pending) {
 		for _, member := range configuration.Members {
 			// A retired voter may not know that it is, and may hold a vote of this replica's last boot.
 			if member.Role == wire.Role_ROLE_LEARNER || member.ReplicaId == s.state.ReplicaId {
@@ -256,7 +253,7 @@ func (s *survey) completeRecovery(answers []*answer) {
 		minimum = replication.Position{Term: newest.Term, Index: newest.Index}
 	}
 	for _, answer := range answers {
-		isVoter := location.IsVoter(location.FindMember(s.newest.Configuration, answer.member.ReplicaId))
+		isVoter := location.HasVoter(s.newest.Configuration, answer.member.ReplicaId)
 		if isVoter && minimum.IsBefore(answer.getLastPosition()) {
 			minimum = answer.getLastPosition()
 		}

@@ -56,6 +56,3 @@ func (e *Engine) visitShared(peer *link.Peer, visit func(*Replica, *contact)) {
 		}
 	}
 }
-
-// HasReachableQuorum reports whether enough voters for a commit are neither suspected nor lost.
-func (r *Replica) HasReachableQuorum() bool { return r.hasQuorum((*contact).isReachable) }

@@ -86,7 +86,7 @@ func (r *Replica) handleRaftMessage(message *wire.RaftMessage) {
 	}
 }
 
-// outgoingMessage holds a Raft message, its envelope and room for one entry in a single allocation.
+// outgoingMessage holds a Raft message, its envelope and capacity for one entry in a single allocation.
 type outgoingMessage struct {
 	wire.RaftMessage
 	envelope   wire.Message

@@ -58,24 +58,6 @@ func (r *Replica) Propose(command []byte) uint64 {
 // StoredAt returns the sites at which the owner knows every applied entry to be synced.
 func (r *Replica) StoredAt() []string { return r.leadership.storedAt }
 
-// ReplyWhenConfirmed replies with the result of build when a quorum has confirmed the owner after
-// this call, so that what build reads is linearizable (I3). If the ownership ends first, it redirects.
-func (r *Replica) ReplyWhenConfirmed(reply func(*wire.Response), build func() *wire.Response) {
-	done := func(isOwner bool) {
-		if isOwner {
-			reply(build())
-		} else {
-			reply(NewRedirect())
-		}
-	}
-	if !r.IsOwner() || r.leadership.isConfirmed {
-		done(r.IsOwner())
-		return
-	}
-	r.leadership.queuedReads = append(r.leadership.queuedReads, done)
-	r.ScheduleFlush()
-}
-
 // ScheduleFlush asks for StateMachine.Flush at the end of the turn.
 func (r *Replica) ScheduleFlush() {
 	if !r.isFlushDue {
@@ -103,10 +85,7 @@ func (r *Replica) flush() {
 	leadership := r.leadership
 	r.StateMachine().Flush()
 	if len(leadership.queuedReads) > 0 {
-		leadership.sentReads = append(leadership.sentReads, leadership.queuedReads)
-		leadership.queuedReads = nil
-		r.sendHeartbeat()
-		r.completeReads()
+		r.sendQueuedReads(leadership)
 	}
 	if !leadership.hasChanged {
 		return
@@ -117,21 +96,6 @@ func (r *Replica) flush() {
 	} else {
 		r.engine.handler.HandleOwnerChange(r)
 	}
-}
-
-func (r *Replica) completeReads() {
-	for r.leadership != nil && len(r.leadership.sentReads) > 0 && r.hasQuorum(r.hasConfirmedNextRead) {
-		batch := r.leadership.sentReads[0]
-		r.leadership.sentReads = slices.Delete(r.leadership.sentReads, 0, 1)
-		r.leadership.completedReadCount++
-		for _, done := range batch {
-			done(r.IsOwner())
-		}
-	}
-}
-
-func (r *Replica) hasConfirmedNextRead(voter *contact) bool {
-	return voter.replicaID == r.ID() || voter.progress.confirmedReadCount > r.leadership.completedReadCount
 }
 
 func (r *Replica) startLeading() {

@@ -4,14 +4,10 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/quorum"
 
-	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
 )
-
-const inlineContactCount = 3
 
 // Replica is a loaded replica. After it is unloaded it is never the owner again.
 type Replica struct {
@@ -52,29 +48,6 @@ type Replica struct {
 	inlineEntries         [2]*wire.Entry
 	inlineContactPointers [inlineContactCount]*contact
 	inlineContacts        [inlineContactCount]contact
-}
-
-// contact is a member of the group, or a sender that a newer configuration must have added.
-type contact struct {
-	replicaID uint64
-	peer      *link.Peer
-	// progress is set on a leader, for each member.
-	progress          *progress
-	role              wire.Role
-	isMember, isVoter bool
-	// vote is the member's answer in the current round of this replica's campaign.
-	vote quorum.VoteResult
-	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
-	absentBootID uint64
-	isDraining   bool
-	// needsState is set while only a state transfer can bring the member up to date.
-	needsState bool
-	// isPrompt is set if the member took part in the last commit and that was not late.
-	isPrompt bool
-	// isEventQueued is set while a reset, or a health change too, waits in Engine.linkEvents.
-	isEventQueued, hasHealthChanged bool
-	// spareQueue is set if it may hold an append for the member.
-	spareQueue *spareQueue
 }
 
 // Key returns the key of the group.
@@ -172,7 +145,7 @@ func isCommand(entry *wire.Entry) bool { return !entry.IsConfiguration && len(en
 func (r *Replica) isLoaded() bool { return !r.isUnloaded }
 
 func (r *Replica) isVoter() bool {
-	return location.IsVoter(location.FindMember(r.Configuration(), r.ID()))
+	return location.HasVoter(r.Configuration(), r.ID())
 }
 
 func (r *Replica) saveState() { r.engine.writeState(r.key, r.state) }
@@ -186,78 +159,4 @@ func (r *Replica) writeCheckpoint() {
 	r.state.HasTail = r.log.last != r.log.applied
 	r.uncheckpointedBytes = 0
 	r.saveState()
-}
-
-func (r *Replica) findContact(replicaID uint64) *contact {
-	for _, contact := range r.contacts {
-		if contact.replicaID == replicaID {
-			return contact
-		}
-	}
-	return nil
-}
-
-// updateContacts matches contacts to the applied configuration.
-func (r *Replica) updateContacts() {
-	r.configuredAt = r.engine.now()
-	configuration := r.Configuration()
-	contacts := make([]*contact, 0, inlineContactCount)
-	for index, member := range configuration.Members {
-		known := r.findContact(member.ReplicaId)
-		if known == nil {
-			if r.contacts == nil && index < inlineContactCount {
-				known = &r.inlineContacts[index]
-			} else {
-				known = &contact{}
-			}
-			*known = contact{replicaID: member.ReplicaId, peer: r.engine.links.GetPeer(member.Node), needsState: r.IsOwner()}
-		}
-		// A node repeats its request while it drains, so one that is no longer draining is kept.
-		known.isDraining = known.isDraining && location.IsMoving(configuration)
-		known.role, known.isMember, known.isVoter = member.Role, true, location.IsVoter(member)
-		if r.leadership != nil && known.progress == nil {
-			known.progress = newProgress(r.log.last.Index)
-		}
-		contacts = append(contacts, known)
-	}
-	for _, known := range r.contacts {
-		if known.replicaID >= configuration.NextReplicaId {
-			contacts = append(contacts, known)
-		}
-	}
-	r.contacts = append(r.inlineContactPointers[:0], contacts...)
-	r.groupID, r.isMoving = configuration.GroupId, location.IsMoving(configuration)
-	r.isInService = !configuration.Deleted && !location.HasSingleVoter(configuration)
-}
-
-func (r *Replica) hasQuorum(counts func(*contact) bool) bool {
-	var tally location.Tally
-	for _, contact := range r.contacts {
-		if contact.isVoter {
-			tally.AddVoter(contact.role, counts(contact))
-		}
-	}
-	return tally.HasQuorum()
-}
-
-// isLost holds for one boot only, because the next may have the old disk again.
-func (c *contact) isLost() bool { return c.absentBootID != 0 && c.absentBootID == c.peer.BootID() }
-
-func (c *contact) isReachable() bool { return !c.isLost() && !c.peer.IsSuspected() }
-
-// getMaxRTT returns the longest RTT to a reachable member, with any queueing delay.
-func (r *Replica) getMaxRTT() time.Duration {
-	const unmeasuredRTT = 300 * time.Millisecond
-	var longest time.Duration
-	for _, contact := range r.contacts {
-		if contact.peer.IsSelf() || !contact.isReachable() {
-			continue
-		}
-		rtt, isMeasured := contact.peer.RTT()
-		if !isMeasured {
-			rtt = unmeasuredRTT
-		}
-		longest = max(longest, rtt)
-	}
-	return longest + r.engine.links.QueueingDelay()
 }

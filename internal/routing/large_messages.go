@@ -36,7 +36,7 @@ func IsBacklogged(peer *link.Peer, sizeBytes int) bool {
 	return sizeBytes > largeSnapshotBytes && peer.BulkBacklogBytes() > host.MaxQueuedBytes/4
 }
 
-// holdRequest reports whether pending waits for room on the link. Appends stay in order.
+// holdRequest reports whether pending waits for capacity on the link. Appends stay in order.
 func (t *route) holdRequest(pending *pendingRequest) bool {
 	isAppend := pending.request.GetAppend() != nil
 	isHeld := isAppend && t.isAppendHeld || IsBacklogged(t.target, pending.sizeBytes) && !t.target.IsSuspected()

@@ -40,7 +40,7 @@ type route struct {
 	dialTimer *host.Timer
 	// suspectedSite is a site that a client has left because it stopped answering.
 	suspectedSite string
-	// isAppendHeld is set while an append waits for room on the link to target.
+	// isAppendHeld is set while an append waits for capacity on the link to target.
 	isAppendHeld bool
 	reads        readBatch
 }
@@ -184,8 +184,7 @@ func (t *route) handleFailure() {
 	t.failureCount++
 	var delay time.Duration
 	if excess := t.failureCount - immediateRetryCount; excess > 0 {
-		delay = min(minRetryDelay<<min(excess, 8), maxRetryDelay)
-		delay -= time.Duration(t.router.env.Random.Int64N(int64(delay / 2)))
+		delay = t.router.env.DrawBackoff(minRetryDelay, maxRetryDelay, excess, 2)
 	}
 	t.restart(delay)
 }

@@ -50,7 +50,7 @@ type connectionPool struct {
 	nodesByAddress map[string]faults.Node
 
 	mutex sync.Mutex
-	// available holds the connections that have room for a member.
+	// available holds the connections that have capacity for a member.
 	available map[destination][]*connection
 	// shared[site] holds the connections of clients without a lasting session, which take turns.
 	shared     [][]*connection

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// connectionsPerGenerator leaves room, below a limit of 20,000 open files, for each client to
+	// connectionsPerGenerator leaves a margin, below a limit of 20,000 open files, for each client to
 	// dial three nodes at once when its site fails.
 	connectionsPerGenerator = 4500
 	// messagesPerGenerator is the rate of edits and deliveries that one generator handles without lag.

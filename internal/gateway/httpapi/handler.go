@@ -86,7 +86,7 @@ func (c *call) dispatchRequest(path string) (failure *protocol.Error) {
 	}
 	selected, found := methods[c.request.Method]
 	if !found {
-		return refuseMethod(c.response, c.request, slices.Sorted(maps.Keys(methods))...)
+		return problem.RefuseMethod(c.response, c.request, slices.Sorted(maps.Keys(methods))...)
 	}
 	if c.documentID, failure = ParseDocumentID(escapedID); failure != nil {
 		return failure
@@ -111,15 +111,9 @@ func ParseDocumentID(escaped string) (string, *protocol.Error) {
 func RequireGet(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet && r.Method != http.MethodHead {
-			problem.Write(w, refuseMethod(w, r, http.MethodGet, http.MethodHead))
+			problem.Write(w, problem.RefuseMethod(w, r, http.MethodGet, http.MethodHead))
 			return
 		}
 		next(w, r)
 	}
-}
-
-func refuseMethod(w http.ResponseWriter, r *http.Request, allowed ...string) *protocol.Error {
-	w.Header().Set("Allow", strings.Join(allowed, ", "))
-	return protocol.NewError(protocol.CodeMethodNotAllowed,
-		"the method is %.16s; this endpoint allows %s", r.Method, strings.Join(allowed, ", "))
 }

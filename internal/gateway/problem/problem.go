@@ -100,3 +100,10 @@ func Write(w http.ResponseWriter, failure *protocol.Error) {
 	w.WriteHeader(status)
 	_, _ = w.Write(encoded) // It fails only if the client has disconnected.
 }
+
+// RefuseMethod sets the Allow header, and returns the error for a request with any other method.
+func RefuseMethod(w http.ResponseWriter, r *http.Request, allowed ...string) *protocol.Error {
+	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	return protocol.NewError(protocol.CodeMethodNotAllowed,
+		"the method is %.16s; this endpoint allows %s", r.Method, strings.Join(allowed, ", "))
+}

@@ -108,8 +108,7 @@ func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, document
 	case http.MethodPost:
 		failure = h.serveCompaction(w, r, documentID)
 	default:
-		w.Header().Set("Allow", "GET, POST")
-		failure = protocol.NewError(protocol.CodeMethodNotAllowed, "the method is %.16s; this endpoint allows GET, POST", r.Method)
+		failure = problem.RefuseMethod(w, r, http.MethodGet, http.MethodPost)
 	}
 	if failure != nil {
 		h.config.CountError(failure)

@@ -53,7 +53,7 @@ func (l *metricList) addReplicationMetrics(s snapshot) {
 	l.addCounter("repairs_total", s.Repairs, "Replacements of replicas that this node completed as the owner.")
 	l.addFlag("disk_stalled", s.isDiskStalled, "1 while a sync is overdue.")
 	l.addFlag("draining", s.isDraining, "1 while an operator drains the node.")
-	l.addFlag("full", s.isFull, "1 while the node refuses new replicas for lack of room.")
+	l.addFlag("full", s.isFull, "1 while the node refuses new replicas for lack of capacity.")
 }
 
 func (l *metricList) addRoutingMetrics(s snapshot) {
