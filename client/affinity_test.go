@@ -13,7 +13,9 @@ import (
 )
 
 func TestEditorMovesFromSeedToNodeOfItsDocument(t *testing.T) {
-	service, nodeNames, urls := servicetest.New(t), []string{"paris-1", "paris-2"}, make([]string, 2)
+	service := servicetest.New(t)
+	nodeNames := []string{"paris-1", "paris-2"}
+	urls := make([]string, 2)
 	listSites := func() []gateway.SiteInfo { return []gateway.SiteInfo{{Name: "paris", URLs: urls}} }
 	for index, name := range nodeNames {
 		urls[index] = gatewaytest.Start(t, gateway.Config{Service: service, Site: "paris", Node: name, ListSites: listSites}).URL

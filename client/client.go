@@ -126,7 +126,9 @@ func (c *Client) WaitConnected(ctx context.Context) error {
 func (c *Client) waitForConnection(ctx context.Context) (*connection, error) {
 	for {
 		c.mutex.Lock()
-		current, connected, lastError := c.connection, c.connected, c.lastDialError
+		current := c.connection
+		connected := c.connected
+		lastError := c.lastDialError
 		c.mutex.Unlock()
 		switch {
 		case current != nil:
@@ -159,7 +161,7 @@ func (c *Client) Close() {
 	c.cancel()
 	c.dropConnection(ErrClosed)
 	for session := range c.sessions {
-		session.end(ErrClosed)
+		session.endSession(ErrClosed)
 	}
 }
 

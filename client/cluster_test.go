@@ -46,7 +46,10 @@ func startCluster(t testing.TB, config gateway.Config, siteNames ...string) *tes
 	cluster := &testCluster{Service: servicetest.New(t), t: t, nodes: map[string]*testNode{}}
 	for index, name := range siteNames {
 		node := &testNode{}
-		config.Service, config.Site, config.Node, config.CheckHealth = cluster.Service, name, name+"-1", node.health.Load
+		config.Service = cluster.Service
+		config.Site = name
+		config.Node = name + "-1"
+		config.CheckHealth = node.health.Load
 		node.healthChanges = make(chan struct{}, 1)
 		config.HealthChanges = node.healthChanges
 		config.ListSites = func() (sites []gateway.SiteInfo) {
@@ -116,8 +119,8 @@ func (n *testNode) setCrashed(crashed bool) {
 	n.crashed, n.connections = crashed, nil
 }
 
-// pause withholds everything that the node sends until resume is called or the test ends.
-func (n *testNode) pause(t testing.TB) (resume func()) {
+// pauseOutput withholds everything that the node sends until resume is called or the test ends.
+func (n *testNode) pauseOutput(t testing.TB) (resume func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	resumed := make(chan struct{})

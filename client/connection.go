@@ -49,7 +49,7 @@ type connection struct {
 	output
 }
 
-func (c *connection) start() {
+func (c *connection) startReader() {
 	c.adoptedAt = readClock()
 	c.sessions, c.requests = map[uint32]*Session{}, map[uint32]chan<- *protocol.Response{}
 	c.timer = time.AfterFunc(c.client.config.KeepaliveInterval, c.checkLiveness)
@@ -149,7 +149,7 @@ func (c *connection) handleGoAway(failure *Error) {
 	if !failure.Retryable {
 		// The sessions would repeat the same input on every new connection.
 		for _, session := range c.sessions {
-			session.end(failure)
+			session.endSession(failure)
 		}
 	}
 	c.client.failConnection(c, failure)

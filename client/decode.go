@@ -46,7 +46,9 @@ func decodePageMessage(fields fieldReader) *protocol.ServerMessage {
 		return nil
 	}
 	m := &pageMessage{}
-	m.message.Id, m.message.Body, m.body.Page = uint32(id), &m.body, &m.page
+	m.message.Id = uint32(id)
+	m.message.Body = &m.body
+	m.body.Page = &m.page
 	m.page.Seq, m.page.Epoch, m.page.Owner = pageFields.readVarint(1), pageFields.readVarint(2), string(pageFields.readBytes(3))
 	editCount, rest := 0, pageFields
 	for rest.readBytes(5) != nil {

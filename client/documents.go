@@ -48,7 +48,9 @@ func (c *Client) ReadAll(ctx context.Context, documentID string, after uint64) (
 			all.Snapshot, all.Edits = next.Snapshot, nil
 		}
 		all.Edits = append(all.Edits, next.Edits...)
-		all.Seq, all.Epoch, all.Owner = all.GetEndSeq(after), next.Epoch, next.Owner
+		all.Seq = all.GetEndSeq(after)
+		all.Epoch = next.Epoch
+		all.Owner = next.Owner
 		endSeq = min(endSeq, next.Seq)
 	}
 	return all, nil

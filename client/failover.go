@@ -120,7 +120,8 @@ func (c *Client) failConnection(conn *connection, cause error) {
 		c.suspectSite(conn)
 	}
 	next := &race{candidates: c.listCandidates(c.orderSites(conn, cause), conn), hedgesAtOnce: !idle}
-	if c.unstableCount++; readClock()-conn.adoptedAt > stableLifetime {
+	c.unstableCount++
+	if readClock()-conn.adoptedAt > stableLifetime {
 		c.unstableCount = 0
 	}
 	if c.unstableCount > maxUnstableCount {
@@ -171,7 +172,7 @@ func (c *Client) adoptConnection(conn *connection) {
 		c.queueCallback(func() { c.config.OnConnect(conn.hello.Site, conn.hello.Node) })
 	}
 	conn.ctx, conn.cancel = context.WithCancelCause(c.ctx)
-	conn.start()
+	conn.startReader()
 	for session := range c.sessions {
 		session.sendOpen()
 	}
@@ -230,7 +231,7 @@ func (c *Client) dropConnection(cause error) {
 	conn.timer.Stop()
 	go conn.stream.Close() // With TLS it writes, and so may block.
 	for _, session := range conn.sessions {
-		session.detach()
+		session.detachConnection()
 	}
 	if c.config.OnDisconnect != nil {
 		c.queueCallback(func() { c.config.OnDisconnect(cause) })

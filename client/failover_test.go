@@ -31,7 +31,7 @@ func TestFailoverResendsOnceAndReturnsToNearestSite(t *testing.T) {
 			node.setCrashed(true)
 			return func() { node.setCrashed(false) }
 		},
-		"pause": func(t *testing.T, node *testNode) func() { return node.pause(t) },
+		"pause": func(t *testing.T, node *testNode) func() { return node.pauseOutput(t) },
 		"isolation": func(_ *testing.T, node *testNode) func() {
 			node.health.Store(wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "no other site answers"))
 			return func() { node.health.Store(nil) }
@@ -78,7 +78,7 @@ func TestFailoverSkipsSilentCandidates(t *testing.T) {
 	names := []string{"a", "b", "c", "d", "e", "f"}
 	cluster := startCluster(t, gateway.Config{}, names...)
 	for _, name := range names[:5] {
-		cluster.nodes[name].pause(t)
+		cluster.nodes[name].pauseOutput(t)
 	}
 	c, _ := cluster.newClient(client.Config{})
 	require.Equal(t, "f", appendEdit(t, openSession(t, c, "notes", client.SessionOptions{}), "x").EntrySite)

@@ -71,7 +71,9 @@ func (s *Session) handleAppendResult(result *protocol.AppendResult) {
 		if run.Placement != nil {
 			s.placement = run.Placement
 		}
-		ack.Epoch, ack.Owner, ack.StoredAt = s.placement.GetEpoch(), s.placement.GetOwner(), s.placement.GetStoredAt()
+		ack.Epoch = s.placement.GetEpoch()
+		ack.Owner = s.placement.GetOwner()
+		ack.StoredAt = s.placement.GetStoredAt()
 		for offset := range uint64(run.Count) {
 			ack.Seq = run.FirstSeq + offset
 			s.recordAck(ack)
@@ -131,7 +133,7 @@ func (s *Session) handleAppendFailure() {
 		s.queue.finishFirst(Ack{}, failure)
 		s.restartPipeline()
 	default:
-		s.end(failure)
+		s.endSession(failure)
 	}
 }
 

@@ -132,7 +132,8 @@ func (r *race) waitForFailure(ctx context.Context, timeout time.Duration) bool {
 	select {
 	case failure := <-r.failures:
 		failure.candidate.dialing = false
-		if r.dialingCount--; errors.Is(failure.err, context.DeadlineExceeded) {
+		r.dialingCount--
+		if errors.Is(failure.err, context.DeadlineExceeded) {
 			r.timeout = min(2*r.timeout, maxDialTimeout)
 		}
 		return true
@@ -155,7 +156,9 @@ func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) boo
 	if r.probeInterval > 0 {
 		timeout = probeTimeout
 	}
-	next.dialing, next.nextIndex, r.dialingCount = true, next.nextIndex+1, r.dialingCount+1
+	next.dialing = true
+	next.nextIndex++
+	r.dialingCount++
 	go func() {
 		dialContext, cancel := context.WithTimeout(ctx, timeout)
 		conn, err := c.dialNode(dialContext, baseURL, r.discover)

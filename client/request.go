@@ -27,7 +27,8 @@ func (c *Client) retryOperation(ctx context.Context, documentID string, attempt 
 		}
 		failure, _ := errors.AsType[*Error](err)
 		if failure != nil && !failure.Retryable {
-			if refusalCount++; !c.canReplaceToken(failure, refusalCount) {
+			refusalCount++
+			if !c.canReplaceToken(failure, refusalCount) {
 				return err
 			}
 		}

@@ -143,7 +143,7 @@ func (s *Session) sendPresence() {
 func (s *Session) Close() {
 	s.client.mutex.Lock()
 	defer s.client.unlock()
-	s.end(ErrClosed)
+	s.endSession(ErrClosed)
 }
 
 // sendOpen attaches the session to the current connection, if it is detached and has a token.
@@ -166,8 +166,8 @@ func (s *Session) sendOpen() {
 	s.scheduleAppend()
 }
 
-// detach forgets the session's state on its connection, so that the next Open resends every edit.
-func (s *Session) detach() {
+// detachConnection forgets the session's state on its connection, so that the next Open resends every edit.
+func (s *Session) detachConnection() {
 	awaitedCount := s.unansweredCount
 	if !s.opened {
 		awaitedCount++
@@ -180,14 +180,14 @@ func (s *Session) detach() {
 	}
 }
 
-func (s *Session) end(cause error) {
+func (s *Session) endSession(cause error) {
 	if s.err != nil {
 		return
 	}
 	s.err = cause
 	if s.connection != nil {
 		s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Close{Close: &protocol.Close{}}})
-		s.detach()
+		s.detachConnection()
 	}
 	delete(s.client.sessions, s)
 	if s.options.OnError != nil && !errors.Is(cause, ErrClosed) {

@@ -46,7 +46,7 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 		s.client.queueCallback(func() { s.options.OnOpen(opened) })
 	}
 	if message.Seq < s.options.After {
-		s.end(fmt.Errorf("%w: its last seq is %d, and the session's is %d", ErrHistoryLost, message.Seq, s.options.After))
+		s.endSession(fmt.Errorf("%w: its last seq is %d, and the session's is %d", ErrHistoryLost, message.Seq, s.options.After))
 		return
 	}
 	s.syncSeq, s.syncing = message.Seq, s.options.OnSynced != nil
@@ -95,14 +95,14 @@ func (s *Session) clearPresence() {
 }
 
 func (s *Session) handleClosed(failure *Error) {
-	s.detach()
+	s.detachConnection()
 	s.refusalCount++
 	switch {
 	case failure.Retryable:
 		s.reportRetry(failure)
 		s.runAfter(getRetryDelay(failure, s.refusalCount), s.sendOpen)
 	case !s.client.canReplaceToken(failure, s.refusalCount):
-		s.end(failure)
+		s.endSession(failure)
 	case s.refusalCount == 1:
 		s.token = ""
 		s.sendOpen()

@@ -61,7 +61,7 @@ func (s *Session) handleToken(token string, err error) (finished bool) {
 	}
 	s.token, s.fetchingToken = token, false
 	if failure := protocol.ValidateTokenSize(token); failure != nil {
-		s.end(failure)
+		s.endSession(failure)
 	} else if s.connection == nil {
 		s.sendOpen()
 	} else {

@@ -27,7 +27,7 @@ func (v vector) addScaled(other vector, factor float64) vector {
 	return v
 }
 
-func (v vector) length() float64 {
+func (v vector) computeLength() float64 {
 	sum := 0.0
 	for _, component := range v {
 		sum += component * component
@@ -54,11 +54,11 @@ func (c Coordinate) EstimateRTT(other Coordinate) time.Duration {
 
 // MeasureDisplacement returns the most that replacing c with other changes any prediction.
 func (c Coordinate) MeasureDisplacement(other Coordinate) time.Duration {
-	return toDuration(c.vector.addScaled(other.vector, -1).length() + math.Abs(c.height-other.height))
+	return toDuration(c.vector.addScaled(other.vector, -1).computeLength() + math.Abs(c.height-other.height))
 }
 
 func (c Coordinate) computeDistance(other Coordinate) float64 {
-	return c.vector.addScaled(other.vector, -1).length() + c.height + other.height
+	return c.vector.addScaled(other.vector, -1).computeLength() + c.height + other.height
 }
 
 // Encode returns the wire form of c.
@@ -80,7 +80,7 @@ func Decode(encoded *wire.Coordinate) (Coordinate, bool) {
 	for index, component := range encoded.Vector {
 		decoded.vector[index] = float64(component)
 	}
-	if decoded.vector.length()+decoded.height < maxMagnitude && decoded.height >= 0 &&
+	if decoded.vector.computeLength()+decoded.height < maxMagnitude && decoded.height >= 0 &&
 		decoded.Error >= 0 && decoded.Error <= MaxError {
 		return decoded, true
 	}

@@ -89,7 +89,7 @@ func (e *Estimator) Update() {
 		candidate, stress = e.relaxSprings(candidate)
 	}
 	if stress < initialStress*(1-minImprovement) {
-		gravity := min(candidate.vector.length()/(gravityScale*gravityScale), 0.5)
+		gravity := min(candidate.vector.computeLength()/(gravityScale*gravityScale), 0.5)
 		candidate.vector = candidate.vector.addScaled(candidate.vector, -gravity)
 		e.current = candidate
 	}
@@ -104,11 +104,11 @@ func (e *Estimator) relaxSprings(start Coordinate) (Coordinate, float64) {
 	for index := range e.observations {
 		entry := &e.observations[index]
 		direction := start.vector.addScaled(entry.remote.vector, -1)
-		length := direction.length()
+		length := direction.computeLength()
 		residual := entry.rtt - length - start.height - entry.remote.height
 		if length < 1e-6 {
 			direction = e.drawDirection()
-			length = direction.length()
+			length = direction.computeLength()
 		}
 		scale, uncertainty := entry.rtt+rttOffset, entry.remote.Error+errorFloor
 		weight := float64(index+1) / ((scale + initialRTTOffset*temperature) * uncertainty * uncertainty)

@@ -41,7 +41,8 @@ func TestAccuracyIsNoWorseThanSerf(t *testing.T) {
 	for range sites.Sites {
 		baseline, err := serf.NewClient(serf.DefaultConfig())
 		require.NoError(t, err)
-		estimators, baselines = append(estimators, coordinate.NewEstimator(random, coordinate.Origin())), append(baselines, baseline)
+		estimators = append(estimators, coordinate.NewEstimator(random, coordinate.Origin()))
+		baselines = append(baselines, baseline)
 	}
 	for round := 1; round <= 1000; round++ {
 		for a, estimator := range estimators {
@@ -67,7 +68,8 @@ func TestAccuracyIsNoWorseThanSerf(t *testing.T) {
 
 func TestConvergedCoordinatesStopMoving(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	first, second := coordinate.NewEstimator(random, coordinate.Origin()), coordinate.NewEstimator(random, coordinate.Origin())
+	first := coordinate.NewEstimator(random, coordinate.Origin())
+	second := coordinate.NewEstimator(random, coordinate.Origin())
 	exchangeSamples := func(count int) {
 		for range count {
 			first.Observe(2, second.Coordinate(), 80*time.Millisecond)

@@ -69,13 +69,13 @@ func (d *Directory) queuePublication(replica *replication.Replica) {
 	if queue == nil {
 		queue = &publication{shardKey: shardKey}
 		d.publications[shardKey] = queue
-		d.env.Clock.AfterFunc(publicationDelay, func() { d.publish(queue) })
+		d.env.Clock.AfterFunc(publicationDelay, func() { d.publishRecords(queue) })
 	}
 	d.isQueued[replica] = true
 	queue.replicas = append(queue.replicas, replica)
 }
 
-func (d *Directory) publish(queue *publication) {
+func (d *Directory) publishRecords(queue *publication) {
 	if len(queue.replicas) == 0 {
 		delete(d.publications, queue.shardKey)
 		return
@@ -101,6 +101,6 @@ func (d *Directory) publish(queue *publication) {
 				d.queuePublication(replica)
 			}
 		}
-		d.env.Clock.AfterFunc(delay, func() { d.publish(queue) })
+		d.env.Clock.AfterFunc(delay, func() { d.publishRecords(queue) })
 	})
 }

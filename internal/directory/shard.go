@@ -146,13 +146,15 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 		}
 	}
 	if group := command.Abort; group != nil {
-		if registered = s.FindRecord(group.Key); registered == nil {
+		registered = s.FindRecord(group.Key)
+		if registered == nil {
 			s.replica.Values().Set(makeAbortName(group), nil)
 		}
 	}
 	if group := command.Create; group != nil {
 		_, isAborted := s.replica.Values().Get(makeAbortName(group))
-		if registered = s.FindRecord(group.Key); registered == nil && !isAborted {
+		registered = s.FindRecord(group.Key)
+		if registered == nil && !isAborted {
 			registered = group.Record
 			s.recordCount++
 			s.replica.Values().Set(recordPrefix+group.Key, disk.Encode(registered))

@@ -24,7 +24,7 @@ func (s *Split) Append(request *wire.Append, reply func(*wire.Response)) {
 
 func (s *Split) orderAppend(arrival arrivedAppend) {
 	request, reply := arrival.request, arrival.reply
-	if failure := cmp.Or(s.checkRestored(), s.pipeline.checkRoom()); failure != nil {
+	if failure := cmp.Or(s.checkRestored(), s.pipeline.checkCapacity()); failure != nil {
 		reply(&wire.Response{Error: failure})
 		return
 	}
@@ -92,7 +92,7 @@ func findRetriedSeq(author *client, clientSeq uint64, data []byte) (uint64, *wir
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
 			"client_seq %d was applied before the client's last %d edits", clientSeq, service.ClientWindowSize)
 	}
-	if !first.matches(data) {
+	if !first.matchesData(data) {
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, "client_seq %d was applied with other bytes", clientSeq)
 	}
 	return first.seq, nil

@@ -85,7 +85,8 @@ func (s *Split) acceptPart(request *wire.Restore, snapshotPartIndexes []uint64) 
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the previous part is not committed yet")
 	}
 	if snapshot := part.Snapshot; snapshot != nil {
-		state.Seq, state.SnapshotSeq, state.SnapshotBytes = snapshot.Seq, snapshot.Seq, uint64(len(snapshot.Data))
+		state.Seq, state.SnapshotSeq = snapshot.Seq, snapshot.Seq
+		state.SnapshotBytes = uint64(len(snapshot.Data))
 	}
 	state.Restore = &wire.Restore{RestoreId: request.RestoreId, PartIndex: request.PartIndex, PartCount: request.PartCount}
 	command := s.reserveBatch(maxBatchBytes + part.SizeVT())
@@ -121,7 +122,7 @@ func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 	for _, history := range command.Restore.Part.GetClients() {
 		if author := s.clients.findClient(history.ClientId); history.LastClientSeq > author.appliedClientSeq {
 			author.setWindow(&wire.ClientWindow{LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes})
-			s.clients.activate(author)
+			s.clients.activateClient(author)
 		}
 	}
 	if command.Snapshot != nil {
@@ -136,6 +137,6 @@ func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 // isNextEdit reports whether edit continues its client's window.
 func (t *clientTable) isNextEdit(edit *wire.Edit) bool {
 	author := t.findClient(edit.ClientId)
-	t.activate(author) // Its later edits then need no read of the store.
+	t.activateClient(author) // Its later edits then need no read of the store.
 	return edit.ClientSeq == author.appliedClientSeq+1
 }

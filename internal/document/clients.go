@@ -62,8 +62,8 @@ func (t *clientTable) findClient(clientID string) *client {
 
 func getClientBit(clientID string) uint64 { return 1 << (xxhash.Sum64String(clientID) % 64) }
 
-// activate keeps a client in memory, and has the next checkpoint write its window.
-func (t *clientTable) activate(changed *client) {
+// activateClient keeps a client in memory, and has the next checkpoint write its window.
+func (t *clientTable) activateClient(changed *client) {
 	changed.isStored = false
 	if changed.isActive {
 		return
@@ -81,7 +81,7 @@ func (t *clientTable) activate(changed *client) {
 }
 
 func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
-	t.activate(author)
+	t.activateClient(author)
 	author.receipts = append(author.receipts, receipt{edit.Seq, xxhash.Sum64(edit.Data)})
 	author.acceptedCount++
 }
@@ -115,7 +115,7 @@ func (t *clientTable) writeWindows() {
 		if !author.isStored {
 			t.values.Set(clientPrefix+author.id, disk.Encode(author.buildWindow()))
 			t.absentMask &^= getClientBit(author.id)
-			t.activate(author)
+			t.activateClient(author)
 			author.isStored = author.acceptedCount == 0
 		}
 	}
@@ -151,4 +151,4 @@ func (c *client) findReceipt(clientSeq uint64) (receipt, bool) {
 	return c.receipts[len(c.receipts)-int(age)], true
 }
 
-func (r receipt) matches(data []byte) bool { return r.hash == xxhash.Sum64(data) }
+func (r receipt) matchesData(data []byte) bool { return r.hash == xxhash.Sum64(data) }

@@ -91,7 +91,9 @@ func (c *contention) redirectHeld() {
 
 // recordOutcome notes the result of an ordered append, and grants a reservation if one is due.
 func (s *Split) recordOutcome(arrival arrivedAppend, failure *wire.Error) {
-	c, clientID, now := s.pipeline.contention, arrival.request.ClientId, s.clock.Now()
+	c := s.pipeline.contention
+	clientID := arrival.request.ClientId
+	now := s.clock.Now()
 	if failure.GetCode() != wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH || arrival.request.GetExpectedSeq() > failure.Seq {
 		if c != nil {
 			delete(c.conflicts, clientID)

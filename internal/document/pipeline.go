@@ -94,7 +94,7 @@ func (s *Split) reserveBatch(sizeBytes int) *wire.DocumentCommand {
 	return &p.batches[last].command
 }
 
-func (p *pipeline) checkRoom() *wire.Error {
+func (p *pipeline) checkCapacity() *wire.Error {
 	if p.sizeBytes < maxPipelineBytes {
 		return nil
 	}

@@ -66,7 +66,9 @@ func (s *Split) readPage(request *wire.Read, assembled *snapshotReader) *wire.Pa
 			command := disk.Decode[wire.DocumentCommand](entry.Data)
 			for _, edit := range command.Edits {
 				if edit.Seq > after && hasCapacity() {
-					page.Edits, after, sizeBytes = append(page.Edits, edit), edit.Seq, sizeBytes+len(edit.Data)
+					page.Edits = append(page.Edits, edit)
+					after = edit.Seq
+					sizeBytes += len(edit.Data)
 				}
 			}
 			isAtPart = len(command.SnapshotPart) > 0 && after > 0

@@ -38,7 +38,7 @@ func (s *Split) validateSnapshot(snapshot *wire.Snapshot) (*wire.DocumentState, 
 	if snapshot.Seq == 0 || snapshot.Seq < pipeline.state.SnapshotSeq {
 		return nil, nil
 	}
-	if failure := pipeline.checkRoom(); failure != nil {
+	if failure := pipeline.checkCapacity(); failure != nil {
 		return nil, failure
 	}
 	next := pipeline.state.CloneVT()
@@ -52,7 +52,9 @@ func (s *Split) validateSnapshot(snapshot *wire.Snapshot) (*wire.DocumentState, 
 // compactState adds snapshot to state, and returns the index of the first log entry that it needs.
 func (s *Split) compactState(state *wire.DocumentState, snapshot *wire.Snapshot) uint64 {
 	index, command := s.readCommand(s.findIndex(snapshot.Seq))
-	state.SnapshotSeq, state.SnapshotBytes, state.CompactedBytes = snapshot.Seq, uint64(len(snapshot.Data)), command.PreviousBytes
+	state.SnapshotSeq = snapshot.Seq
+	state.SnapshotBytes = uint64(len(snapshot.Data))
+	state.CompactedBytes = command.PreviousBytes
 	for _, edit := range command.Edits[:snapshot.Seq-command.PreviousSeq] {
 		state.CompactedBytes += uint64(len(edit.Data))
 	}
@@ -63,7 +65,8 @@ func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
 	s.state.SnapshotIndex, s.state.IsSnapshotOpaque = index, command.Snapshot.IsOpaque
 	firstNeededIndex := s.compactState(&s.state, command.Snapshot)
 	if len(command.PartIndexes) > 0 {
-		s.state.SnapshotBytes, firstNeededIndex = command.PartBytes, min(firstNeededIndex, command.PartIndexes[0])
+		s.state.SnapshotBytes = command.PartBytes
+		firstNeededIndex = min(firstNeededIndex, command.PartIndexes[0])
 	}
 	s.log.TruncateLog(firstNeededIndex - 1)
 }

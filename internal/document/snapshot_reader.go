@@ -35,7 +35,8 @@ func (s *Split) readNextPart(reader *snapshotReader) {
 	if index != reader.unreadParts[0] {
 		panic(fmt.Sprintf("the snapshot part at log index %d is missing", reader.unreadParts[0]))
 	}
-	reader.snapshot.Data, reader.unreadParts = append(reader.snapshot.Data, part.SnapshotPart...), reader.unreadParts[1:]
+	reader.snapshot.Data = append(reader.snapshot.Data, part.SnapshotPart...)
+	reader.unreadParts = reader.unreadParts[1:]
 }
 
 // refreshReader returns reader, or a new one if it is nil or its snapshot was replaced.
@@ -63,7 +64,8 @@ func (s *Split) prepareRead(request *wire.Read, waiter snapshotWaiter) {
 		return
 	}
 	p := s.getPipeline()
-	if p.snapshotWaiters = append(p.snapshotWaiters, waiter); len(p.snapshotWaiters) == 1 {
+	p.snapshotWaiters = append(p.snapshotWaiters, waiter)
+	if len(p.snapshotWaiters) == 1 {
 		s.assembleSnapshot(p, nil)
 	}
 }
@@ -75,7 +77,8 @@ func (s *Split) assembleSnapshot(p *pipeline, reader *snapshotReader) {
 		}
 		return
 	}
-	if reader = s.refreshReader(reader); len(reader.unreadParts) > 0 {
+	reader = s.refreshReader(reader)
+	if len(reader.unreadParts) > 0 {
 		s.readNextPart(reader)
 		s.clock.AfterFunc(host.NextTurnDelay, func() { s.assembleSnapshot(p, reader) })
 		return

@@ -54,7 +54,8 @@ func New(log Log, clock *host.Clock, site string, publish func(*wire.Page)) *Spl
 	stored, hasCheckpoint := log.Values().Get(stateName)
 	s := &Split{log: log, clock: clock, site: site, publish: publish, clients: clientTable{values: log.Values()}}
 	disk.DecodeInto(&s.state, stored)
-	if s.clients.absentMask = s.state.AbsentClientMask; !hasCheckpoint {
+	s.clients.absentMask = s.state.AbsentClientMask
+	if !hasCheckpoint {
 		s.clients.absentMask = math.MaxUint64
 	}
 	return s

@@ -88,6 +88,8 @@ func (s *Split) finishStaging(current *staging) {
 func setSnapshot(command *wire.DocumentCommand, snapshot *wire.Snapshot, partIndexes []uint64) {
 	command.Snapshot = snapshot
 	if len(partIndexes) > 0 {
-		command.Snapshot, command.PartIndexes, command.PartBytes = &wire.Snapshot{Seq: snapshot.Seq, IsOpaque: snapshot.IsOpaque}, partIndexes, uint64(len(snapshot.Data))
+		command.Snapshot = &wire.Snapshot{Seq: snapshot.Seq, IsOpaque: snapshot.IsOpaque}
+		command.PartIndexes = partIndexes
+		command.PartBytes = uint64(len(snapshot.Data))
 	}
 }

@@ -31,8 +31,8 @@ func (c *bandwidthCap) newFlow() *flow {
 	return &flow{limit: c}
 }
 
-// reserve accounts for byteCount bytes and returns the time at which they may pass.
-func (f *flow) reserve(now time.Duration, byteCount int) time.Duration {
+// reserveBytes accounts for byteCount bytes and returns the time at which they may pass.
+func (f *flow) reserveBytes(now time.Duration, byteCount int) time.Duration {
 	passAt, _ := f.reserveIf(now, byteCount, true)
 	return passAt
 }

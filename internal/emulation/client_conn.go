@@ -49,7 +49,9 @@ func DialClient(ctx context.Context, address string, path Path) (net.Conn, error
 	c := &clientConn{poller: pollers[rand.N(len(pollers))], localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
 	c.incoming.route, c.outgoing.route, c.readStateChanged.L = path, path, &c.mutex
 	s := c.poller.scheduler
-	c.readTimer, c.deadlineTimer, c.writeTimer = s.newTimer(c.wakeReader), s.newTimer(c.wakeReader), s.newTimer(c.sendDueSegments)
+	c.readTimer = s.newTimer(c.wakeReader)
+	c.deadlineTimer = s.newTimer(c.wakeReader)
+	c.writeTimer = s.newTimer(c.sendDueSegments)
 	if c.descriptor, err = duplicateDescriptor(socket); err != nil {
 		return nil, err
 	}
@@ -112,7 +114,8 @@ func (c *clientConn) Write(data []byte) (int, error) {
 }
 
 func (c *clientConn) enqueueSegment(data []byte, err error) {
-	if c.outgoing.push(data, err, getNow()); len(c.outgoing.segments) == 1 {
+	c.outgoing.pushSegment(data, err, getNow())
+	if len(c.outgoing.segments) == 1 {
 		c.outgoing.scheduleHead(c.writeTimer)
 	}
 }
@@ -139,7 +142,7 @@ func (c *clientConn) sendDueSegments() {
 		if err != nil {
 			written = len(head.data) // Read reports the failure.
 		}
-		c.outgoing.consume(written)
+		c.outgoing.consumeBytes(written)
 	}
 }
 

@@ -53,7 +53,8 @@ func (p *clientPoller) addConn(c *clientConn, rtt time.Duration) error {
 		return err
 	}
 	p.interval = max(min(p.interval, rtt/2-minPollInterval), minPollInterval)
-	if p.conns[c.descriptor] = c; len(p.conns) == 1 {
+	p.conns[c.descriptor] = c
+	if len(p.conns) == 1 {
 		p.timer.Reset(p.interval)
 	}
 	return nil

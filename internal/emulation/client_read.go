@@ -27,7 +27,7 @@ func (c *clientConn) Read(buffer []byte) (int, error) {
 			return 0, head.err
 		default:
 			byteCount := copy(buffer, head.data)
-			c.incoming.consume(byteCount)
+			c.incoming.consumeBytes(byteCount)
 			return byteCount, nil
 		}
 	}
@@ -48,9 +48,9 @@ func (c *clientConn) receiveSegments(isInBurst bool) {
 		}
 		byteCount, arrivedAt, err := readWithArrivalTime(uintptr(c.descriptor), buffer[:])
 		if byteCount > 0 {
-			c.incoming.push(bytes.Clone(buffer[:byteCount]), nil, arrivedAt)
+			c.incoming.pushSegment(bytes.Clone(buffer[:byteCount]), nil, arrivedAt)
 		} else if !errors.Is(err, syscall.EAGAIN) {
-			c.incoming.push(nil, cmp.Or(err, io.EOF), arrivedAt)
+			c.incoming.pushSegment(nil, cmp.Or(err, io.EOF), arrivedAt)
 			c.poller.removeConn(c)
 		}
 		hasMore = byteCount == segmentBytes
@@ -67,7 +67,8 @@ func (c *clientConn) wakeReader() {
 func (c *clientConn) SetReadDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.readDeadline = deadline; !deadline.IsZero() {
+	c.readDeadline = deadline
+	if !deadline.IsZero() {
 		c.deadlineTimer.Reset(time.Until(deadline))
 	}
 	return nil

@@ -37,7 +37,7 @@ type delayedConn struct {
 	isClosed      bool
 }
 
-func (c *delayedConn) initialize(socket *net.TCPConn) {
+func (c *delayedConn) attachSocket(socket *net.TCPConn) {
 	c.Conn = socket
 	// SyscallConn fails only for a zero net.TCPConn.
 	c.raw, _ = socket.SyscallConn()
@@ -55,7 +55,7 @@ func (c *delayedConn) Read(buffer []byte) (int, error) {
 				return 0, head.err
 			}
 			byteCount := copy(buffer, head.data)
-			c.incoming.consume(byteCount)
+			c.incoming.consumeBytes(byteCount)
 			return byteCount, nil
 		}
 		if err := c.raw.Read(c.receiveSegments); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -83,13 +83,13 @@ func (c *delayedConn) receiveSegment(descriptor uintptr, buffer []byte) bool {
 	case errors.Is(err, syscall.EAGAIN):
 		return false
 	case byteCount > 0:
-		c.incoming.push(bytes.Clone(buffer[:byteCount]), nil, arrivedAt)
+		c.incoming.pushSegment(bytes.Clone(buffer[:byteCount]), nil, arrivedAt)
 		return true
 	case err == nil:
 		err = io.EOF
 	}
 	c.hasEnded = true
-	c.incoming.push(nil, err, arrivedAt)
+	c.incoming.pushSegment(nil, err, arrivedAt)
 	return true
 }
 

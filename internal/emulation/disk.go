@@ -38,7 +38,7 @@ func (d *diskFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, 
 	if err := d.checkSpace(path); err != nil {
 		return nil, err
 	}
-	mark, err := d.marks.create(path)
+	mark, err := d.marks.createMark(path)
 	if err != nil {
 		return nil, err
 	}
@@ -57,14 +57,14 @@ func (d *diskFS) Rename(oldPath, newPath string) error {
 	if err := d.FS.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return d.marks.rename(oldPath, newPath)
+	return d.marks.renameMark(oldPath, newPath)
 }
 
 func (d *diskFS) Remove(path string) error {
 	if err := d.FS.Remove(path); err != nil {
 		return err
 	}
-	return d.marks.remove(path)
+	return d.marks.removeMark(path)
 }
 
 func (d *diskFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {

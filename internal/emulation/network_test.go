@@ -182,11 +182,13 @@ func TestSlowLinkAndBandwidthCapDelayTraffic(t *testing.T) {
 
 func TestBandwidthIsSharedEqually(t *testing.T) {
 	limit := &bandwidthCap{bytesPerSecond: 30e6}
-	flows, passTimes, byteCounts := []*flow{limit.newFlow(), limit.newFlow(), limit.newFlow()}, make([]time.Duration, 3), make([]int, 3)
+	flows := []*flow{limit.newFlow(), limit.newFlow(), limit.newFlow()}
+	passTimes := make([]time.Duration, 3)
+	byteCounts := make([]int, 3)
 	sizes := []int{segmentBytes, segmentBytes, 1000}
 	for now := time.Duration(0); now < time.Second; now = slices.Min(passTimes) {
 		index := slices.Index(passTimes, now)
-		passTimes[index] = flows[index].reserve(now, sizes[index])
+		passTimes[index] = flows[index].reserveBytes(now, sizes[index])
 		byteCounts[index] += sizes[index]
 	}
 	require.InEpsilonSlice(t, []int{10e6, 10e6, 10e6}, byteCounts, 0.01)

@@ -69,7 +69,7 @@ type delayQueue struct {
 	backoff time.Duration
 }
 
-func (q *delayQueue) push(data []byte, err error, sentAt time.Duration) {
+func (q *delayQueue) pushSegment(data []byte, err error, sentAt time.Duration) {
 	q.segments = append(q.segments, segment{data: data, err: err, dueAt: sentAt + q.route.drawDelay()})
 	q.byteCount += len(data)
 }
@@ -87,7 +87,7 @@ func (q *delayQueue) peekDue() *segment {
 			head.dueAt = now + q.backoff
 		} else {
 			q.backoff, head.hasArrived = 0, true
-			head.dueAt = q.flow.reserve(now, len(head.data))
+			head.dueAt = q.flow.reserveBytes(now, len(head.data))
 		}
 	}
 	if head.dueAt > now {
@@ -96,14 +96,16 @@ func (q *delayQueue) peekDue() *segment {
 	return head
 }
 
-// consume removes byteCount bytes from the first segment.
-func (q *delayQueue) consume(byteCount int) {
+// consumeBytes removes byteCount bytes from the first segment.
+func (q *delayQueue) consumeBytes(byteCount int) {
 	q.byteCount -= byteCount
 	head := &q.segments[0]
-	if head.data = head.data[byteCount:]; len(head.data) > 0 {
+	head.data = head.data[byteCount:]
+	if len(head.data) > 0 {
 		return
 	}
-	if *head = (segment{}); len(q.segments) == 1 {
+	*head = (segment{})
+	if len(q.segments) == 1 {
 		q.segments = q.segments[:0]
 	} else {
 		q.segments = q.segments[1:]

@@ -21,7 +21,7 @@ func (e *Emulator) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	c := &peerConn{emulator: e}
-	c.initialize(socket)
+	c.attachSocket(socket)
 	c.setPeer(&e.nodes[peerIndex])
 	c.writeAvailable(binary.BigEndian.AppendUint32(nil, uint32(e.indexByAddress[e.self.Address])))
 	return c, nil
@@ -41,7 +41,7 @@ func (l peerListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &peerConn{emulator: l.emulator}
-	c.initialize(socket.(*net.TCPConn))
+	c.attachSocket(socket.(*net.TCPConn))
 	return c, nil
 }
 
@@ -102,7 +102,7 @@ func (c *peerConn) TryWrite(data []byte) (int, error) {
 func (c *peerConn) Write(data []byte) (int, error) {
 	for written := 0; written < len(data); written += segmentBytes {
 		part, now := data[written:min(len(data), written+segmentBytes)], getNow()
-		_ = Sleep(context.Background(), c.egress.reserve(now, len(part))-now)
+		_ = Sleep(context.Background(), c.egress.reserveBytes(now, len(part))-now)
 		// Read reports the peer's reset after the delay.
 		if _, err := c.Conn.Write(part); err != nil && !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.ECONNRESET) {
 			return written, err

@@ -29,7 +29,7 @@ type syncMark struct {
 	mapping []byte
 }
 
-func (m syncMarks) create(dataPath string) (*syncMark, error) {
+func (m syncMarks) createMark(dataPath string) (*syncMark, error) {
 	if err := os.MkdirAll(string(m), 0o700); err != nil {
 		return nil, err
 	}
@@ -45,11 +45,11 @@ func (m syncMarks) create(dataPath string) (*syncMark, error) {
 	return &syncMark{file.Name(), mapping}, err
 }
 
-func (m syncMarks) rename(oldDataPath, newDataPath string) error {
-	return errors.Join(m.remove(newDataPath), ignoreNotExist(os.Rename(m.getPath(oldDataPath), m.getPath(newDataPath))))
+func (m syncMarks) renameMark(oldDataPath, newDataPath string) error {
+	return errors.Join(m.removeMark(newDataPath), ignoreNotExist(os.Rename(m.getPath(oldDataPath), m.getPath(newDataPath))))
 }
 
-func (m syncMarks) remove(dataPath string) error {
+func (m syncMarks) removeMark(dataPath string) error {
 	return ignoreNotExist(os.Remove(m.getPath(dataPath)))
 }
 

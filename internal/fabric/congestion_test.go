@@ -86,7 +86,8 @@ func runOpens(w *world.World, documentCount, concurrency int, isVisit bool) (fin
 			entry := getFabric(node).Service()
 			session := entry.Open(service.OpenOptions{DocumentID: id, ClientID: edit.ClientId, Editor: true}, &recorder{})
 			finishOpen := func() {
-				if finishedCount++; isVisit {
+				finishedCount++
+				if isVisit {
 					session.Close()
 				}
 				w.AfterFunc(0, startNext)

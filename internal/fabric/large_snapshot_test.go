@@ -57,7 +57,9 @@ func (c *cluster) checkSnapshotAndEdits(expected *wire.Snapshot, edits ...string
 }
 
 func TestEditsContinueBetweenThePartsOfALargeSnapshot(t *testing.T) {
-	c, snapshot, edits := newCluster(t), makeLargeSnapshot(2, 1), []string{"a", "b", "c", "d", "e"}
+	c := newCluster(t)
+	snapshot := makeLargeSnapshot(2, 1)
+	edits := []string{"a", "b", "c", "d", "e"}
 	c.appendEdits(0, 1, edits[:2]...)
 	wait := c.startSnapshots(0, snapshot)
 	c.runUntilPartsAreSent()

@@ -43,7 +43,9 @@ func TestLargeAudienceReceivesEveryEditOnceWithoutReads(t *testing.T) {
 		}
 		return true
 	}
-	paused, closed, author := viewers[0], viewers[1], c.getSiteNodes(0)[0]
+	paused := viewers[0]
+	closed := viewers[1]
+	author := c.getSiteNodes(0)[0]
 	paused.isFull = true
 	for clientSeq := uint64(2); clientSeq < 100; clientSeq++ {
 		edit := strconv.Itoa(len(expected))

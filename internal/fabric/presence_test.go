@@ -26,7 +26,8 @@ func (r *presenceRecorder) HandlePresence(changes []*wire.Presence) {
 	}
 	for _, change := range changes {
 		r.changeCount++
-		if r.states[change.ClientId] = string(change.Data); change.Removed {
+		r.states[change.ClientId] = string(change.Data)
+		if change.Removed {
 			r.removalCount++
 			delete(r.states, change.ClientId)
 		}
@@ -45,7 +46,8 @@ func (c *cluster) openWithPresence(siteIndex int, clientID, state string) *recor
 
 func TestPresenceReachesNewcomersAndEndsWithItsSession(t *testing.T) {
 	c := newCluster(t)
-	first, neighbour := c.openWithPresence(0, "first", "1"), c.openWithPresence(0, "neighbour", "2")
+	first := c.openWithPresence(0, "first", "1")
+	neighbour := c.openWithPresence(0, "neighbour", "2")
 	distant := c.openWithPresence(5, "distant", "3")
 	c.RunFor(farRTT)
 	require.Equal(t, map[string]string{"neighbour": "2", "distant": "3"}, first.states)
@@ -95,7 +97,8 @@ func TestPresenceFollowsClientFromPausedSite(t *testing.T) {
 
 func TestPresenceIsRateLimitedAndBounded(t *testing.T) {
 	c := newCluster(t)
-	observer, sender := c.openWithPresence(0, "observer", "0"), c.openWithPresence(1, "sender", "0")
+	observer := c.openWithPresence(0, "observer", "0")
+	sender := c.openWithPresence(1, "sender", "0")
 	for index := range 1000 {
 		sender.setPresence(fmt.Sprint(index))
 		c.RunFor(time.Millisecond)

@@ -172,7 +172,8 @@ func TestExpiredTokenEndsOpenSession(t *testing.T) {
 	t.Parallel()
 	issuer := authtest.NewIssuer(t)
 	f := startGateway(t, gateway.Config{Verifier: issuer.Verifier})
-	s, open := f.dialSocket(), `id: %d open {document_id: "notes" client_id: "c" editor: true token: %q}`
+	s := f.dialSocket()
+	open := `id: %d open {document_id: "notes" client_id: "c" editor: true token: %q}`
 	s.sendMessages(fmt.Sprintf(open, 1, issuer.IssueToken("notes", 3*time.Second, auth.Write)))
 	readUntil(s, (*protocol.ServerMessage).GetTokenExpiring)
 	require.Equal(t, protocol.CodeTokenExpired, readUntil(s, (*protocol.ServerMessage).GetClosed).Code)

@@ -4,7 +4,8 @@ package host
 func RunForEach[T any](values []T, start func(value T, finish func()), done func()) {
 	remainingCount := len(values) + 1
 	finish := func() {
-		if remainingCount--; remainingCount == 0 {
+		remainingCount--
+		if remainingCount == 0 {
 			done()
 		}
 	}

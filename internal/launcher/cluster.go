@@ -70,7 +70,7 @@ type Cluster struct {
 
 // New writes the files of a cluster and starts no process.
 func New(config Config) (*Cluster, error) {
-	if err := config.normalize(); err != nil {
+	if err := config.normalizeFields(); err != nil {
 		return nil, err
 	}
 	c := &Cluster{
@@ -88,7 +88,7 @@ func New(config Config) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Config) normalize() (err error) {
+func (c *Config) normalizeFields() (err error) {
 	siteCount := len(c.Map.Sites)
 	c.ReplicaCount = cmp.Or(c.ReplicaCount, 3)
 	switch domainCount := c.Map.CountFailureDomains(); {
@@ -98,7 +98,10 @@ func (c *Config) normalize() (err error) {
 	case c.NodeCounts != nil && len(c.NodeCounts) != siteCount:
 		return fmt.Errorf("got %d NodeCounts for %d sites", len(c.NodeCounts), siteCount)
 	case len(c.Hosts) == 0:
-		c.Hosts, c.HostIndex, c.NodeHosts, c.Secret = []string{"127.0.0.1"}, 0, nil, ""
+		c.Hosts = []string{"127.0.0.1"}
+		c.HostIndex = 0
+		c.NodeHosts = nil
+		c.Secret = ""
 	case len(c.NodeHosts) != siteCount || c.Secret == "" || c.BasePort == 0:
 		return errors.New("a multi-host cluster needs NodeHosts for each site, Secret and BasePort")
 	}
@@ -140,7 +143,8 @@ func (c *Cluster) newNode(siteIndex, ordinal int) *Node {
 		FailureDomain: site.FailureDomain, IsLocal: hostIndex == c.config.HostIndex,
 		cluster: c, host: c.config.Hosts[hostIndex],
 	}
-	n.ClientURL, n.AdminURL = "http://"+n.formatAddress(n.host, clientPortOffset), "http://"+n.formatAddress(n.host, adminPortOffset)
+	n.ClientURL = "http://" + n.formatAddress(n.host, clientPortOffset)
+	n.AdminURL = "http://" + n.formatAddress(n.host, adminPortOffset)
 	n.DataDirectory, n.LogFile = n.getPath("data"), n.getPath("node.log")
 	if c.memoryDirectory != "" {
 		n.DataDirectory = filepath.Join(c.memoryDirectory, n.Name, "data")
@@ -179,7 +183,7 @@ func (c *Cluster) listLocalNodes() []*Node {
 func (c *Cluster) Close() {
 	var group sync.WaitGroup
 	for _, node := range c.listLocalNodes() {
-		group.Go(node.close)
+		group.Go(node.killProcesses)
 	}
 	group.Wait()
 	if c.memoryDirectory != "" {

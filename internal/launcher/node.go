@@ -77,7 +77,8 @@ func (n *Node) GetUsage() Usage {
 	if !p.isRunning() {
 		p.cpuTime = p.getFinalCPUTime()
 	} else if status, err := readProcessStatus(p.command.Process.Pid); err == nil {
-		p.cpuTime, rssBytes = time.Duration(status.CPUTime()*float64(time.Second)), int64(status.ResidentMemory())
+		p.cpuTime = time.Duration(status.CPUTime() * float64(time.Second))
+		rssBytes = int64(status.ResidentMemory())
 	}
 	return Usage{CPUTime: n.earlierCPUTime + p.cpuTime, RSSBytes: rssBytes}
 }

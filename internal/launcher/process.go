@@ -171,7 +171,7 @@ func (n *Node) setPaused(isPaused bool, signal syscall.Signal) error {
 	return n.process.sendSignal(signal)
 }
 
-func (n *Node) close() {
+func (n *Node) killProcesses() {
 	n.mutex.Lock()
 	wasStarted := n.process != nil && !n.isClosed
 	n.isClosed = true

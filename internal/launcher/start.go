@@ -42,7 +42,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 		c.config.OnProgress("initializing the cluster")
-		if err := first.poll(ctx, "initialize the cluster", func(ctx context.Context) error {
+		if err := first.pollUntil(ctx, "initialize the cluster", func(ctx context.Context) error {
 			return first.Admin().Call(ctx, http.MethodPost, admin.PathInitialize, nil, nil)
 		}); err != nil {
 			return err
@@ -86,7 +86,7 @@ func (n *Node) startAndWait(ctx context.Context) error {
 	if err := n.Start(); err != nil {
 		return err
 	}
-	return n.poll(ctx, "start", func(ctx context.Context) error {
+	return n.pollUntil(ctx, "start", func(ctx context.Context) error {
 		statistics, err := n.GetStatistics(ctx)
 		if err == nil && statistics.PID != n.PID() {
 			return fmt.Errorf("process %d answers at %s", statistics.PID, n.AdminURL)
@@ -97,7 +97,7 @@ func (n *Node) startAndWait(ctx context.Context) error {
 }
 
 func (n *Node) waitJoined(ctx context.Context) error {
-	return n.poll(ctx, "join", func(ctx context.Context) error {
+	return n.pollUntil(ctx, "join", func(ctx context.Context) error {
 		statistics, err := n.GetStatistics(ctx)
 		if err == nil && !statistics.IsJoined && !n.IsRemoved() {
 			return errors.New("it has not found its ring neighbours and nearest sites")
@@ -108,7 +108,7 @@ func (n *Node) waitJoined(ctx context.Context) error {
 
 // WaitReady waits until the node has joined an initialized cluster. It fails if the process ends.
 func (n *Node) WaitReady(ctx context.Context) error {
-	return n.poll(ctx, "become ready", func(ctx context.Context) error {
+	return n.pollUntil(ctx, "become ready", func(ctx context.Context) error {
 		return n.Admin().Call(ctx, http.MethodGet, admin.PathReady, nil, nil)
 	})
 }
@@ -119,10 +119,10 @@ type shardProbe struct {
 	documentID string
 }
 
-func (p shardProbe) run(ctx context.Context) error {
+func (p shardProbe) probeShard(ctx context.Context) error {
 	client := p.node.Admin()
 	client.URL = p.node.ClientURL
-	return p.node.poll(ctx, "reach the home shard of "+p.documentID, func(ctx context.Context) error {
+	return p.node.pollUntil(ctx, "reach the home shard of "+p.documentID, func(ctx context.Context) error {
 		err := client.Call(ctx, http.MethodGet, "/v1/docs/"+p.documentID, nil, nil)
 		if refusal, found := errors.AsType[*admin.Error](err); found &&
 			(refusal.Status == http.StatusNotFound || refusal.Status == http.StatusGone) {
@@ -142,11 +142,11 @@ func waitForHomeShards(ctx context.Context, nodes []*Node) error {
 			probes = append(probes, shardProbe{nodes[len(probes)%len(nodes)], documentID})
 		}
 	}
-	return forEach(ctx, probes, maxConcurrentRequests, shardProbe.run)
+	return forEach(ctx, probes, maxConcurrentRequests, shardProbe.probeShard)
 }
 
-// poll repeats attempt until it succeeds, the node's process ends or stepTimeout passes.
-func (n *Node) poll(ctx context.Context, goal string, attempt func(context.Context) error) error {
+// pollUntil repeats attempt until it succeeds, the node's process ends or stepTimeout passes.
+func (n *Node) pollUntil(ctx context.Context, goal string, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	process := n.getProcess()

@@ -77,7 +77,10 @@ func (p *Peer) mayBeRunningElsewhere(c *connection, hello *wire.Hello) bool {
 func (p *Peer) replaceBoot(bootID uint64) {
 	m := p.manager
 	p.supersededBoots = append(p.supersededBoots, p.bootID)
-	p.bootID, p.bootAcceptedAt, p.remoteResetCount, p.stateVersion = bootID, m.env.Clock.Now(), 0, 0
+	p.bootID = bootID
+	p.bootAcceptedAt = m.env.Clock.Now()
+	p.remoteResetCount = 0
+	p.stateVersion = 0
 	p.gapCount, p.remoteGapCount = 0, 0
 	p.failCalls(ErrReset, func(c *connection) bool { return c.isEstablished })
 	for _, c := range slices.Clone(p.connections) {

@@ -28,7 +28,8 @@ func (m *Manager) selectBusyLinks() {
 			continue
 		}
 		frameCount := c.receivedNumber - c.sweptNumber
-		if c.sweptNumber = c.receivedNumber; frameCount >= minBusyFrameCount && p.watchCount > 0 && m.QueueingDelay() == 0 {
+		c.sweptNumber = c.receivedNumber
+		if frameCount >= minBusyFrameCount && p.watchCount > 0 && m.QueueingDelay() == 0 {
 			m.busyLinks = append(m.busyLinks, busyLink{c, max(minBusySilence, silentGapCount*sweepInterval/time.Duration(frameCount))})
 			m.busyTimer.RunWithin(busyCheckInterval)
 		}

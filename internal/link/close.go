@@ -61,8 +61,9 @@ func (p *Peer) handleControlLoss(c *connection, cause error) {
 		p.discardAbandonedConnections(nil)
 	}
 	if !c.isEstablished && !hasReplacement && !errors.Is(cause, errStaleHandshake) {
-		if p.failedDialCount++; p.failedDialCount > len(p.otherAddresses) {
-			p.suspect(cause)
+		p.failedDialCount++
+		if p.failedDialCount > len(p.otherAddresses) {
+			p.markSuspected(cause)
 		}
 	}
 	if c.isEstablished || c.hasUnacknowledgedMessages() {

@@ -144,7 +144,8 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	if c.receivedNumber > c.reportedNumber {
 		c.acknowledgementTimer.Stop()
 		c.reportedNumber = c.receivedNumber
-		frame.Acknowledged, frame.HoldMicroseconds = c.receivedNumber, uint64((now - c.receivedAt).Microseconds())
+		frame.Acknowledged = c.receivedNumber
+		frame.HoldMicroseconds = uint64((now - c.receivedAt).Microseconds())
 	}
 	if c.acknowledgedNumber < c.helloNumber {
 		frame.Hello = m.buildHello(c)
@@ -155,6 +156,10 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, frame.Awaited})
 	}
 	clear(c.outbox)
-	c.outbox, c.outboxBytes, c.outboxPayloadBytes = c.outbox[:0], 0, 0
-	c.needsFrame, c.needsPing, c.bulkAcknowledgements = false, false, nil
+	c.outbox = c.outbox[:0]
+	c.outboxBytes = 0
+	c.outboxPayloadBytes = 0
+	c.needsFrame = false
+	c.needsPing = false
+	c.bulkAcknowledgements = nil
 }

@@ -60,7 +60,8 @@ func (m *Manager) registerConnection(c *connection, id host.ConnectionID, timeou
 
 func (m *Manager) startDial(c *connection, timeout time.Duration) {
 	m.registerConnection(c, m.env.Network.Dial(c.address), timeout)
-	if c.rank = uint64(c.id); c.peer != nil && m.env.Self.Name < c.peer.node.Name {
+	c.rank = uint64(c.id)
+	if c.peer != nil && m.env.Self.Name < c.peer.node.Name {
 		c.rank |= preferredRank
 	}
 	m.scheduleFrame(c)
@@ -81,7 +82,7 @@ func (p *Peer) ensureControl() *connection {
 	p.dialledAt = p.manager.env.Clock.Now()
 	if err := p.manager.admission(p.node); err != nil {
 		p.failedDialCount++
-		p.suspect(err)
+		p.markSuspected(err)
 		p.scheduleRedial()
 		return nil
 	}

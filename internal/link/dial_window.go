@@ -87,7 +87,8 @@ func (m *Manager) endDial(c *connection, next dialState, hasSucceeded bool) {
 	m.setDialState(c, next)
 	for len(m.dials.queue) > 0 && m.dials.counts[dialInWindow] < m.dials.size {
 		queued := m.dials.queue[0]
-		if m.dials.queue = m.dials.queue[1:]; queued.dialState == dialQueued {
+		m.dials.queue = m.dials.queue[1:]
+		if queued.dialState == dialQueued {
 			m.admitDial(queued)
 		}
 	}

@@ -37,7 +37,8 @@ func (p *Peer) Probe() {
 // ConfirmSilence is Probe for a peer that has not answered someone else for silence. The part of that
 // time in which it has not answered this node either counts toward the suspicion.
 func (p *Peer) ConfirmSilence(silence time.Duration) {
-	if p.Probe(); p.detector.IsRunning() {
+	p.Probe()
+	if p.detector.IsRunning() {
 		p.detector.ExtendSilence(max(p.manager.env.Clock.Now()-silence, p.control.progressAt))
 	}
 }
@@ -90,7 +91,7 @@ func (p *Peer) setHealth(next health) {
 	m.deferCallback(func() { m.handler.HandleHealthChange(p) })
 }
 
-func (p *Peer) suspect(cause error) {
+func (p *Peer) markSuspected(cause error) {
 	if p.health.isSuspected {
 		return
 	}
@@ -197,5 +198,5 @@ func (t detectorTarget) HandleSilence() {
 			return
 		}
 	}
-	t.suspect(errSilent)
+	t.markSuspected(errSilent)
 }

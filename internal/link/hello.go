@@ -25,7 +25,9 @@ func (m *Manager) buildHello(c *connection) *wire.Hello {
 		StateVersion: m.self.stateVersion,
 	}
 	if p := c.peer; p != nil {
-		hello.ReceiverName, hello.ReceiverBootId, hello.ResetCount = p.node.Name, p.bootID, p.resetCount
+		hello.ReceiverName = p.node.Name
+		hello.ReceiverBootId = p.bootID
+		hello.ResetCount = p.resetCount
 		hello.GapCount = p.gapCount
 	}
 	return hello
@@ -122,7 +124,9 @@ func (p *Peer) applyState(c *connection, hello *wire.Hello) {
 	if hello.StateVersion < p.stateVersion {
 		return
 	}
-	p.stateVersion, p.clusterID, p.isRecovering = hello.StateVersion, hello.ClusterId, hello.Recovering
+	p.stateVersion = hello.StateVersion
+	p.clusterID = hello.ClusterId
+	p.isRecovering = hello.Recovering
 	next := p.health
 	next.isDiskStalled = hello.DiskStalled
 	p.setHealth(next)
@@ -163,7 +167,7 @@ func (m *Manager) refuseConnection(c *connection, reason error) {
 
 func (m *Manager) removeRefusedConnection(c *connection, reason error) {
 	if c.peer != nil && c == c.peer.control {
-		c.peer.suspect(reason)
+		c.peer.markSuspected(reason)
 	}
 	m.removeConnection(c, reason)
 }

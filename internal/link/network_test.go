@@ -160,7 +160,9 @@ func (n *network) isBlocked(from, to *process) bool {
 }
 
 func (p *process) Dial(address string) host.ConnectionID {
-	n, e, startedAt := p.network, p.addEndpoint(), p.network.clock.Now()
+	n := p.network
+	e := p.addEndpoint()
+	startedAt := p.network.clock.Now()
 	target := n.listeners[address]
 	if target == nil {
 		n.clock.AfterFunc(rtt, e.reportClose)
@@ -195,7 +197,8 @@ func (e *endpoint) reportClose() {
 
 func (e *endpoint) transmit(extraDelay time.Duration, arrive func()) {
 	n := e.owner.network
-	if e.isStalled = e.isStalled || n.isBlocked(e.owner, e.other.owner); !e.isStalled {
+	e.isStalled = e.isStalled || n.isBlocked(e.owner, e.other.owner)
+	if !e.isStalled {
 		n.clock.AfterFunc(rtt/2+extraDelay, arrive)
 	}
 }
@@ -225,7 +228,8 @@ func (p *process) Send(id host.ConnectionID, frame *wire.Frame) int {
 
 func (p *process) Close(id host.ConnectionID) {
 	e := p.findEndpoint(id)
-	if e.isClosed = true; e.other != nil {
+	e.isClosed = true
+	if e.other != nil {
 		e.transmit(0, e.other.reportClose)
 	}
 }

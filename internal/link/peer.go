@@ -121,7 +121,8 @@ func (p *Peer) BulkBacklogBytes() int {
 
 // Watch keeps the link connected and checked by keepalives until a matching Unwatch.
 func (p *Peer) Watch() {
-	if p.watchCount++; p.watchCount == 1 {
+	p.watchCount++
+	if p.watchCount == 1 {
 		// An unwatched peer is checked rarely, so that time does not count as downtime.
 		p.unavailableAt = p.manager.env.Clock.Now()
 	}

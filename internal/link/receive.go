@@ -24,7 +24,9 @@ func (m *Manager) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
 	} else if c.peer != nil && !c.isBulk {
 		c.helloTimer.Reset(c.peer.computeDialTimeout())
 	}
-	c.isOpen, c.handshake, c.openedAt = true, handshake, m.env.Clock.Now()
+	c.isOpen = true
+	c.handshake = handshake
+	c.openedAt = m.env.Clock.Now()
 	if c.peer != nil && c == c.peer.control {
 		c.peer.restartDetector()
 	}

@@ -31,10 +31,10 @@ func (p *Peer) scheduleRedial() {
 	}
 	env := p.manager.env
 	delay := env.DrawBackoff(minRedialDelay, maxRedialDelay, p.failedDialCount, 4)
-	p.redialTimer = env.Clock.AfterFunc(max(0, p.dialledAt+delay-env.Clock.Now()), p.redial)
+	p.redialTimer = env.Clock.AfterFunc(max(0, p.dialledAt+delay-env.Clock.Now()), p.redialControl)
 }
 
-func (p *Peer) redial() {
+func (p *Peer) redialControl() {
 	if m := p.manager; p.watchCount > 0 || m.dials.counts[dialRepeated] < maxRepeatedDials {
 		p.ensureControl()
 	} else if p.isDemanded() {
@@ -60,10 +60,12 @@ func (m *Manager) redialNext() {
 	if m.env.Clock.Now()-next.dialledAt < 2*maxRedialDelay {
 		return
 	}
-	if m.redialQueue = m.redialQueue[1:]; len(m.redialQueue) == 0 {
+	m.redialQueue = m.redialQueue[1:]
+	if len(m.redialQueue) == 0 {
 		m.redialTimer.Stop()
 	}
-	if next.isRedialQueued = false; next.health.isSuspected {
+	next.isRedialQueued = false
+	if next.health.isSuspected {
 		next.ensureControl()
 	}
 }

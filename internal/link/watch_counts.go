@@ -8,7 +8,8 @@ func (c WatchCounts) Add(peer *Peer, delta int) {
 	if c[peer] == 0 {
 		peer.Watch()
 	}
-	if c[peer] += delta; c[peer] == 0 {
+	c[peer] += delta
+	if c[peer] == 0 {
 		delete(c, peer)
 		peer.Unwatch()
 	}

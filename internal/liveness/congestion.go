@@ -37,7 +37,7 @@ func (c *CongestionEstimator) Observe(now time.Duration, failureDomain string, q
 	c.late = append(c.late, lateRoundTrip{failureDomain, now})
 	if len(c.late) == lateDomainCount {
 		c.late = slices.Delete(c.late, 0, 1)
-		c.delay.observe(now, min(queueingDelay, maxQueueingDelay))
+		c.delay.recordSample(now, min(queueingDelay, maxQueueingDelay))
 	}
 }
 

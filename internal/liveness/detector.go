@@ -77,7 +77,8 @@ func (d *Detector) getWaitStart() time.Duration {
 
 // Probe sends a probe now, unless one is unanswered.
 func (d *Detector) Probe() {
-	if d.Await(); d.step == 0 {
+	d.Await()
+	if d.step == 0 {
 		d.sendFirstProbe()
 	}
 }

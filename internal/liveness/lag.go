@@ -13,11 +13,13 @@ const (
 type LagEstimator struct{ decayingPeak }
 
 // Observe records that something happened lateness after it was due.
-func (l *LagEstimator) Observe(now, lateness time.Duration) { l.observe(now, min(lateness, maxLag)) }
+func (l *LagEstimator) Observe(now, lateness time.Duration) {
+	l.recordSample(now, min(lateness, maxLag))
+}
 
 type decayingPeak struct{ peak, peakAt time.Duration }
 
-func (d *decayingPeak) observe(now, value time.Duration) {
+func (d *decayingPeak) recordSample(now, value time.Duration) {
 	if value > d.Estimate(now) {
 		d.peak, d.peakAt = value, now
 	}

@@ -32,15 +32,15 @@ type admission struct {
 	clock          *host.Clock
 	bytesPerSecond int
 	timer          *host.Timer
-	queue          []*applicant
-	// paidUntil is when the bytes admitted so far have passed at the rate.
-	paidUntil time.Duration
+	queue          []*admissionRequest
+	// reservedUntil is when the bytes admitted so far have passed at the rate.
+	reservedUntil time.Duration
 
 	// ownerInterval only shrinks until the queue is empty.
 	ownerInterval time.Duration
 }
 
-type applicant struct {
+type admissionRequest struct {
 	sizeBytes int
 	priority  *wire.Priority
 	done      func(error)
@@ -54,16 +54,16 @@ type applicant struct {
 
 func newAdmission(clock *host.Clock, bytesPerSecond int) *admission {
 	a := &admission{clock: clock, bytesPerSecond: bytesPerSecond, ownerInterval: maxOwnerInterval}
-	a.timer = clock.NewTimer(a.release)
+	a.timer = clock.NewTimer(a.admitQueued)
 	return a
 }
 
-// admit calls done when sizeBytes may pass, or with an error if the queue is full.
-func (a *admission) admit(sizeBytes int, priority *wire.Priority, done func(error)) {
-	a.addApplicant(&applicant{sizeBytes: sizeBytes, priority: priority, done: done})
+// admitBytes calls done when sizeBytes may pass, or with an error if the queue is full.
+func (a *admission) admitBytes(sizeBytes int, priority *wire.Priority, done func(error)) {
+	a.enqueueRequest(&admissionRequest{sizeBytes: sizeBytes, priority: priority, done: done})
 }
 
-func (a *admission) addApplicant(added *applicant) {
+func (a *admission) enqueueRequest(added *admissionRequest) {
 	if len(a.queue) >= maxQueueLength {
 		added.done(errQueueFull)
 		return
@@ -72,12 +72,12 @@ func (a *admission) addApplicant(added *applicant) {
 	added.periodIndex = int(a.clock.Now() / priorityPeriod)
 	index := sort.Search(len(a.queue), func(index int) bool { return added.precedes(a.queue[index]) })
 	a.queue = slices.Insert(a.queue, index, added)
-	a.timer.RunWithin(max(0, a.paidUntil-a.clock.Now()))
+	a.timer.RunWithin(max(0, a.reservedUntil-a.clock.Now()))
 }
 
 // admitIfIdle admits sizeBytes at once, unless requests wait or the rate is spent maxBacklog ahead.
 func (a *admission) admitIfIdle(sizeBytes int, maxBacklog time.Duration) bool {
-	if len(a.queue) > 0 || a.paidUntil > a.clock.Now()+maxBacklog {
+	if len(a.queue) > 0 || a.reservedUntil > a.clock.Now()+maxBacklog {
 		return false
 	}
 	a.chargeBytes(sizeBytes, true)
@@ -90,10 +90,10 @@ func (a *admission) chargeBytes(sizeBytes int, isOwner bool) {
 		minCost = max(minCost, a.ownerInterval)
 	}
 	cost := time.Duration(sizeBytes) * time.Second / time.Duration(a.bytesPerSecond)
-	a.paidUntil = max(a.paidUntil, a.clock.Now()-burstDuration) + max(cost, minCost)
+	a.reservedUntil = max(a.reservedUntil, a.clock.Now()-burstDuration) + max(cost, minCost)
 }
 
-func (a *applicant) precedes(other *applicant) bool {
+func (a *admissionRequest) precedes(other *admissionRequest) bool {
 	if a.priority.GetRepair() != other.priority.GetRepair() {
 		return a.priority.GetRepair()
 	}
@@ -106,16 +106,16 @@ func (a *applicant) precedes(other *applicant) bool {
 	return a.priority.GetSavingPerByte() > other.priority.GetSavingPerByte()
 }
 
-func (a *admission) release() {
+func (a *admission) admitQueued() {
 	now := a.clock.Now()
-	for len(a.queue) > 0 && a.paidUntil <= now {
+	for len(a.queue) > 0 && a.reservedUntil <= now {
 		next := a.queue[0]
 		a.queue[0], a.queue = nil, a.queue[1:]
 		a.chargeBytes(max(next.sizeBytes, minCostBytes), next.isOwner)
 		next.done(nil)
 	}
 	if len(a.queue) > 0 {
-		a.timer.Reset(a.paidUntil - now)
+		a.timer.Reset(a.reservedUntil - now)
 	} else {
 		a.ownerInterval = maxOwnerInterval
 	}

@@ -23,7 +23,7 @@ func TestAdmissionPacesRepairFirstAndThenBySaving(t *testing.T) {
 	queue := newAdmission(clock, 10<<20)
 	var order []int
 	for index, priority := range []*wire.Priority{nil, {SavingPerByte: 1}, {SavingPerByte: 2}, {Repair: true}, {SavingPerByte: 1}} {
-		queue.admit(10<<20, priority, func(err error) {
+		queue.admitBytes(10<<20, priority, func(err error) {
 			require.NoError(t, err)
 			require.InDelta(t, len(order), clock.Now().Seconds(), 0.05)
 			order = append(order, index)
@@ -41,7 +41,7 @@ func TestCompanionDoesNotWaitForAStormOfOwners(t *testing.T) {
 	queue := newAdmission(clock, defaultBytesPerSecond)
 	var order []bool
 	for _, isOwner := range []bool{true, true, false} {
-		queue.addApplicant(&applicant{isOwner: isOwner, isCompanion: !isOwner, done: func(error) { order = append(order, isOwner) }})
+		queue.enqueueRequest(&admissionRequest{isOwner: isOwner, isCompanion: !isOwner, done: func(error) { order = append(order, isOwner) }})
 	}
 	runAllTimers(clock)
 	require.Equal(t, []bool{false, true, true}, order)
@@ -51,7 +51,7 @@ func TestAdmissionQueueIsBounded(t *testing.T) {
 	queue := newAdmission(host.NewClock(time.Time{}), 1<<20)
 	var failures []error
 	for range maxQueueLength + 1 {
-		queue.admit(1, nil, func(err error) { failures = append(failures, err) })
+		queue.admitBytes(1, nil, func(err error) { failures = append(failures, err) })
 	}
 	require.Equal(t, []error{errQueueFull}, failures)
 }
@@ -62,7 +62,7 @@ func TestNewOwnersArePacedWithinTheDrainPeriod(t *testing.T) {
 	measureDrainTime := func(requestCount int, isOwner bool) time.Duration {
 		startedAt := clock.Now()
 		for range requestCount {
-			queue.addApplicant(&applicant{isOwner: isOwner, done: func(error) {}})
+			queue.enqueueRequest(&admissionRequest{isOwner: isOwner, done: func(error) {}})
 		}
 		runAllTimers(clock)
 		return (clock.Now() - startedAt).Round(500 * time.Millisecond)
@@ -79,7 +79,7 @@ func TestNoMoveStarvesInALongStorm(t *testing.T) {
 	for index := range 20_000 {
 		arrivedAt := time.Duration(index) * 6 * time.Millisecond
 		clock.AfterFunc(arrivedAt, func() {
-			queue.addApplicant(&applicant{isOwner: true, priority: &wire.Priority{SavingPerByte: float64(index % 100)}, done: func(err error) {
+			queue.enqueueRequest(&admissionRequest{isOwner: true, priority: &wire.Priority{SavingPerByte: float64(index % 100)}, done: func(err error) {
 				require.NoError(t, err)
 				waits = append(waits, clock.Now()-arrivedAt)
 			}})

@@ -162,7 +162,7 @@ func (m *move) isObsolete() bool { return m != nil && m.plan.IsObsolete != nil &
 // HandleOwnershipStop ends this node's part in the group's move and transfers.
 func (m *Migrator) HandleOwnershipStop(replica *replication.Replica) {
 	for len(m.outbound[replica]) > 0 {
-		m.outbound[replica][0].stop()
+		m.outbound[replica][0].stopTransfer()
 	}
 	m.endMove(replica, ErrAbandoned)
 }

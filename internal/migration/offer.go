@@ -13,8 +13,8 @@ import (
 const (
 	maxOfferCount = 1024
 	offerLifetime = 2 * time.Second
-	// maxOfferDebt is how far ahead offers may spend the admission rate.
-	maxOfferDebt = 50 * time.Millisecond
+	// maxOfferBacklog is how far ahead offers may spend the admission rate.
+	maxOfferBacklog = 50 * time.Millisecond
 )
 
 type offerID struct{ key, node string }
@@ -31,7 +31,7 @@ func (m *Migrator) SendOffer(key string, owner *link.Peer, companionCount int) {
 		// The handover has released the subscription, which is opening again.
 		return
 	}
-	if m.handler.CheckCapacity() != nil || !m.ingress.admitIfIdle(maxInlineBytes, maxOfferDebt) {
+	if m.handler.CheckCapacity() != nil || !m.ingress.admitIfIdle(maxInlineBytes, maxOfferBacklog) {
 		return
 	}
 	members := []*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}

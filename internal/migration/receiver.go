@@ -33,7 +33,7 @@ func (m *Migrator) HandleChunk(from *link.Peer, message *wire.Message) {
 		if chunk.Header != nil {
 			reply(nil)
 		} else {
-			m.ingress.admit(chunk.SizeVT(), chunk.Priority, reply)
+			m.ingress.admitBytes(chunk.SizeVT(), chunk.Priority, reply)
 		}
 	})
 }

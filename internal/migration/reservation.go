@@ -30,7 +30,8 @@ func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve
 				err = fmt.Errorf("node %q refused the replica: %s", node.Name, refusal)
 			}
 			members[index], firstError = reply.GetReservation().GetMembers(), cmp.Or(firstError, err)
-			if remainingCount--; remainingCount == 0 {
+			remainingCount--
+			if remainingCount == 0 {
 				done(slices.Concat(members...), firstError)
 			}
 		})
@@ -72,7 +73,7 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 	isOwner := request.CompanionCount > 0
 	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
 		if isOwner {
-			m.ingress.addApplicant(&applicant{priority: request.Priority, done: done, isOwner: true})
+			m.ingress.enqueueRequest(&admissionRequest{priority: request.Priority, done: done, isOwner: true})
 		} else {
 			done(nil)
 		}
@@ -88,7 +89,7 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 	if request.SizeBytes > maxInlineBytes*3/4 {
 		source.PrepareBulk()
 	}
-	m.ingress.addApplicant(&applicant{
+	m.ingress.enqueueRequest(&admissionRequest{
 		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority,
 		// The node may fill while the request waits.
 		done:    func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },

@@ -41,7 +41,7 @@ func (m *Migrator) UpdateTransfers(replica *replication.Replica) {
 	configuration := replica.Configuration()
 	for _, running := range slices.Clone(m.outbound[replica]) {
 		if location.FindMember(configuration, running.replicaID) == nil {
-			running.stop()
+			running.stopTransfer()
 		}
 	}
 	for _, member := range configuration.Members {
@@ -71,10 +71,10 @@ func (s *sender) queueChunk() {
 	if s.remainingBytes <= 0 {
 		costBytes = chunkBytes
 	}
-	s.migrator.egress.admit(costBytes, s.priority, func(err error) {
+	s.migrator.egress.admitBytes(costBytes, s.priority, func(err error) {
 		s.isQueued = false
 		if err != nil || !s.replica.IsLeader() {
-			s.stop()
+			s.stopTransfer()
 		} else if !s.isStopped {
 			s.sendChunk()
 		}
@@ -86,7 +86,8 @@ func (s *sender) sendChunk() {
 		s.export = s.replica.NewExport(s.replicaID)
 	}
 	chunk := &wire.Chunk{TransferId: s.id, Number: s.sentCount, Priority: s.priority}
-	if chunk.Pairs, s.isSent = s.export.ReadPairs(chunkBytes); s.isSent {
+	chunk.Pairs, s.isSent = s.export.ReadPairs(chunkBytes)
+	if s.isSent {
 		chunk.Header = s.export.Header
 	}
 	sizeBytes := chunk.SizeVT()
@@ -104,13 +105,13 @@ func (s *sender) sendChunk() {
 func (s *sender) handleAck(reply *wire.Message, err error) {
 	s.ackedCount++
 	if wire.CheckOutcome(reply, err) != nil || s.isSent && s.ackedCount == s.sentCount {
-		s.stop()
+		s.stopTransfer()
 	} else if !s.isStopped {
 		s.queueChunk()
 	}
 }
 
-func (s *sender) stop() {
+func (s *sender) stopTransfer() {
 	if s.isStopped {
 		return
 	}

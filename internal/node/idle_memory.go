@@ -43,7 +43,8 @@ func (r *idleMemoryReleaser) releaseIfIdle(store *storage.Store) {
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	runtimemetrics.Read(samples)
-	intervalBytes, residentBytes := samples[0].Value.Uint64()-r.allocatedBytes, samples[1].Value.Uint64()-samples[2].Value.Uint64()
+	intervalBytes := samples[0].Value.Uint64() - r.allocatedBytes
+	residentBytes := samples[1].Value.Uint64() - samples[2].Value.Uint64()
 	r.allocatedBytes += intervalBytes
 	if r.syncCount.Swap(0) > maxIdleSyncCount || intervalBytes > maxIdleAllocationBytes {
 		r.idleIntervalCount = 0

@@ -56,7 +56,8 @@ func (n *node) waitUntilSafeToStop() {
 				"owned_groups", last.ownedGroups, "at_risk_groups", last.atRiskGroups)
 			return
 		}
-		if last = blockers; blockers == (stopBlockers{}) {
+		last = blockers
+		if blockers == (stopBlockers{}) {
 			return
 		}
 		time.Sleep(stopPollInterval)

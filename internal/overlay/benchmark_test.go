@@ -106,7 +106,8 @@ func reportAccuracy(b *testing.B, cluster *overlaytest.Cluster, phase string) {
 	nodes := cluster.ListLiveNodes()
 	for index := 0; index < len(nodes); index += 1 + len(nodes)/500 {
 		replica, eighth := cluster.MeasureNearestExcess(nodes[index])
-		replicaExcess, eighthExcess = append(replicaExcess, 1000*replica.Seconds()), append(eighthExcess, 1000*eighth.Seconds())
+		replicaExcess = append(replicaExcess, 1000*replica.Seconds())
+		eighthExcess = append(eighthExcess, 1000*eighth.Seconds())
 		tableSizes = append(tableSizes, float64(nodes[index].Statistics().TableSiteCount))
 		connectionCounts = append(connectionCounts, float64(nodes[index].ConnectionCount()))
 	}
@@ -140,7 +141,8 @@ func reportLookups(b *testing.B, cluster *overlaytest.Cluster, phase string, ori
 	var longestBypass time.Duration
 	for _, result := range runLookups(cluster, origins, lookupCount, *phaseFlag) {
 		if result.err == nil {
-			hopCounts, stretches = append(hopCounts, float64(result.hopCount)), append(stretches, result.stretch)
+			hopCounts = append(hopCounts, float64(result.hopCount))
+			stretches = append(stretches, result.stretch)
 			if !result.isCorrect {
 				misroutedCount++
 				longestBypass = max(longestBypass, result.startedAt-cluster.Sites[result.expectedSite][0].ReturnedAt)

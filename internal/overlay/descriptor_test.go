@@ -13,7 +13,9 @@ import (
 func TestHostPeerSkipsDrainingAndFullNodes(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 5, 2, overlay.Config{})
-	first, second, observer := cluster.Sites[4][0], cluster.Sites[4][1], cluster.Sites[0][0]
+	first := cluster.Sites[4][0]
+	second := cluster.Sites[4][1]
+	observer := cluster.Sites[0][0]
 	site := observer.FindSite(first.Self.Site)
 	changeCount := observer.TopologyChangeCount
 

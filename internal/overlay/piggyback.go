@@ -55,7 +55,9 @@ func (o *Overlay) buildAnnouncement(state *peerState) *wire.Announcement {
 	if state.sentDigest != o.local.digest {
 		announcement.NodeList = o.local.nodeList
 	}
-	state.sentDigest, state.sentVersion, state.sentAt = o.local.digest, o.announcer.version, o.env.Clock.Now()
+	state.sentDigest = o.local.digest
+	state.sentVersion = o.announcer.version
+	state.sentAt = o.env.Clock.Now()
 	return announcement
 }
 

@@ -24,7 +24,8 @@ func computeRingDistance(a, b uint64) uint64 { return min(a-b, b-a) }
 // isCloser reports whether a is strictly closer to position than b. The order is total and the same
 // on every node, so a route that follows it cannot loop.
 func isCloser(a, b *Site, position uint64) bool {
-	distanceA, distanceB := computeRingDistance(a.ringID, position), computeRingDistance(b.ringID, position)
+	distanceA := computeRingDistance(a.ringID, position)
+	distanceB := computeRingDistance(b.ringID, position)
 	return distanceA < distanceB || distanceA == distanceB && a.name < b.name
 }
 

@@ -26,7 +26,8 @@ func (t *tracker) moveToCentroid() {
 		}
 		e.newEditCount = 0
 	}
-	if t.editCount = 0; len(entries) == 0 {
+	t.editCount = 0
+	if len(entries) == 0 {
 		return
 	}
 	if candidates := p.rankCandidates(entries, ""); len(candidates) > 0 &&

@@ -52,7 +52,8 @@ func startSeededCluster(t *testing.T, policy placement.Config, seed uint64) *clu
 		config.Overlay.Seeds = []string{getSiteName(west)}
 		config.Observer.OnOwnership = func(key string, _ *wire.Record, cause, _ string) {
 			if !location.IsShardKey(key) {
-				if c.owner = site; cause == fabric.CauseMove {
+				c.owner = site
+				if cause == fabric.CauseMove {
 					c.moveCount++
 					c.moveCounts[site]++
 					t.Logf("moved to site %d at %v", site, c.Now())

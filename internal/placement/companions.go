@@ -70,7 +70,8 @@ func (t *tracker) reviewCompanions() {
 	}
 	gain := cost - p.scoreCompanions(best)
 	// A move of the owner, which is being paid for, would choose other companions again.
-	if t.replicaSaving += gain * time.Duration(editCount); t.replicaSaving >= t.ownerSaving+t.computeMovePrice(p.overlay.LocalSite()) {
+	t.replicaSaving += gain * time.Duration(editCount)
+	if t.replicaSaving >= t.ownerSaving+t.computeMovePrice(p.overlay.LocalSite()) {
 		t.runPlan(migration.Plan{Voters: append([]*wire.Node{p.env.Self}, best...)}, gain)
 	}
 }

@@ -111,7 +111,9 @@ func (d *demand) setEditorCount(e *entry, count int, now time.Duration) {
 		e.travelledCount = max(0, e.travelledCount-(e.editorCount-count))
 		e.reconnectDeadline, e.requestCount = now+reconnectPeriod, 0
 	}
-	e.editorCount, e.credit, d.changedAt = count, activity{credit, d.typingTime}, now
+	e.editorCount = count
+	e.credit = activity{credit, d.typingTime}
+	d.changedAt = now
 }
 
 // recordEdits reports whether the edits have changed which sites have editors.
@@ -132,7 +134,8 @@ func (d *demand) recordEdits(site, clientID string, editCount int, now time.Dura
 		return false
 	}
 	gap := now - e.requestedAt
-	if e.requestCount++; e.requestCount > 1 {
+	e.requestCount++
+	if e.requestCount > 1 {
 		e.requestGap = max(gap, e.requestGap-gap/4)
 	}
 	e.requestedAt = now

@@ -57,7 +57,8 @@ func (t *tracker) restoreHistory() {
 			e.requestCount, e.requestGap = minRequestCount, time.Duration(known.GapMilliseconds)*time.Millisecond
 			e.requestedAt = now - age - time.Duration(known.SilenceMilliseconds)*time.Millisecond
 		default:
-			e.credit, e.creditedCount = activity{float64(known.Activity), t.typingTime}, int(known.EditorCount)
+			e.credit = activity{float64(known.Activity), t.typingTime}
+			e.creditedCount = int(known.EditorCount)
 			e.reconnectDeadline = now + reconnectPeriod
 		}
 	}

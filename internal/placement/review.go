@@ -63,7 +63,8 @@ func (t *tracker) reviewPlacement() {
 		t.moveToCentroid()
 	default:
 		t.isStable = true
-		if t.reviewOwner(); p.migrator.CanMove(t.replica) {
+		t.reviewOwner()
+		if p.migrator.CanMove(t.replica) {
 			t.reviewCompanions()
 		}
 		for _, e := range t.entries {

@@ -43,7 +43,8 @@ func (p *Placer) estimateRTT(a, b *overlay.Site) (rtt time.Duration, isMeasured 
 		return p.overlay.EstimateRTT(a, b), true
 	}
 	known, isKnown := p.measurements.Get(makeSitePair(a.RingID(), b.RingID()))
-	if isMeasured = p.env.Clock.Now() < known.expiresAt; isMeasured || isKnown && known.rtt < unreachableRTT {
+	isMeasured = p.env.Clock.Now() < known.expiresAt
+	if isMeasured || isKnown && known.rtt < unreachableRTT {
 		return known.rtt, isMeasured
 	}
 	return p.overlay.EstimateRTT(a, b), false
@@ -75,7 +76,8 @@ func (t *tracker) startSurvey(entries []weightedSite, candidates []candidate) {
 		t.surveyCount++
 		surveyor.Call(newSurvey(nodes), 2*surveyTimeout, func(reply *wire.Message, _ error) {
 			p.storeSurvey(entry.Site, nodes, reply.GetSurveyResult())
-			if t.surveyCount--; t.surveyCount == 0 {
+			t.surveyCount--
+			if t.surveyCount == 0 {
 				t.scheduleReview(0)
 			}
 		})

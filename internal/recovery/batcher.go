@@ -32,7 +32,7 @@ func (b *batcher) sendQuery(peer *link.Peer, isUrgent bool, query *wire.Query, d
 	b.batches = append(b.batches, &batch{peer, isUrgent, []*wire.Query{query}, []func(*wire.Report){done}})
 }
 
-func (b *batcher) flush() bool {
+func (b *batcher) sendBatches() bool {
 	batches := b.batches
 	b.batches = nil
 	for _, batch := range batches {

@@ -32,7 +32,7 @@ func newComparisons() comparisons {
 	return comparisons{map[*link.Peer]bool{}, map[sharedReplica]bool{}}
 }
 
-func (c comparisons) includes(key string, peer *link.Peer) bool {
+func (c comparisons) includesReplica(key string, peer *link.Peer) bool {
 	return c.peers[peer] || c.replicas[sharedReplica{key, peer}]
 }
 

@@ -6,9 +6,9 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
-// reconcile asks for an owner if a replica is lost or behind, or if a move or a deletion may have
+// reconcileReplicas asks for an owner if a replica is lost or behind, or if a move or a deletion may have
 // committed. Only an owner can repair or finish that.
-func (s *survey) reconcile(answers []*answer) {
+func (s *survey) reconcileReplicas(answers []*answer) {
 	last, pending := s.engine.InspectLog(s.key, s.state)
 	replica := s.engine.Find(s.key)
 	hasLeader := replica != nil && replica.HasLiveLeader()
@@ -27,13 +27,13 @@ func (s *survey) reconcile(answers []*answer) {
 		}
 	}
 	if isSettled || len(pending) == 0 && s.isLeaderReplicating(answers) {
-		s.finish(isSettled || isTracked)
+		s.finishSurvey(isSettled || isTracked)
 		return
 	}
 	s.engine.Wake(s.key, s.state, s.newest, func(member *wire.Member) bool {
 		return slices.ContainsFunc(answers, func(a *answer) bool { return a.member.ReplicaId == member.ReplicaId && a.isLost() })
 	}, func() { s.done(isTracked) })
-	s.release()
+	s.unregisterSurvey()
 }
 
 // isLeaderReplicating reports whether the leader of the newest known term has answered, and ordinary

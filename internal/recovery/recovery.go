@@ -75,7 +75,7 @@ func (r *Recovery) RequestPass() { r.sweep.RequestPass(minRetryDelay) }
 // Prioritize surveys the replica of key now, because something waits for it.
 func (r *Recovery) Prioritize(key string) {
 	if running := r.surveys[key]; running != nil {
-		running.expedite()
+		running.markUrgent()
 		return
 	}
 	if r.demanded[key] {
@@ -91,7 +91,7 @@ func (r *Recovery) Prioritize(key string) {
 }
 
 // Flush sends the queries of this turn, and reports whether there were any.
-func (r *Recovery) Flush() bool { return r.batcher.flush() }
+func (r *Recovery) Flush() bool { return r.batcher.sendBatches() }
 
 // Resume retries the unfinished recoveries now.
 func (r *Recovery) Resume() {
@@ -112,7 +112,7 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 	var peers []*link.Peer
 	isRecovering, isVoter := r.engine.IsRecovering(state), isVoter(state)
 	for _, member := range state.Record.Configuration.Members {
-		if peer := r.links.GetPeer(member.Node); !peer.IsSelf() && (r.current.includes(key, peer) || !isVoter) {
+		if peer := r.links.GetPeer(member.Node); !peer.IsSelf() && (r.current.includesReplica(key, peer) || !isVoter) {
 			peers = append(peers, peer)
 		}
 	}

@@ -66,13 +66,13 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 		r.surveys[key] = s
 		s.last, s.pending = r.engine.InspectLog(key, state)
 	}
-	s.advance()
+	s.queryVoters()
 }
 
 func (s *survey) isFull() bool { return s.comparedPeers == nil }
 
-// advance queries the voters of the newest and the pending configurations that it has not asked yet.
-func (s *survey) advance() {
+// queryVoters queries the voters of the newest and the pending configurations that it has not asked yet.
+func (s *survey) queryVoters() {
 	var required []*answer
 	for _, configuration := range location.ListCurrentConfigurations(s.newest.Configuration, s.pending) {
 		for _, member := range configuration.Members {
@@ -86,7 +86,7 @@ func (s *survey) advance() {
 		}
 	}
 	if s.outstandingCount == 0 {
-		s.conclude(required)
+		s.evaluateAnswers(required)
 	}
 }
 
@@ -113,8 +113,8 @@ func (s *survey) requireAnswer(member *wire.Member) *answer {
 	return added
 }
 
-// expedite repeats the unanswered queries, which may be waiting in a paced batch.
-func (s *survey) expedite() {
+// markUrgent repeats the unanswered queries, which may be waiting in a paced batch.
+func (s *survey) markUrgent() {
 	if s.isUrgent {
 		return
 	}
@@ -139,7 +139,7 @@ func (s *survey) sendQuery(asked *answer) {
 		asked.report, asked.isAwaited = report, false
 		s.pending = append(s.pending, report.GetPending()...)
 		s.learnRecord(report.GetRecord(), report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_REMOVED)
-		s.advance()
+		s.queryVoters()
 	})
 }
 
@@ -156,10 +156,10 @@ func (s *survey) learnRecord(record *wire.Record, isFinal bool) {
 	}
 }
 
-func (s *survey) conclude(answers []*answer) {
+func (s *survey) evaluateAnswers(answers []*answer) {
 	state := s.engine.FindState(s.key)
 	if state.GetReplicaId() != s.state.ReplicaId {
-		s.finish(true)
+		s.finishSurvey(true)
 		return
 	}
 	s.state = state
@@ -173,7 +173,7 @@ func (s *survey) conclude(answers []*answer) {
 	})
 	if s.isFull() {
 		if len(answered) < len(answers) {
-			s.finish(false)
+			s.finishSurvey(false)
 			return
 		}
 		if !s.confirmLosses(answers) {
@@ -193,7 +193,7 @@ func (s *survey) conclude(answers []*answer) {
 		})
 		return
 	}
-	s.reconcile(answered)
+	s.reconcileReplicas(answered)
 }
 
 // confirmLosses reports whether every "lost" answer counts. If not, it reads the home shard, which
@@ -211,13 +211,13 @@ func (s *survey) confirmLosses(answers []*answer) bool {
 	s.outstandingCount++
 	s.handler.ReadHomeShard(s.key, func(record *wire.Record, failure *wire.Error) {
 		if failure != nil {
-			s.finish(false)
+			s.finishSurvey(false)
 			return
 		}
 		s.outstandingCount--
 		s.confirmedLostCount = lostCount
 		s.learnRecord(record, true)
-		s.advance()
+		s.queryVoters()
 	})
 	return false
 }
@@ -261,12 +261,12 @@ func (s *survey) completeRecovery(answers []*answer) {
 	s.engine.CompleteRecovery(s.key, s.state, term, minimum)
 }
 
-func (s *survey) finish(isSettled bool) {
-	s.release()
+func (s *survey) finishSurvey(isSettled bool) {
+	s.unregisterSurvey()
 	s.done(isSettled)
 }
 
-func (s *survey) release() {
+func (s *survey) unregisterSurvey() {
 	if s.isFull() {
 		delete(s.surveys, s.key)
 	}

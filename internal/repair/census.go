@@ -75,7 +75,9 @@ func (r *Repairer) assessMember(key string, member *wire.Member) memberHealth {
 // VisitReplica implements replication.SweepHandler.
 func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	defer done()
-	r, configuration, voters := c.repairer, state.Record.Configuration, location.RankMembers(state.Record)
+	r := c.repairer
+	configuration := state.Record.Configuration
+	voters := location.RankMembers(state.Record)
 	isServing := func(member *wire.Member, minimum memberHealth) bool {
 		if member.ReplicaId == state.ReplicaId {
 			return !r.Engine.IsRecovering(state)

@@ -71,7 +71,8 @@ type Repairer struct {
 // New returns a repairer, which soon reviews every stored replica.
 func New(dependencies Dependencies) *Repairer {
 	r := &Repairer{Dependencies: dependencies, isQueued: map[*replication.Replica]bool{}}
-	r.reviewTimer, r.queueTimer = r.Env.Clock.NewTimer(r.reviewOwned), r.Env.Clock.NewTimer(r.startQueued)
+	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
+	r.queueTimer = r.Env.Clock.NewTimer(r.startQueued)
 	r.closed = closedSweep{repairer: r}
 	r.closed.sweep = r.Engine.NewSweep(maxRepairCount, &r.closed)
 	r.census = censusSweep{repairer: r}

@@ -67,7 +67,8 @@ func (k *shardKeeper) reviewShard(replica *replication.Replica) {
 // moveToSuccessors reports whether the shard is at successors. If not, it starts a move when it can.
 func (k *shardKeeper) moveToSuccessors(replica *replication.Replica, successors []*overlay.Site) bool {
 	r := k.repairer
-	members, expected := replica.Configuration().Members, r.Placer.ChooseShardNodes(replica.Key(), successors)
+	members := replica.Configuration().Members
+	expected := r.Placer.ChooseShardNodes(replica.Key(), successors)
 	findExpected := func(node *wire.Node) int {
 		return slices.IndexFunc(expected, func(candidate *wire.Node) bool { return candidate.Name == node.Name })
 	}

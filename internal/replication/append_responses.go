@@ -39,21 +39,22 @@ func (e *Engine) syncResponses() {
 	e.syncingCount += count
 	e.env.Disk.AfterSync(func() {
 		for _, response := range e.responses[:count] {
-			response.deliver()
+			response.deliverResponse()
 		}
 		e.responses = slices.Delete(e.responses, 0, count)
 		e.syncingCount -= count
 	})
 }
 
-func (a *appendResponse) deliver() {
+func (a *appendResponse) deliverResponse() {
 	r := a.replica
 	if a.to != r.ID() {
 		message := newOutgoingMessage(raftpb.MsgAppResp, a.term)
-		message.Index, message.Reject, message.LogTerm, message.RejectHint = a.index, a.isRejection, a.hint.Term, a.hint.Index
+		message.Index, message.Reject = a.index, a.isRejection
+		message.LogTerm, message.RejectHint = a.hint.Term, a.hint.Index
 		r.sendRaftMessage(r.findContact(a.to), message)
 	} else if r.leadership != nil && r.state.Term == a.term {
 		r.handleAcknowledgement(r.findContact(a.to), a.index)
-		r.processReady()
+		r.applyPendingChanges()
 	}
 }

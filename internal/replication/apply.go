@@ -15,8 +15,8 @@ const (
 	checkpointBytes      = 1 << 20
 )
 
-// processReady applies the committed entries and then runs the callbacks that are due.
-func (r *Replica) processReady() {
+// applyPendingChanges applies the committed entries and then runs the callbacks that are due.
+func (r *Replica) applyPendingChanges() {
 	if r.isProcessing {
 		return
 	}
@@ -38,14 +38,15 @@ func (r *Replica) saveVote(term, vote uint64) {
 		r.election.leaderID = 0
 	}
 	mustSave := term != r.state.Term || vote != r.state.Vote
-	if r.state.Term, r.state.Vote = term, vote; mustSave {
+	r.state.Term, r.state.Vote = term, vote
+	if mustSave {
 		r.saveState()
 	}
 }
 
 // writeEntries writes entries to the log, and the metadata only if a load needs it to read them.
 func (r *Replica) writeEntries(entries []*wire.Entry) {
-	r.log.append(entries, r.engine.encodeBuffer[:])
+	r.log.appendEntries(entries, r.engine.encodeBuffer[:])
 	// A log with two configurations must be stored with the first one committed.
 	if !r.state.HasTail || slices.ContainsFunc(entries, (*wire.Entry).GetIsConfiguration) {
 		r.state.HasTail = true
@@ -112,13 +113,13 @@ func (r *Replica) setRecord(record *wire.Record) {
 	r.state.Record = record
 }
 
-// resetRaft makes the replica a follower, and applies what state says is committed.
-func (r *Replica) resetRaft() {
+// stepDown makes the replica a follower, and applies what state says is committed.
+func (r *Replica) stepDown() {
 	if r.isProcessing {
-		panic(fmt.Sprintf("replica %q: resetRaft during processReady", r.key))
+		panic(fmt.Sprintf("replica %q: stepDown during applyPendingChanges", r.key))
 	}
 	r.becomeFollower()
-	r.processReady()
+	r.applyPendingChanges()
 }
 
 // becomeFollower ends the replica's campaign or leadership, if it has one.

@@ -19,11 +19,13 @@ func (r *Replica) requestVotes(role raft.StateType, requestType raftpb.MessageTy
 		return
 	}
 	term := r.state.Term + 1
-	if r.role = role; role == raft.StateCandidate {
+	r.role = role
+	if role == raft.StateCandidate {
 		r.saveVote(term, r.ID())
 	}
 	for _, voter := range r.contacts {
-		if voter.vote = quorum.VotePending; voter.isVoter && voter.replicaID != r.ID() {
+		voter.vote = quorum.VotePending
+		if voter.isVoter && voter.replicaID != r.ID() {
 			request := newOutgoingMessage(requestType, term)
 			request.LogTerm, request.Index = r.log.last.Term, r.log.last.Index
 			r.sendElectionMessage(voter.replicaID, request)
@@ -51,10 +53,12 @@ func (r *Replica) answerVoteRequest(request *wire.RaftMessage) {
 		if request.Term < r.state.Term {
 			return
 		}
-		if response.Type = int32(raftpb.MsgVoteResp); !response.Reject {
+		response.Type = int32(raftpb.MsgVoteResp)
+		if !response.Reject {
 			vote = request.From
 		}
-		if r.saveVote(request.Term, vote); isNewTerm {
+		r.saveVote(request.Term, vote)
+		if isNewTerm {
 			r.becomeFollower()
 		}
 	} else if response.Reject {
@@ -64,7 +68,9 @@ func (r *Replica) answerVoteRequest(request *wire.RaftMessage) {
 }
 
 func (r *Replica) handleVoteResponse(response *wire.RaftMessage) {
-	voter, role, vote := r.findContact(response.From), raft.StateCandidate, quorum.VoteWon
+	voter := r.findContact(response.From)
+	role := raft.StateCandidate
+	vote := quorum.VoteWon
 	if raftpb.MessageType(response.Type) == raftpb.MsgPreVoteResp {
 		role = raft.StatePreCandidate
 	}
@@ -99,6 +105,8 @@ func (r *Replica) countVote(voter *contact, vote quorum.VoteResult) {
 }
 
 func (r *Replica) sendElectionMessage(recipientID uint64, message *outgoingMessage) {
-	message.CommitTerm, message.Commit, message.Urgent = r.Configuration().Term, r.Configuration().Index, true
+	message.CommitTerm = r.Configuration().Term
+	message.Commit = r.Configuration().Index
+	message.Urgent = true
 	r.sendRaftMessage(r.findContact(recipientID), message)
 }

@@ -80,7 +80,7 @@ func (r *Replica) applyConfiguration(entry *wire.Entry) {
 	}
 	leadership.storedAtMask = 0
 	r.election.isDemoted = !r.isVoter()
-	r.noteChange()
+	r.markChanged()
 	for _, member := range previous.Members {
 		if location.IsRemoved(record.Configuration, member.ReplicaId) {
 			r.engine.announceRemoval(r.key, record, member)

@@ -51,7 +51,7 @@ func (r *Replica) findContact(replicaID uint64) *contact {
 
 // updateContacts matches contacts to the applied configuration.
 func (r *Replica) updateContacts() {
-	r.configuredAt = r.engine.now()
+	r.configuredAt = r.engine.getTime()
 	configuration := r.Configuration()
 	contacts := make([]*contact, 0, inlineContactCount)
 	for index, member := range configuration.Members {

@@ -63,7 +63,7 @@ func (r *Replica) seekOwner() {
 }
 
 func (r *Replica) continueAttempt() {
-	r.lastUsedAt = r.engine.now()
+	r.lastUsedAt = r.engine.getTime()
 	switch {
 	case r.IsRecovering():
 		r.extendAttempt(leaderCheckMargin)
@@ -79,7 +79,7 @@ func (r *Replica) continueAttempt() {
 		r.engine.handler.HandleRecoveryDemand(r.key)
 	case !r.isVoter():
 		// Any one member may believe that it is no voter either, and wake this replica in turn.
-		if now := r.engine.now(); now >= r.election.nextWakeAt {
+		if now := r.engine.getTime(); now >= r.election.nextWakeAt {
 			r.election.nextWakeAt = now + wakeInterval + 2*r.getMaxRTT()
 			r.broadcastSignal(wire.SignalKind_SIGNAL_KIND_WAKE)
 		}
@@ -93,18 +93,19 @@ func (r *Replica) continueAttempt() {
 		r.sendSignal(r.findContact(r.election.awaitedID), wire.SignalKind_SIGNAL_KIND_WAKE)
 		r.probeAwaited()
 	default:
-		r.campaign()
+		r.startCampaign()
 	}
 }
 
 // mayBeHandingOver reports whether the group moves between two other, healthy replicas. It then has no
 // leader because the owner has stepped down for the target, and a campaign would race the target's.
 func (r *Replica) mayBeHandingOver() bool {
-	owner, target := r.findContact(r.state.Record.OwnerId), r.findContact(r.Configuration().TargetOwnerId)
+	owner := r.findContact(r.state.Record.OwnerId)
+	target := r.findContact(r.Configuration().TargetOwnerId)
 	return owner != nil && target != nil && owner != target && owner.canSucceed() && target.canSucceed()
 }
 
-func (r *Replica) campaign() {
+func (r *Replica) startCampaign() {
 	r.extendAttempt(attemptMargin)
 	// The last owner skips the pre-vote. Any later leader already has the next term or a higher
 	// one, so this cannot depose it. A voter that recovered later would find its vote in that term spent (I8).
@@ -121,7 +122,7 @@ func (r *Replica) campaign() {
 func (r *Replica) campaignWithoutPreVote() {
 	r.extendAttempt(attemptMargin)
 	if r.role != raft.StateFollower {
-		r.resetRaft()
+		r.stepDown()
 	}
 	r.startVote()
 }
@@ -137,8 +138,8 @@ func (r *Replica) extendAttempt(margin time.Duration) {
 	r.election.awaitedID = 0
 }
 
-// yield keeps the replica from campaigning while candidateID does.
-func (r *Replica) yield(candidateID uint64) {
+// deferCampaign keeps the replica from campaigning while candidateID does.
+func (r *Replica) deferCampaign(candidateID uint64) {
 	if r.election.awaitedID == 0 {
 		r.extendAttempt(attemptMargin)
 	}

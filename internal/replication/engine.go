@@ -104,7 +104,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 		env: env, links: links, handler: handler,
 		replicas: map[string]*Replica{}, sharedCounts: link.WatchCounts{}, spareQueues: map[*link.Peer]*spareQueue{},
 	}
-	engine.retransmitTimer = env.Clock.NewTimer(engine.retransmit)
+	engine.retransmitTimer = env.Clock.NewTimer(engine.retryStalledMembers)
 	engine.tails, _ = simplelru.NewLRU[uint64, tailSummary](tailCacheSize, nil) // The size is positive.
 	engine.states = newStateCache(env.Clock)
 	engine.linkEvents = env.Clock.NewPacer(linkStepsPerMillisecond)
@@ -152,7 +152,7 @@ func (e *Engine) Flush() bool {
 		return false
 	}
 	for index := 0; index < len(e.flushQueue); index++ {
-		e.flushQueue[index].flush()
+		e.flushQueue[index].flushBatches()
 	}
 	clear(e.flushQueue)
 	e.flushQueue = e.flushQueue[:0]
@@ -165,7 +165,7 @@ func (e *Engine) Stop() {
 	e.HandleHealthChange(e.links.Self())
 }
 
-func (e *Engine) now() time.Duration { return e.env.Clock.Now() }
+func (e *Engine) getTime() time.Duration { return e.env.Clock.Now() }
 
 // IsStopping reports whether Stop has been called.
 func (e *Engine) IsStopping() bool { return e.isStopping }

@@ -39,7 +39,8 @@ func (e *Export) ReadPairs(maxBytes int) (pairs []*wire.KeyValue, isLast bool) {
 	for len(e.ranges) > 0 && maxBytes > 0 {
 		e.snapshot.Scan(e.ranges[0][0], e.ranges[0][1], func(key, value []byte) bool {
 			pairs = append(pairs, &wire.KeyValue{Key: bytes.Clone(key[storagePrefixLength:]), Value: bytes.Clone(value)})
-			if maxBytes -= len(key) + len(value); maxBytes <= 0 {
+			maxBytes -= len(key) + len(value)
+			if maxBytes <= 0 {
 				e.ranges[0][0] = append(bytes.Clone(key), 0)
 			}
 			return maxBytes > 0
@@ -60,6 +61,6 @@ func (r *Replica) EndTransfer(replicaID uint64) {
 	if contact := r.findContact(replicaID); r.IsLeader() && contact != nil && contact.needsState {
 		contact.needsState = false
 		contact.probeAfterTransfer()
-		r.monitor()
+		r.monitorProgress()
 	}
 }

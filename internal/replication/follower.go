@@ -22,7 +22,7 @@ func (r *Replica) handleLeaderMessage(leader *contact, message *wire.RaftMessage
 		r.handleHeartbeat(leader, message)
 	}
 	r.becomeFollower()
-	r.processReady()
+	r.applyPendingChanges()
 	if r.isLoaded() && message.Term == r.state.Term && r.election.leaderID != message.From {
 		r.election.leaderID = message.From
 		r.reportProgress(nil)

@@ -20,12 +20,12 @@ const (
 // Raft's own transfer first waits a round trip for the successor's last acknowledgement. The link
 // keeps the offer behind the last append instead, and the successor commits what is in flight.
 func (r *Replica) HandOver(successorID uint64) {
-	r.resetRaft()
+	r.stepDown()
 	r.offerOwnership(successorID)
 }
 
 func (r *Replica) offerOwnership(successorID uint64) {
-	r.yield(successorID)
+	r.deferCampaign(successorID)
 	r.sendElectionMessage(successorID, newOutgoingMessage(raftpb.MsgTimeoutNow, r.state.Term))
 }
 
@@ -58,7 +58,7 @@ func (r *Replica) handleHealthChange(changed *contact) {
 		} else if !changed.peer.IsSelf() {
 			r.sendHeartbeatTo(changed)
 		}
-		r.noteChange()
+		r.markChanged()
 	case !changed.isReachable():
 		if changed.replicaID == r.election.leaderID {
 			r.forgetLeader()
@@ -79,7 +79,7 @@ func (r *Replica) checkQuorum() {
 		}
 		r.engine.env.Clock.AfterFunc(gracePeriod, func() {
 			if r.leadership == leadership && !r.hasQuorum((*contact).isReachable) {
-				r.resetRaft()
+				r.stepDown()
 			}
 		})
 	}

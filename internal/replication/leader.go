@@ -19,7 +19,7 @@ func (r *Replica) appendEntry(entry *wire.Entry) {
 	entry.Term, entry.Index = r.state.Term, r.log.last.Index+1
 	r.writeEntries([]*wire.Entry{entry})
 	r.respondAfterSync(appendResponse{to: r.ID(), index: entry.Index})
-	r.monitor()
+	r.monitorProgress()
 	r.broadcastAppend(false)
 }
 
@@ -50,7 +50,7 @@ func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 		if progress.RecentActive {
 			progress.BecomeSnapshot(r.log.applied.Index)
 			recipient.needsState = true
-			r.noteChange()
+			r.markChanged()
 		}
 		return false
 	}
@@ -59,7 +59,9 @@ func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 		return false
 	}
 	message := newOutgoingMessage(raftpb.MsgApp, r.state.Term)
-	message.Index, message.LogTerm, message.Commit = progress.Next-1, r.log.getTerm(progress.Next-1), r.state.Commit
+	message.Index = progress.Next - 1
+	message.LogTerm = r.log.getTerm(progress.Next - 1)
+	message.Commit = r.state.Commit
 	var sizeBytes uint64
 	if hasEntries {
 		message.Entries, sizeBytes = r.log.readEntries(message.Entries, progress.Next, r.log.last.Index+1, maxMessageBytes)
@@ -91,10 +93,10 @@ func (r *Replica) handleFollowerMessage(sender *contact, message *wire.RaftMessa
 			r.handleAcknowledgement(sender, message.Index)
 		}
 		if r.isMoving {
-			r.noteChange()
+			r.markChanged()
 		}
 	}
-	r.processReady()
+	r.applyPendingChanges()
 }
 
 // handleRejection probes for the last entry that the sender's log shares with the leader's.

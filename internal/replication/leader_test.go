@@ -62,7 +62,8 @@ func TestJointConfigurationNeedsAMajorityOfEachHalf(t *testing.T) {
 func TestRetiredMemberReceivesNoAppendOrHeartbeat(t *testing.T) {
 	f := newOwnerFixture(t)
 	f.ProposeConfiguration(func(next *wire.Configuration) {
-		next.Members, next.NextReplicaId = append(next.Members, newMember(4, wire.Role_ROLE_RETIRED)), 5
+		next.Members = append(next.Members, newMember(4, wire.Role_ROLE_RETIRED))
+		next.NextReplicaId = 5
 	}, nil)
 	f.syncDisk()
 	f.receiveAcknowledgement(2, f.log.last.Index)

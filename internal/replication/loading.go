@@ -22,7 +22,7 @@ const (
 func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	replica := &Replica{
 		engine: e, key: key, state: state, log: openLog(e.env.Disk, state),
-		loadedIndex: len(e.loaded), lastUsedAt: e.now(),
+		loadedIndex: len(e.loaded), lastUsedAt: e.getTime(),
 	}
 	e.states.Remove(key)
 	e.tails.Remove(state.StorageId)
@@ -34,7 +34,7 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	}
 	replica.log.unapplied = append(replica.inlineEntries[:0], replica.log.unapplied...)
 	replica.updateContacts()
-	replica.processReady()
+	replica.applyPendingChanges()
 	return replica
 }
 
@@ -44,11 +44,11 @@ func (r *Replica) Pin() { r.pinCount++ }
 // Unpin undoes one Pin.
 func (r *Replica) Unpin() {
 	r.pinCount--
-	r.lastUsedAt = r.engine.now()
+	r.lastUsedAt = r.engine.getTime()
 }
 
 // MarkServed notes that the replica has served a request, which delays its unloading.
-func (r *Replica) MarkServed() { r.lastUsedAt, r.hasServed = r.engine.now(), true }
+func (r *Replica) MarkServed() { r.lastUsedAt, r.hasServed = r.engine.getTime(), true }
 
 // IsOpen reports whether clients use the group.
 func (r *Replica) IsOpen() bool { return r.pinCount > 0 || r.hasServed }
@@ -58,12 +58,13 @@ func (e *Engine) unloadIdleReplicas() {
 		e.unloadCursor = len(e.loaded)
 	}
 	for budget := maxIdleChecksPerTurn; budget > 0; budget-- {
-		if e.unloadCursor = min(e.unloadCursor, len(e.loaded)); e.unloadCursor == 0 {
+		e.unloadCursor = min(e.unloadCursor, len(e.loaded))
+		if e.unloadCursor == 0 {
 			break
 		}
 		e.unloadCursor--
 		if replica := e.loaded[e.unloadCursor]; replica.isIdle() {
-			replica.close()
+			replica.closeIdle()
 			budget -= idleChecksPerUnload
 		}
 	}
@@ -75,7 +76,7 @@ func (e *Engine) unloadIdleReplicas() {
 }
 
 func (r *Replica) isIdle() bool {
-	idleDuration := r.engine.now() - r.lastUsedAt
+	idleDuration := r.engine.getTime() - r.lastUsedAt
 	switch {
 	case r.pinCount > 0 || idleDuration < minimumIdleTimeout || r.election.timer.IsPending():
 		return false
@@ -92,22 +93,22 @@ func HasOwnerDuties(state *wire.ReplicaState) bool {
 	return configuration.TargetOwnerId != 0 || configuration.Deleted || !IsPublished(state) || len(configuration.Members) == 1
 }
 
-// close unloads an idle replica. An owner first sends its commit index, so that every replica is
+// closeIdle unloads an idle replica. An owner first sends its commit index, so that every replica is
 // stored without a tail.
-func (r *Replica) close() {
+func (r *Replica) closeIdle() {
 	if r.leadership != nil {
 		r.sendHeartbeat()
 		r.broadcastSignal(wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
 	}
-	r.unload()
+	r.unloadFromMemory()
 	if r.state.HasTail {
 		r.writeCheckpoint()
 	}
 	r.engine.handler.HandleUnload(r.key, r.state)
 }
 
-// unload removes the replica from memory without writing to the store.
-func (r *Replica) unload() {
+// unloadFromMemory removes the replica from memory without writing to the store.
+func (r *Replica) unloadFromMemory() {
 	r.stopLeading()
 	engine := r.engine
 	lastIndex := len(engine.loaded) - 1

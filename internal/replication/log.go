@@ -45,8 +45,8 @@ func openLog(store host.Store, state *wire.ReplicaState) replicaLog {
 	return log
 }
 
-// append writes entries and discards any others from the first one's index on. It encodes them in buffer if they fit.
-func (l *replicaLog) append(entries []*wire.Entry, buffer []byte) {
+// appendEntries writes entries and discards any others from the first one's index on. It encodes them in buffer if they fit.
+func (l *replicaLog) appendEntries(entries []*wire.Entry, buffer []byte) {
 	lastEntry := entries[len(entries)-1]
 	for index := lastEntry.Index + 1; index <= l.last.Index; index++ {
 		l.store.Delete(l.id.makeEntryKey(index))
@@ -57,7 +57,8 @@ func (l *replicaLog) append(entries []*wire.Entry, buffer []byte) {
 		l.store.Set(key, pair[len(key):])
 	}
 	previous := l.unapplied
-	if l.unapplied = append(previous[:entries[0].Index-l.applied.Index-1], entries...); len(l.unapplied) > cap(previous) {
+	l.unapplied = append(previous[:entries[0].Index-l.applied.Index-1], entries...)
+	if len(l.unapplied) > cap(previous) {
 		clear(previous) // An inline array would keep its entries alive.
 	}
 	l.last = Position{lastEntry.Term, lastEntry.Index}
@@ -71,8 +72,8 @@ func (l *replicaLog) takeNextUnapplied() *wire.Entry {
 	return entry
 }
 
-// truncate removes the applied entries up to index.
-func (l *replicaLog) truncate(index uint64) {
+// truncatePrefix removes the applied entries up to index.
+func (l *replicaLog) truncatePrefix(index uint64) {
 	position := Position{l.getTerm(index), index}
 	l.store.DeleteRange(l.id.makeEntryKey(l.truncated.Index+1), l.id.makeEntryKey(index+1))
 	l.truncated = position

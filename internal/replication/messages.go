@@ -54,7 +54,8 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		return
 	}
 	if replica == nil || replica.groupID != message.GroupId || replica.ID() != message.To || replica.findContact(message.From) == nil {
-		if replica = e.findRecipient(from, key, message); replica == nil {
+		replica = e.findRecipient(from, key, message)
+		if replica == nil {
 			return
 		}
 	}
@@ -68,7 +69,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		return
 	}
 	if !isResponse {
-		replica.lastUsedAt = e.now()
+		replica.lastUsedAt = e.getTime()
 	}
 	replica.handleRaftMessage(message)
 }
@@ -96,7 +97,9 @@ type outgoingMessage struct {
 
 func newOutgoingMessage(messageType raftpb.MessageType, term uint64) *outgoingMessage {
 	message := &outgoingMessage{}
-	message.Type, message.Term, message.Entries = int32(messageType), term, message.firstEntry[:0]
+	message.Type = int32(messageType)
+	message.Term = term
+	message.Entries = message.firstEntry[:0]
 	message.envelope.Body, message.body.Raft = &message.body, &message.RaftMessage
 	return message
 }
@@ -107,7 +110,8 @@ func (r *Replica) sendRaftMessage(recipient *contact, message *outgoingMessage) 
 	if recipient == nil || !isResponse && (recipient.needsState || !recipient.isReachable()) {
 		return
 	}
-	message.envelope.Key, message.GroupId, message.From, message.To = r.key, r.groupID, r.ID(), recipient.replicaID
+	message.envelope.Key, message.GroupId = r.key, r.groupID
+	message.From, message.To = r.ID(), recipient.replicaID
 	message.Urgent = message.Urgent || r.isWaitingFor(recipient)
 	if r.isSpareAppend(&message.RaftMessage, recipient) {
 		r.delayAppend(recipient, &message.envelope)

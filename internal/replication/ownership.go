@@ -66,15 +66,15 @@ func (r *Replica) ScheduleFlush() {
 	}
 }
 
-// noteChange asks for Handler.HandleOwnerChange at the end of the turn.
-func (r *Replica) noteChange() {
+// markChanged asks for Handler.HandleOwnerChange at the end of the turn.
+func (r *Replica) markChanged() {
 	if r.leadership != nil {
 		r.leadership.hasChanged = true
 		r.ScheduleFlush()
 	}
 }
 
-func (r *Replica) flush() {
+func (r *Replica) flushBatches() {
 	r.isFlushDue = false
 	if !r.IsOwner() {
 		if r.IsLeader() {
@@ -115,8 +115,8 @@ func (r *Replica) startOwnership(previous *wire.Record) {
 	leadership := r.leadership
 	leadership.isOwner = true
 	r.engine.statistics.OwnedGroups++
-	r.lastUsedAt = r.engine.now()
-	r.noteChange()
+	r.lastUsedAt = r.engine.getTime()
+	r.markChanged()
 	r.engine.handler.HandleOwnershipStart(r, previous)
 
 	earlyWaiters := r.election.waiters[:leadership.earlyWaiterCount]
@@ -134,9 +134,11 @@ func (r *Replica) stopLeading() {
 		return
 	}
 	r.leadership, r.election.leaderID = nil, 0
-	r.lastUsedAt = r.engine.now()
+	r.lastUsedAt = r.engine.getTime()
 	for _, contact := range r.contacts {
-		contact.progress, contact.needsState, contact.isDraining = nil, false, false
+		contact.progress = nil
+		contact.needsState = false
+		contact.isDraining = false
 		if contact.isLost() {
 			r.engine.handler.HandleUnrepairedLoss(contact.peer)
 		}
@@ -157,12 +159,13 @@ func (r *Replica) stopLeading() {
 
 // updateStoredAt finds the voters that have synced the log up to the committed index.
 func (r *Replica) updateStoredAt(index uint64) {
-	isLate := r.leadership.commitDeadline != 0 && r.engine.now() > r.leadership.commitDeadline
+	isLate := r.leadership.commitDeadline != 0 && r.engine.getTime() > r.leadership.commitDeadline
 	r.leadership.commitDeadline = 0
 	var mask uint64
 	for memberIndex, contact := range r.contacts {
 		isStored := contact.isVoter && contact.progress.Match >= index
-		if contact.isPrompt = isStored && !isLate; isStored {
+		contact.isPrompt = isStored && !isLate
+		if isStored {
 			mask |= 1 << memberIndex
 		}
 	}

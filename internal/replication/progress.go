@@ -110,7 +110,7 @@ func (r *Replica) sendHeartbeatTo(recipient *contact) {
 	if r.leadership == nil || !r.replicatesTo(recipient) {
 		return
 	}
-	r.monitor()
+	r.monitorProgress()
 	heartbeat := newOutgoingMessage(raftpb.MsgHeartbeat, r.state.Term)
 	heartbeat.Commit = min(recipient.progress.Match, r.state.Commit)
 	heartbeat.Index = r.leadership.completedReadCount + uint64(len(r.leadership.sentReads))
@@ -120,14 +120,15 @@ func (r *Replica) sendHeartbeatTo(recipient *contact) {
 
 func (r *Replica) handleHeartbeatResponse(sender *contact, readCount uint64) {
 	progress := sender.progress
-	progress.MsgAppFlowPaused, progress.confirmedReadCount = false, max(progress.confirmedReadCount, readCount)
+	progress.MsgAppFlowPaused = false
+	progress.confirmedReadCount = max(progress.confirmedReadCount, readCount)
 	if progress.Match < r.log.last.Index || progress.State == tracker.StateProbe {
 		r.sendAppend(sender, true)
 	}
 }
 
-// monitor checks the leader's progress periodically until it waits for no reachable member.
-func (r *Replica) monitor() {
+// monitorProgress checks the leader's progress periodically until it waits for no reachable member.
+func (r *Replica) monitorProgress() {
 	if !r.isMonitored {
 		r.isMonitored = true
 		r.engine.monitored = append(r.engine.monitored, r)
@@ -135,7 +136,7 @@ func (r *Replica) monitor() {
 	}
 }
 
-func (e *Engine) retransmit() {
+func (e *Engine) retryStalledMembers() {
 	monitored := e.monitored
 	e.monitored = nil
 	for _, replica := range monitored {
@@ -168,7 +169,7 @@ func (r *Replica) checkProgress() (isWaiting bool) {
 // retryIfStalled backs off while no commit needs member: a node that recovers or is short of CPU
 // stalls thousands of groups at once.
 func (r *Replica) retryIfStalled(member *contact) {
-	progress, now := member.progress, r.engine.now()
+	progress, now := member.progress, r.engine.getTime()
 	if progress.stall.waitingSince == 0 || progress.stall.match != progress.Match {
 		progress.stall = stall{match: progress.Match, waitingSince: now}
 		return
@@ -178,7 +179,8 @@ func (r *Replica) retryIfStalled(member *contact) {
 		interval = min(interval<<progress.stall.retryCount, retransmitInterval<<maxBackoffCount)
 	}
 	if now-progress.stall.waitingSince >= interval {
-		progress.stall.waitingSince, progress.stall.retryCount = now, min(progress.stall.retryCount+1, maxBackoffCount)
+		progress.stall.waitingSince = now
+		progress.stall.retryCount = min(progress.stall.retryCount+1, maxBackoffCount)
 		r.sendHeartbeatTo(member)
 	}
 }

@@ -29,7 +29,8 @@ func (e *Engine) announceRemoval(key string, record *wire.Record, member *wire.M
 	var attempt func()
 	attempt = func() {
 		peer.Call(newRemoval(key, record), removalRetryInterval, func(_ *wire.Message, err error) {
-			if attemptCount++; err != nil && attemptCount < removalAttemptCount {
+			attemptCount++
+			if err != nil && attemptCount < removalAttemptCount {
 				e.env.Clock.AfterFunc(removalRetryInterval, attempt)
 			}
 		})
@@ -96,7 +97,7 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 
 func (e *Engine) deleteReplica(key string, state *wire.ReplicaState) {
 	if replica := e.replicas[key]; replica != nil {
-		replica.unload()
+		replica.unloadFromMemory()
 	}
 	e.states.Remove(key)
 	e.env.Disk.Delete(disk.TableReplicaState.Key(key))

@@ -66,7 +66,7 @@ func (r *Replica) Record() *wire.Record { return r.state.Record }
 func (r *Replica) Configuration() *wire.Configuration { return r.state.Record.Configuration }
 
 // ConfigurationAge returns the time since the replica applied its configuration, or loaded it.
-func (r *Replica) ConfigurationAge() time.Duration { return r.engine.now() - r.configuredAt }
+func (r *Replica) ConfigurationAge() time.Duration { return r.engine.getTime() - r.configuredAt }
 
 // IsInService reports whether the group is not deleted and has several voters. A revived group would
 // commit in one failure domain until repair has added voters (I2).
@@ -100,7 +100,7 @@ func (r *Replica) MarkPublished(record *wire.Record) {
 	if r.IsOwner() && record.Epoch == r.state.Term {
 		r.state.PublishedIndex = max(r.state.PublishedIndex, record.Configuration.Index)
 		r.saveState()
-		r.noteChange()
+		r.markChanged()
 	}
 }
 
@@ -135,7 +135,7 @@ func (r *Replica) LimitReplay(entryCount uint64) {
 // TruncateLog removes the applied entries up to index.
 func (r *Replica) TruncateLog(index uint64) {
 	if index > r.log.truncated.Index {
-		r.log.truncate(index)
+		r.log.truncatePrefix(index)
 		r.writeCheckpoint()
 	}
 }

@@ -36,7 +36,8 @@ type deferredMessage struct {
 // handleDeferred discards a message of a superseded boot, whose successor may already have a report (I8).
 func (r *Replica) handleDeferred() {
 	deferred := r.deferred
-	if r.deferred = nil; deferred != nil && deferred.sender.BootID() == deferred.bootID {
+	r.deferred = nil
+	if deferred != nil && deferred.sender.BootID() == deferred.bootID {
 		r.engine.HandleRaftMessage(deferred.sender, r.key, deferred.message)
 	}
 }
@@ -49,7 +50,8 @@ func (e *Engine) InspectLog(key string, state *wire.ReplicaState) (Position, []*
 	tail, isCached := e.tails.Get(state.StorageId)
 	if !isCached {
 		log := openLog(e.env.Disk, state)
-		if tail = (tailSummary{log.last, log.listPendingConfigurations()}); state.HasTail {
+		tail = (tailSummary{log.last, log.listPendingConfigurations()})
+		if state.HasTail {
 			e.tails.Add(state.StorageId, tail)
 		}
 	}
@@ -88,7 +90,7 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	}
 	if replica != nil && replica.IsLeader() && asker.IsAvailable() {
 		report.Leading = true
-		replica.monitor()
+		replica.monitorProgress()
 		if member := replica.findContact(query.AskerId); member != nil && member.isMember {
 			member.progress.stall = stall{}
 		}
@@ -117,7 +119,9 @@ func (e *Engine) NeedsNewTerm(asker *link.Peer, query *wire.Query) bool {
 func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uint64, minimum Position) {
 	wasRecovering := e.IsRecovering(state)
 	if wasRecovering {
-		state.Term, state.Vote, state.RecoveredBootId = max(state.Term, term), state.ReplicaId, e.env.BootID
+		state.Term = max(state.Term, term)
+		state.Vote = state.ReplicaId
+		state.RecoveredBootId = e.env.BootID
 		e.statistics.RecoveringReplicas--
 	}
 	state.MinimumTerm, state.MinimumIndex = minimum.Term, minimum.Index
@@ -130,7 +134,7 @@ func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uin
 		if state.Term != state.Record.Epoch {
 			replica.election.leaderID = 0
 		}
-		replica.resetRaft()
+		replica.stepDown()
 		replica.handleDeferred()
 	}
 	if wasRecovering || !replica.isBehindMinimum(replica.log.last) {

@@ -15,7 +15,7 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 		r.Term() >= request.Term {
 		return nil, errors.New("the replica has changed since it was inspected")
 	}
-	r.unload()
+	r.unloadFromMemory()
 	previous, next := r.Configuration(), r.Configuration().CloneVT()
 	for _, pending := range r.log.listPendingConfigurations() {
 		next.Deleted = next.Deleted || pending.Deleted
@@ -26,14 +26,18 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 			r.StateMachine().Apply(entry)
 		}
 	}
-	next.Term, next.Index, next.NextReplicaId, next.TargetOwnerId = request.Term, r.log.last.Index, request.NextReplicaId, 0
+	next.Term = request.Term
+	next.Index = r.log.last.Index
+	next.NextReplicaId = request.NextReplicaId
+	next.TargetOwnerId = 0
 	next.Members = []*wire.Member{{ReplicaId: r.ID(), Node: e.env.Self, BootId: e.env.BootID}}
 	e.countMembers(next, 1)
 	e.countMembers(previous, -1)
 
 	state := r.state
 	state.Record = &wire.Record{Epoch: request.Term, OwnerId: r.ID(), Configuration: next}
-	state.Term, state.Vote, state.Commit, state.PublishedIndex = request.Term, r.ID(), next.Index, 0
+	state.Term, state.Vote = request.Term, r.ID()
+	state.Commit, state.PublishedIndex = next.Index, 0
 	r.recordFormerHolders(previous)
 	r.writeCheckpoint()
 	e.CompleteRecovery(key, state, request.Term, Position{})

@@ -60,7 +60,7 @@ func (r *Replica) broadcastSignal(kind wire.SignalKind) {
 func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 	if signal.Kind == wire.SignalKind_SIGNAL_KIND_DRAINING {
 		sender.isDraining = true
-		r.noteChange()
+		r.markChanged()
 	}
 	if signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE && signal.From == r.state.Record.OwnerId {
 		// The old owner has already waited for the target of its handover.
@@ -122,7 +122,7 @@ func (r *Replica) handleAbsence(absent *contact) {
 		r.handleHealthChange(absent)
 	} else if !absent.needsState && r.getProgress(absent.replicaID).Match == 0 {
 		absent.needsState = true
-		r.noteChange()
+		r.markChanged()
 	}
 }
 

@@ -40,7 +40,7 @@ type spareAppend struct {
 func (r *Replica) delayAppend(recipient *contact, message *wire.Message) {
 	e := r.engine
 	rtt, _ := recipient.peer.RTT()
-	r.leadership.commitDeadline = e.now() + rtt + lateCommitMargin
+	r.leadership.commitDeadline = e.getTime() + rtt + lateCommitMargin
 	queue := e.spareQueues[recipient.peer]
 	if queue == nil {
 		queue = &spareQueue{peer: recipient.peer, clock: e.env.Clock}
@@ -49,9 +49,9 @@ func (r *Replica) delayAppend(recipient *contact, message *wire.Message) {
 	}
 	recipient.spareQueue = queue
 	queue.timer.RunWithin(maxUncommittedDelay)
-	queue.appends = append(queue.appends, spareAppend{message, r, r.log.last.Index, e.now()})
+	queue.appends = append(queue.appends, spareAppend{message, r, r.log.last.Index, e.getTime()})
 	if len(queue.appends) == maxSpareAppendCount {
-		queue.flush()
+		queue.sendMessages()
 	}
 }
 
@@ -65,11 +65,11 @@ func (q *spareQueue) flushIfDue() {
 	if remaining := dueAt - q.clock.Now(); remaining > 0 {
 		q.timer.Reset(remaining)
 	} else {
-		q.flush()
+		q.sendMessages()
 	}
 }
 
-func (q *spareQueue) flush() {
+func (q *spareQueue) sendMessages() {
 	for _, delayed := range q.appends {
 		q.peer.SendAwaited(delayed.message)
 	}
@@ -81,7 +81,7 @@ func (q *spareQueue) flush() {
 // flushSpareAppends keeps the group's next message to the contact behind its delayed appends.
 func (c *contact) flushSpareAppends() {
 	if c.spareQueue != nil {
-		c.spareQueue.flush()
+		c.spareQueue.sendMessages()
 		c.spareQueue = nil
 	}
 }

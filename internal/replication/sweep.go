@@ -41,7 +41,8 @@ type Sweep struct {
 // NewSweep returns an idle sweep that has about concurrency unfinished visits at most.
 func (e *Engine) NewSweep(concurrency int, handler SweepHandler) *Sweep {
 	sweep := &Sweep{engine: e, handler: handler, concurrency: concurrency}
-	sweep.startTimer, sweep.stepTimer = e.env.Clock.NewTimer(sweep.startPass), e.env.Clock.NewTimer(sweep.visitSlice)
+	sweep.startTimer = e.env.Clock.NewTimer(sweep.startPass)
+	sweep.stepTimer = e.env.Clock.NewTimer(sweep.visitSlice)
 	return sweep
 }
 
@@ -50,7 +51,7 @@ func (s *Sweep) RequestPass(delay time.Duration) { s.startTimer.RunWithin(delay)
 
 // DelayNextPass keeps repeated passes to a small share of the CPU, however many replicas are stored.
 func (s *Sweep) DelayNextPass() {
-	s.earliestStartAt = s.engine.now() + time.Duration(s.engine.statistics.StoredReplicas)*passDelayPerReplica
+	s.earliestStartAt = s.engine.getTime() + time.Duration(s.engine.statistics.StoredReplicas)*passDelayPerReplica
 }
 
 // RequestUrgentPass is RequestPass that cancels DelayNextPass.
@@ -60,11 +61,12 @@ func (s *Sweep) RequestUrgentPass(delay time.Duration) {
 }
 
 func (s *Sweep) startPass() {
-	if delay := s.earliestStartAt - s.engine.now(); delay > 0 {
+	if delay := s.earliestStartAt - s.engine.getTime(); delay > 0 {
 		s.RequestPass(delay)
 		return
 	}
-	if s.isRepeatDue = s.isRunning; s.isRunning {
+	s.isRepeatDue = s.isRunning
+	if s.isRunning {
 		return
 	}
 	s.isRunning, s.isScanned, s.nextKey = true, false, ""
@@ -84,7 +86,9 @@ func (s *Sweep) visitSlice() {
 	var keys []string
 	var states []*wire.ReplicaState
 	s.engine.ScanStates(s.nextKey, func(key string, state *wire.ReplicaState) bool {
-		keys, states, s.nextKey = append(keys, key), append(states, state), key+"\x00"
+		keys = append(keys, key)
+		states = append(states, state)
+		s.nextKey = key + "\x00"
 		if s.engine.IsRecovering(state) && s.engine.Find(key) == nil {
 			s.engine.states.addState(key, state)
 		}

@@ -40,12 +40,13 @@ func (r *Replica) advanceCommit(committed Position) bool {
 		return false
 	}
 	r.state.Commit = committed.Index
-	r.resetRaft()
+	r.stepDown()
 	return true
 }
 
 func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
-	candidate, candidateLast := r.findContact(request.From), Position{request.LogTerm, request.Index}
+	candidate := r.findContact(request.From)
+	candidateLast := Position{request.LogTerm, request.Index}
 	if candidate == nil {
 		return
 	}
@@ -64,12 +65,12 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 			r.sendSignal(r.findContact(r.election.leaderID), wire.SignalKind_SIGNAL_KIND_CHECK_LEADER)
 			return
 		case isCurrent && r.role == raft.StatePreCandidate && !candidateLast.IsBefore(r.log.last):
-			if candidateLast == r.log.last && r.election.timer.IsPending() && r.outranks(request.From) {
+			if candidateLast == r.log.last && r.election.timer.IsPending() && r.outranksRival(request.From) {
 				// The rival may have missed this replica's request, for example while it recovered.
 				r.startPreVote()
 				return
 			}
-			r.resetRaft()
+			r.stepDown()
 		}
 	}
 	r.answerVoteRequest(request)
@@ -80,11 +81,11 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 		r.stopAwaiting(request.From)
 		r.seekOwner()
 	} else {
-		r.yield(request.From)
+		r.deferCampaign(request.From)
 	}
 }
 
-func (r *Replica) outranks(rivalID uint64) bool {
+func (r *Replica) outranksRival(rivalID uint64) bool {
 	ranked := location.RankMembers(r.state.Record)
 	first := slices.IndexFunc(ranked, func(member *wire.Member) bool {
 		return member.ReplicaId == rivalID || member.ReplicaId == r.ID()

@@ -28,15 +28,16 @@ type arrival struct {
 // for an election, or redirects.
 func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	request := message.GetRequest()
-	(&arrival{router: r, from: from, message: message, request: request, forwardCount: request.ForwardCount}).dispatch()
+	(&arrival{router: r, from: from, message: message, request: request, forwardCount: request.ForwardCount}).dispatchRequest()
 }
 
-func (a *arrival) dispatch() {
+func (a *arrival) dispatchRequest() {
 	router, key := a.router, a.message.Key
 	replica := router.engine.Load(key)
 	if replica == nil {
 		// A replica that stayed dormant until now may have been replaced without hearing of it.
-		if replica = router.engine.LoadGroup(key, a.request.GroupId); replica != nil {
+		replica = router.engine.LoadGroup(key, a.request.GroupId)
+		if replica != nil {
 			defer replica.Wake()
 		}
 	}
@@ -46,26 +47,26 @@ func (a *arrival) dispatch() {
 			if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
 				response.IsCutOff = a.lacksQuorum(replica)
 			}
-			a.reply(response, replica.Record())
+			a.sendResponse(response, replica.Record())
 		})
 		return
 	}
 	switch record := router.findRecord(key); {
 	case record.GetConfiguration().GetDeleted():
-		a.reply(&wire.Response{Error: NewDeletedError()}, record)
+		a.sendResponse(&wire.Response{Error: NewDeletedError()}, record)
 	case a.mayForward(replica, record):
-		a.forward(record)
+		a.forwardRequest(record)
 	case replica != nil && a.lacksQuorum(replica):
 		// A minority may still know that this replica was removed.
 		replica.AwaitOwner(func() {})
-		a.redirect(record, true)
+		a.sendRedirect(record, true)
 	case replica != nil && !a.hasWaited:
 		a.hasWaited = true
-		replica.AwaitOwner(a.dispatch)
+		replica.AwaitOwner(a.dispatchRequest)
 	case replica != nil && replica.IsRecovering():
-		a.reply(router.describeRecovery(replica), record)
+		a.sendResponse(router.describeRecovery(replica), record)
 	default:
-		a.redirect(record, replica != nil && router.links.GetPeer(location.Owner(record)).IsSuspected())
+		a.sendRedirect(record, replica != nil && router.links.GetPeer(location.Owner(record)).IsSuspected())
 	}
 }
 
@@ -74,10 +75,10 @@ func (a *arrival) lacksQuorum(replica *replication.Replica) bool {
 	return a.from.Node().Site != a.router.env.Self.Site && !replica.IsRecovering() && !replica.HasReachableQuorum()
 }
 
-func (a *arrival) redirect(record *wire.Record, isCutOff bool) {
+func (a *arrival) sendRedirect(record *wire.Record, isCutOff bool) {
 	response := replication.NewRedirect()
 	response.IsCutOff = isCutOff
-	a.reply(response, record)
+	a.sendResponse(response, record)
 }
 
 // mayForward applies I5: along a strictly newer record, or once for each version from a replica.
@@ -105,7 +106,7 @@ func (a *arrival) getFollowedVersion() location.Version {
 	return location.Version{Epoch: a.request.Epoch, ConfigurationIndex: a.request.ConfigurationIndex}
 }
 
-func (a *arrival) forward(record *wire.Record) {
+func (a *arrival) forwardRequest(record *wire.Record) {
 	router, key := a.router, a.message.Key
 	a.forwardCount++
 	a.hasForwarded = true
@@ -126,10 +127,10 @@ func (a *arrival) forward(record *wire.Record) {
 			router.learnRecord(key, response.Record)
 		} else if response == nil || response.Error.IsRetryable() {
 			// The owner has failed or has no better record, so a replica here may be elected.
-			a.dispatch()
+			a.dispatchRequest()
 			return
 		}
-		a.reply(response, location.Newest(record, response.Record))
+		a.sendResponse(response, location.Newest(record, response.Record))
 	})
 }
 
@@ -138,7 +139,7 @@ func GetEntrySite(from *link.Peer, request *wire.Request) string {
 	return cmp.Or(request.EntrySite, from.Node().Site)
 }
 
-func (a *arrival) reply(response *wire.Response, record *wire.Record) {
+func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
 	if a.isInDoubt {
 		ResolveRetry(a.request, response)
 	}

@@ -34,10 +34,12 @@ func (r *Router) searchNeighbours(key string, result *wire.LookupResult, reply f
 	handleReply := func(message *wire.Message, _ error) {
 		found := message.GetLookupResult()
 		r.learnRecord(shardKey, found.GetShardRecord())
-		if remainingCount--; remainingCount < 0 {
+		remainingCount--
+		if remainingCount < 0 {
 			return
 		}
-		result.Record, result.FromHomeShard = location.Newest(result.Record, found.GetRecord()), found.GetFromHomeShard()
+		result.Record = location.Newest(result.Record, found.GetRecord())
+		result.FromHomeShard = found.GetFromHomeShard()
 		result.ShardRecord = r.findRecord(shardKey)
 		if remainingCount == 0 || result.FromHomeShard {
 			remainingCount = 0

@@ -68,7 +68,8 @@ func (a *arrival) reducePage(response *wire.Response) *wire.Response {
 	if isShared && a.router.sentSnapshots[a.from] == sent {
 		page.Snapshot, response.RepeatsSnapshot = &wire.Snapshot{Seq: page.Snapshot.Seq}, true
 	}
-	if response = LimitBacklog(a.from, response); isShared && response.Error == nil {
+	response = LimitBacklog(a.from, response)
+	if isShared && response.Error == nil {
 		a.router.sentSnapshots[a.from] = sent
 	}
 	return response

@@ -29,7 +29,8 @@ type localAppend struct {
 
 func newLocalAppends(router *Router) *localAppends {
 	l := &localAppends{router: router}
-	l.replyTimer, l.expiryTimer = router.env.Clock.NewTimer(l.deliverResponses), router.env.Clock.NewTimer(l.expireAppends)
+	l.replyTimer = router.env.Clock.NewTimer(l.deliverResponses)
+	l.expiryTimer = router.env.Clock.NewTimer(l.expireAppends)
 	return l
 }
 

@@ -61,7 +61,7 @@ func (t *route) askSites(sites []*overlay.Site) {
 func (t *route) askPeer(peer *link.Peer, done func(*wire.LookupResult)) {
 	t.lookup.outstandingCount++
 	peer.Call(wire.NewLookupMessage(t.key, false), t.router.getLookupTimeout(), func(reply *wire.Message, _ error) {
-		if result := reply.GetLookupResult(); t.takeResult(result) {
+		if result := reply.GetLookupResult(); t.handleLookupResult(result) {
 			done(result)
 		}
 	})
@@ -69,8 +69,8 @@ func (t *route) askPeer(peer *link.Peer, done func(*wire.LookupResult)) {
 
 func (r *Router) getLookupTimeout() time.Duration { return lookupTimeout + 8*r.links.QueueingDelay() }
 
-// takeResult learns from result, which may be nil, and reports whether requests still wait.
-func (t *route) takeResult(result *wire.LookupResult) bool {
+// handleLookupResult learns from result, which may be nil, and reports whether requests still wait.
+func (t *route) handleLookupResult(result *wire.LookupResult) bool {
 	t.lookup.outstandingCount--
 	t.router.learnRecord(location.HomeShardKey(t.key), result.GetShardRecord())
 	t.router.learnRecord(t.key, result.GetRecord())
@@ -117,7 +117,7 @@ func (t *route) askShardPosition() {
 			pending.lookupHops = uint32(hopCount)
 		}
 		result := reply.GetLookupResult()
-		if !t.takeResult(result) {
+		if !t.handleLookupResult(result) {
 			return
 		}
 		if location.IsShardKey(t.key) {
@@ -140,12 +140,13 @@ func (t *route) handleHomeResult(result *wire.LookupResult) {
 func (t *route) searchWidely() {
 	router, now := t.router, t.router.env.Clock.Now()
 	t.lookup.homeFailureCount++
-	if t.record != nil && t.failureCount <= 2*immediateRetryCount || t.lookup.searchCount == 2 || router.searchPaidUntil > now ||
+	if t.record != nil && t.failureCount <= 2*immediateRetryCount || t.lookup.searchCount == 2 || router.nextSearchAt > now ||
 		router.links.QueueingDelay() > 0 {
 		return
 	}
 	sites := router.overlay.NearestSites()
-	if t.lookup.searchCount++; t.lookup.searchCount == 1 {
+	t.lookup.searchCount++
+	if t.lookup.searchCount == 1 {
 		sites = sites[:min(len(sites), nearSearchCount)]
 	} else {
 		sites = slices.DeleteFunc(router.overlay.KnownSites(), func(site *overlay.Site) bool {
@@ -153,7 +154,7 @@ func (t *route) searchWidely() {
 			return peer == nil || !peer.IsConnected() && !slices.Contains(sites, site)
 		})
 	}
-	router.searchPaidUntil = max(router.searchPaidUntil, now-searchBurst) + time.Duration(len(sites))*searchCostPerSite
+	router.nextSearchAt = max(router.nextSearchAt, now-searchBurst) + time.Duration(len(sites))*searchCostPerSite
 	t.askSites(sites)
 }
 

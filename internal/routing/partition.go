@@ -40,7 +40,7 @@ func (t *route) checkPartition() {
 	}
 	overdue, neededCount := router.listOverdueVoters(t.record)
 	if (t.failureCount > 0 || neededCount > 0) && router.links.IsIsolated() {
-		t.referClients("site %q reaches no other site")
+		t.failAsIsolated("site %q reaches no other site")
 		return
 	}
 	if neededCount <= 0 || location.IsShardKey(t.key) || router.links.QueueingDelay() > 0 {
@@ -52,11 +52,11 @@ func (t *route) checkPartition() {
 		}
 	}
 	if neededCount <= 0 && slices.ContainsFunc(overdue, (*link.Peer).IsSuspected) {
-		t.referClients("site %q cannot reach the document's replicas, but other sites can")
+		t.failAsIsolated("site %q cannot reach the document's replicas, but other sites can")
 	}
 }
 
-func (t *route) referClients(format string) {
+func (t *route) failAsIsolated(format string) {
 	t.failRequests(t.requests, wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, format, t.router.env.Self.Site))
 }
 

@@ -44,7 +44,7 @@ func (t *route) addRequest(pending *pendingRequest) {
 	t.requests = append(t.requests, pending)
 	t.expiryTimer.RunWithin(pending.deadline - t.router.env.Clock.Now())
 	if t.target != nil {
-		t.send(pending)
+		t.sendRequest(pending)
 	}
 }
 

@@ -70,7 +70,8 @@ func (c *recordCache) readEntry(position recordPosition) (key, encoded []byte, b
 }
 
 func (c *recordCache) pushEntry(key, encoded []byte) {
-	byteCount, last := protowire.SizeBytes(len(key))+protowire.SizeBytes(len(encoded)), len(c.blocks)-1
+	byteCount := protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(encoded))
+	last := len(c.blocks) - 1
 	if last < 0 || cap(c.blocks[last])-len(c.blocks[last]) < byteCount {
 		c.blocks = append(c.blocks, make([]byte, 0, max(byteCount, recordBlockBytes)))
 		last++
@@ -84,12 +85,15 @@ func (c *recordCache) popEntry() (key, encoded []byte, wasCurrent bool) {
 	key, encoded, byteCount := c.readEntry(c.oldest)
 	hash := xxhash.Sum64(key)
 	position, found := c.positions[hash]
-	if wasCurrent = found && position == c.oldest; wasCurrent {
+	wasCurrent = found && position == c.oldest
+	if wasCurrent {
 		delete(c.positions, hash)
 	}
 	c.entryCount--
-	if c.oldest.offset += uint32(byteCount); int(c.oldest.offset) == len(c.blocks[0]) {
-		c.blocks[0], c.blocks, c.oldest = nil, c.blocks[1:], recordPosition{blockNumber: c.oldest.blockNumber + 1}
+	c.oldest.offset += uint32(byteCount)
+	if int(c.oldest.offset) == len(c.blocks[0]) {
+		c.blocks[0], c.blocks = nil, c.blocks[1:]
+		c.oldest = recordPosition{blockNumber: c.oldest.blockNumber + 1}
 	}
 	return key, encoded, wasCurrent
 }

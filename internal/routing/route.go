@@ -53,7 +53,8 @@ func (r *Router) openRoute(key string, token []byte) *route {
 		opened.record = r.findRecord(key)
 		r.cache.addRoute(key, opened.record)
 	}
-	opened.expiryTimer, opened.retryTimer = r.env.Clock.NewTimer(opened.expireRequests), r.env.Clock.NewTimer(opened.sendAll)
+	opened.expiryTimer = r.env.Clock.NewTimer(opened.expireRequests)
+	opened.retryTimer = r.env.Clock.NewTimer(opened.sendAll)
 	r.routes[key] = opened
 	opened.target = opened.chooseTarget()
 	if epoch, siteName := parseToken(token); epoch > opened.record.GetEpoch() && siteName != location.Owner(opened.record).GetSite() {
@@ -110,7 +111,7 @@ func (t *route) sendAll() {
 	t.isAppendHeld = false
 	for _, pending := range t.requests {
 		if t.target != nil && pending.call == nil {
-			t.send(pending)
+			t.sendRequest(pending)
 		}
 	}
 }
@@ -122,7 +123,8 @@ func (t *route) startAttempt() {
 		return
 	}
 	t.router.probeSuspected(t.record)
-	if t.checkPartition(); t.isClosed() || !t.requestAdmission() {
+	t.checkPartition()
+	if t.isClosed() || !t.requestAdmission() {
 		return
 	}
 	t.target = t.chooseTarget()
@@ -135,7 +137,7 @@ func (t *route) startAttempt() {
 	}
 }
 
-func (t *route) send(pending *pendingRequest) {
+func (t *route) sendRequest(pending *pendingRequest) {
 	if t.holdRequest(pending) {
 		return
 	}
@@ -167,7 +169,9 @@ func (t *route) handleResponse(pending *pendingRequest, response *wire.Response,
 		t.router.statistics.RequestsByForwards[min(response.ForwardCount, MaxForwardCount)]++
 		t.removeRequest(pending)
 		t.router.learnRecord(t.key, response.Record)
-		response.RedirectCount, response.LookupHops, response.Created = pending.redirectCount, pending.lookupHops, pending.hasCreated
+		response.RedirectCount = pending.redirectCount
+		response.LookupHops = pending.lookupHops
+		response.Created = pending.hasCreated
 		pending.finish(response, responder)
 		return
 	}
@@ -186,22 +190,25 @@ func (t *route) handleFailure() {
 	if excess := t.failureCount - immediateRetryCount; excess > 0 {
 		delay = t.router.env.DrawBackoff(minRetryDelay, maxRetryDelay, excess, 2)
 	}
-	t.restart(delay)
+	t.restartAttempt(delay)
 }
 
 // followRecord switches to a newer record. Requests in flight to another node are sent again at
 // once, which is faster than their forward and safe because every operation is idempotent.
 func (t *route) followRecord(record *wire.Record) {
-	t.record, t.failureCount, t.lastFailure, t.avoided = record, 0, nil, nil
+	t.record = record
+	t.failureCount = 0
+	t.lastFailure = nil
+	t.avoided = nil
 	// The answer to a deletion in flight is its success, not that the document is gone.
 	if t.target == nil || !record.Configuration.Deleted && t.chooseTarget() != t.target {
-		t.restart(0)
+		t.restartAttempt(0)
 	} else {
 		t.reportOwner()
 	}
 }
 
-func (t *route) restart(delay time.Duration) {
+func (t *route) restartAttempt(delay time.Duration) {
 	for _, pending := range t.requests {
 		pending.isInDoubt = pending.isInDoubt || pending.call != nil
 		if !pending.isLarge {

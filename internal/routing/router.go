@@ -65,10 +65,10 @@ type Router struct {
 	// routes holds the keys with unanswered requests.
 	routes       map[string]*route
 	pendingBytes int
-	// searchPaidUntil is when the wide searches so far have used up their budget.
-	searchPaidUntil time.Duration
-	reports         suspicionReports
-	cold            coldWindow
+	// nextSearchAt is when the wide searches so far have used up their budget.
+	nextSearchAt time.Duration
+	reports      suspicionReports
+	cold         coldWindow
 	// sentSnapshots holds the last large snapshot that each peer was sent.
 	sentSnapshots map[*link.Peer]sentSnapshot
 	// partitionChecks has entries only for overdue peers.

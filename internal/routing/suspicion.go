@@ -88,7 +88,7 @@ func (t *route) handleOverdueTarget() {
 
 func (t *route) avoidTarget() {
 	t.avoided = t.target
-	t.restart(0)
+	t.restartAttempt(0)
 }
 
 // reportSilence asks the other voters to probe silent. Without a record, it first looks for them.

@@ -34,17 +34,17 @@ type queuedAppend struct {
 	expiryTimer *host.Timer
 }
 
-func (q *appendQueue) add(edits *wire.Append, done func(*wire.Response)) {
+func (q *appendQueue) addAppend(edits *wire.Append, done func(*wire.Response)) {
 	added := &queuedAppend{edits: edits, done: done, addedAt: q.manager.env.Clock.Now()}
 	q.unfinished = append(q.unfinished, added)
 	if q.isHeld || slices.ContainsFunc(q.unfinished, func(earlier *queuedAppend) bool { return earlier.isDeferred }) {
 		q.deferAppend(added)
 	} else {
-		q.send(added)
+		q.sendAppend(added)
 	}
 }
 
-func (q *appendQueue) send(queued *queuedAppend) {
+func (q *appendQueue) sendAppend(queued *queuedAppend) {
 	queued.isDeferred = false
 	wasFirst := q.unfinished[0] == queued
 	request := &wire.Request{Operation: &wire.Request_Append{Append: queued.edits}}
@@ -61,7 +61,8 @@ func (q *appendQueue) send(queued *queuedAppend) {
 }
 
 func (q *appendQueue) deferAppend(queued *queuedAppend) {
-	if queued.isDeferred = true; queued.expiryTimer == nil {
+	queued.isDeferred = true
+	if queued.expiryTimer == nil {
 		clock := q.manager.env.Clock
 		queued.expiryTimer = clock.AfterFunc(queued.addedAt+routing.GetTimeout(queued.edits.SizeVT())-clock.Now(), func() {
 			q.handleResult(queued, wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the append timed out behind an earlier one"))
@@ -70,7 +71,7 @@ func (q *appendQueue) deferAppend(queued *queuedAppend) {
 }
 
 func (q *appendQueue) handleResult(queued *queuedAppend, response *wire.Response) {
-	q.finish(queued, response)
+	q.finishAppend(queued, response)
 	q.failDeferred(queued.edits.FirstClientSeq+uint64(len(queued.edits.Edits)), response.Error)
 	q.sendDeferred()
 }
@@ -81,7 +82,7 @@ func (q *appendQueue) sendDeferred() {
 		if !next.isDeferred {
 			break
 		}
-		q.send(next)
+		q.sendAppend(next)
 	}
 }
 
@@ -93,11 +94,11 @@ func (q *appendQueue) failDeferred(nextClientSeq uint64, failure *wire.Error) {
 	}
 	for len(q.unfinished) > 0 && q.unfinished[0].isDeferred && q.unfinished[0].edits.FirstClientSeq == nextClientSeq {
 		nextClientSeq += uint64(len(q.unfinished[0].edits.Edits))
-		q.finish(q.unfinished[0], &wire.Response{Error: failure})
+		q.finishAppend(q.unfinished[0], &wire.Response{Error: failure})
 	}
 }
 
-func (q *appendQueue) finish(queued *queuedAppend, response *wire.Response) {
+func (q *appendQueue) finishAppend(queued *queuedAppend, response *wire.Response) {
 	queued.expiryTimer.Stop()
 	index := slices.Index(q.unfinished, queued)
 	q.unfinished = slices.Delete(q.unfinished, index, index+1)

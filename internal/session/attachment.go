@@ -38,7 +38,8 @@ func (f *feed) newInterest() *wire.Interest {
 
 func (f *feed) sendInterest(peer *link.Peer, isClosed bool) {
 	interest := f.newInterest()
-	if interest.Closed = isClosed; !isClosed {
+	interest.Closed = isClosed
+	if !isClosed {
 		f.reportedEditorCount = f.editorCount
 	}
 	peer.Send(&wire.Message{Key: f.key, Body: &wire.Message_Interest{Interest: interest}})
@@ -72,22 +73,22 @@ func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire
 				f.sendInterest(responder, false)
 			}
 		}
-		f.takePage(response.Page, read.After)
+		f.publishMissedEdits(response.Page, read.After)
 		done(response)
 		f.scheduleAttach()
 	})
 }
 
-// takePage tells the subscribers of what they missed while the feed was detached.
-func (f *feed) takePage(page *wire.Page, after uint64) {
+// publishMissedEdits tells the subscribers of what they missed while the feed was detached.
+func (f *feed) publishMissedEdits(page *wire.Page, after uint64) {
 	switch {
 	case page == nil:
 	case f.head == nil:
 		f.advanceHead(page)
 	case after >= f.head.Seq:
-		f.publish(page)
+		f.publishPage(page)
 	default:
-		f.publish(&wire.Page{Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner})
+		f.publishPage(&wire.Page{Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner})
 	}
 }
 
@@ -99,7 +100,8 @@ func (f *feed) setUpstream(peer *link.Peer) {
 		f.sendInterest(f.upstream, true)
 		f.clearUpstream()
 	}
-	if f.upstream = peer; peer != nil {
+	f.upstream = peer
+	if peer != nil {
 		f.manager.linkCounts.Add(peer, 1)
 	}
 }
@@ -117,12 +119,12 @@ func (f *feed) handleRelease(from *link.Peer, version uint64) {
 	}
 	f.releasedVersion = max(f.releasedVersion, version)
 	if f.upstream == from && version >= f.attachedVersion {
-		f.detach()
+		f.detachUpstream()
 	}
 }
 
-// detach gives up the upstream without telling it. If it pushes again, it is told then.
-func (f *feed) detach() {
+// detachUpstream gives up the upstream without telling it. If it pushes again, it is told then.
+func (f *feed) detachUpstream() {
 	f.clearUpstream()
 	f.scheduleAttach()
 }
@@ -132,10 +134,11 @@ func (f *feed) scheduleAttach() {
 		return
 	}
 	var delay time.Duration
-	if f.failureCount++; f.failureCount > 2 {
+	f.failureCount++
+	if f.failureCount > 2 {
 		delay = reattachDelay
 	}
-	f.retryTimer = f.manager.scheduleRead(delay, f.reattach)
+	f.retryTimer = f.manager.scheduleRead(delay, f.reattachUpstream)
 }
 
 // scheduleRead runs a repeated read after delay, at the pace that all such reads share.
@@ -143,7 +146,7 @@ func (m *Manager) scheduleRead(delay time.Duration, read func()) *host.Timer {
 	return m.env.Clock.AfterFunc(delay, func() { m.attachments.Add(read) })
 }
 
-func (f *feed) reattach() {
+func (f *feed) reattachUpstream() {
 	if f.isClosed() || f.upstream != nil || f.readCount > 0 {
 		return
 	}
@@ -172,6 +175,6 @@ func (m *Manager) HandleRoute(key string, record *wire.Record) {
 	}
 	if siteFeed := m.feeds[feedID{key, wire.Tier_TIER_SITE}]; siteFeed != nil &&
 		siteFeed.upstream != nil && record.Epoch > siteFeed.upstreamEpoch {
-		siteFeed.detach()
+		siteFeed.detachUpstream()
 	}
 }

@@ -60,7 +60,8 @@ func (f *feed) getDeliveredSeq() uint64 {
 func (a *audience) addPage(page *wire.Page) {
 	size, count := page.SizeVT(), len(a.pendingPages)
 	if count == 0 || a.lastPageBytes+size > maxMergedPageBytes || !isContinuation(a.pendingPages[count-1], page) {
-		a.pendingPages, a.lastPageBytes = append(a.pendingPages, &wire.Page{Epoch: page.Epoch, Owner: page.Owner, Snapshot: page.Snapshot}), 0
+		a.pendingPages = append(a.pendingPages, &wire.Page{Epoch: page.Epoch, Owner: page.Owner, Snapshot: page.Snapshot})
+		a.lastPageBytes = 0
 	}
 	last := a.pendingPages[len(a.pendingPages)-1]
 	last.Seq, last.Edits = page.Seq, append(last.Edits, page.Edits...)
@@ -80,7 +81,9 @@ func (a *audience) continuePass() {
 			return
 		}
 		a.pages, a.pendingPages = a.pendingPages, nil
-		a.remaining, a.seq, a.startedAt = slices.Clone(a.feed.sessions), a.feed.head.Seq, now
+		a.remaining = slices.Clone(a.feed.sessions)
+		a.seq = a.feed.head.Seq
+		a.startedAt = now
 	}
 	count := min(len(a.remaining), sessionsPerTurn)
 	for _, recipient := range a.remaining[:count] {
@@ -89,7 +92,8 @@ func (a *audience) continuePass() {
 		}
 	}
 	delay := host.NextTurnDelay
-	if a.remaining = a.remaining[count:]; len(a.remaining) == 0 {
+	a.remaining = a.remaining[count:]
+	if len(a.remaining) == 0 {
 		delay = max(delay, a.startedAt+passInterval-now)
 	}
 	a.timer.Reset(delay)

@@ -166,11 +166,11 @@ func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Del
 	if target.upstream != from && target.readCount == 0 {
 		target.sendInterest(from, true)
 	}
-	target.publish(delivery.Page)
+	target.publishPage(delivery.Page)
 }
 
-// publish sends page down the tree if it holds a later seq or epoch than the feed has seen.
-func (f *feed) publish(page *wire.Page) {
+// publishPage sends page down the tree if it holds a later seq or epoch than the feed has seen.
+func (f *feed) publishPage(page *wire.Page) {
 	previousSeq := f.head.GetSeq()
 	if !f.advanceHead(page) {
 		return

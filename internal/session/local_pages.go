@@ -25,7 +25,7 @@ func (l *localPages) addPage(recipient *feed, page *wire.Page) {
 func (l *localPages) publishPages() {
 	// A site's feed adds to the queue.
 	for index := 0; index < len(l.queue); index++ {
-		l.queue[index].recipient.publish(l.queue[index].page)
+		l.queue[index].recipient.publishPage(l.queue[index].page)
 	}
 	clear(l.queue)
 	l.queue = l.queue[:0]

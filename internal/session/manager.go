@@ -147,7 +147,7 @@ func (m *Manager) HandleLinkFailure(peer *link.Peer) {
 			broken.releaseSubscriber(subscriber)
 		}
 		if broken.upstream == peer {
-			broken.detach()
+			broken.detachUpstream()
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (m *Manager) SubscribeSite(
 // Publish pushes edits that this node has committed as the owner of key.
 func (m *Manager) Publish(key string, page *wire.Page) {
 	if ownerFeed := m.feeds[feedID{key, wire.Tier_TIER_OWNER}]; ownerFeed != nil {
-		ownerFeed.publish(page)
+		ownerFeed.publishPage(page)
 	}
 }
 

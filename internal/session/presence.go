@@ -40,7 +40,8 @@ type feedPresence struct {
 func (f *feed) getPresence() *feedPresence {
 	if f.presence == nil {
 		p := &feedPresence{feed: f, table: presenceTable{entries: map[string][]presenceEntry{}, flushed: map[string][]presenceEntry{}}}
-		p.flushTimer, p.expiryTimer = f.manager.env.Clock.NewTimer(p.flush), f.manager.env.Clock.NewTimer(p.removeExpired)
+		p.flushTimer = f.manager.env.Clock.NewTimer(p.flushChanges)
+		p.expiryTimer = f.manager.env.Clock.NewTimer(p.removeExpired)
 		f.presence = p
 	}
 	return f.presence
@@ -147,7 +148,7 @@ type presenceFlush struct {
 	sentBytes        int
 }
 
-func (p *feedPresence) flush() {
+func (p *feedPresence) flushChanges() {
 	f := p.feed
 	round := presenceFlush{feed: f, differences: p.table.takeDifferences()}
 	if f.upstream != nil {
@@ -196,5 +197,7 @@ func (r *presenceFlush) sendUpdate(peer *link.Peer, edge *presenceEdge, tier wir
 		Tier: tier, Downward: tier < r.feed.tier, Version: manager.presenceVersion, BaseVersion: edge.sentVersion,
 		Changes: changes, RequestsState: edge.requestsState,
 	}}})
-	edge.sentVersion, edge.isUpdateDue, edge.requestsState = manager.presenceVersion, false, false
+	edge.sentVersion = manager.presenceVersion
+	edge.isUpdateDue = false
+	edge.requestsState = false
 }

@@ -60,7 +60,8 @@ func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence)
 	if _, isChanged := t.flushed[change.ClientId]; !isChanged && len(previous)+len(entries) > 0 {
 		t.flushed[change.ClientId] = previous
 	}
-	if t.entries[change.ClientId] = entries; len(entries) == 0 {
+	t.entries[change.ClientId] = entries
+	if len(entries) == 0 {
 		delete(t.entries, change.ClientId)
 	}
 }

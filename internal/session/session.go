@@ -62,7 +62,8 @@ func (s *session) catchUp() {
 		s.feed.manager.submitToSite(s.feed.key, request, func(response *wire.Response, _ *link.Peer) { s.handleRead(response) })
 		return
 	}
-	read.Create, read.Subscribe = s.options.Editor, &wire.Interest{SuspectedSite: s.options.SuspectedSite}
+	read.Create = s.options.Editor
+	read.Subscribe = &wire.Interest{SuspectedSite: s.options.SuspectedSite}
 	if s.options.SkipHistory {
 		read.Limit = new(uint32(0))
 	}
@@ -148,7 +149,7 @@ func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 		// The client had the document open before it reconnected, so a user is waiting in mid-edit.
 		s.feed.manager.opens.startFeedSessions(s.feed)
 	}
-	s.appends.add(edits, done)
+	s.appends.addAppend(edits, done)
 }
 
 // SetPresence implements service.Session.

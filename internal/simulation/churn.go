@@ -78,29 +78,30 @@ func RunChurn(ctx context.Context, config ChurnConfig) ChurnResult {
 		layout.documentIDs = append(layout.documentIDs, fmt.Sprint(index))
 	}
 	r := &churn{injector: newInjector(newCluster(layout)), isFaulty: map[*world.Node]bool{}, lostQuorum: map[*document]bool{}}
-	r.catchPanic(func() { r.run(ctx, config) })
+	r.catchPanic(func() { r.runWorkload(ctx, config) })
 	r.result.Violation = r.violation
 	return r.result
 }
 
-func (r *churn) run(ctx context.Context, config ChurnConfig) {
-	r.initialize()
-	r.advance(time.Minute)
+func (r *churn) runWorkload(ctx context.Context, config ChurnConfig) {
+	r.initializeCluster()
+	r.advanceTime(time.Minute)
 	for index, d := range r.documents {
 		r.startEditor(d, index < config.OpenDocumentCount)
 	}
-	r.advance(time.Minute)
+	r.advanceTime(time.Minute)
 	r.roundEnd = r.Now() + config.Duration
 	r.injectSiteFault()
-	r.repeat(time.Duration(float64(time.Hour)/hourlyFaultFraction/float64(len(r.Nodes()))), r.injectSiteFault)
+	r.repeatAction(time.Duration(float64(time.Hour)/hourlyFaultFraction/float64(len(r.Nodes()))), r.injectSiteFault)
 	for _, editor := range r.editors {
 		editor.onAck = r.recordLatency
-		r.repeat(meanEditInterval, func() { editor.submitEdits(1, 0) })
+		r.repeatAction(meanEditInterval, func() { editor.submitEdits(1, 0) })
 	}
 	for r.result.Elapsed < config.Duration && r.violation == nil && ctx.Err() == nil {
 		step := min(time.Minute, config.Duration-r.result.Elapsed)
-		r.advance(step)
-		r.result.Elapsed, r.result.FailoverCount = r.result.Elapsed+step, r.counters["ownership.failover"]
+		r.advanceTime(step)
+		r.result.Elapsed += step
+		r.result.FailoverCount = r.counters["ownership.failover"]
 		if r.result.Elapsed%time.Hour == 0 {
 			config.OnProgress(r.result)
 		}
@@ -114,11 +115,11 @@ func (r *churn) run(ctx context.Context, config ChurnConfig) {
 	r.waitForConvergence()
 }
 
-// repeat runs action at exponentially distributed intervals until the run ends.
-func (r *churn) repeat(meanInterval time.Duration, action func()) {
+// repeatAction runs action at exponentially distributed intervals until the run ends.
+func (r *churn) repeatAction(meanInterval time.Duration, action func()) {
 	r.scheduleFault(time.Duration(r.Random.ExpFloat64()*float64(meanInterval)), func() {
 		action()
-		r.repeat(meanInterval, action)
+		r.repeatAction(meanInterval, action)
 	})
 }
 
@@ -134,7 +135,8 @@ func (r *churn) recordLatency(latency time.Duration) {
 func (r *churn) drawUserNode() (drawn *world.Node) {
 	var totalWeight float64
 	for index, site := range r.config.sites.Sites {
-		if totalWeight += site.Weight; drawn == nil || r.Random.Float64()*totalWeight < site.Weight {
+		totalWeight += site.Weight
+		if drawn == nil || r.Random.Float64()*totalWeight < site.Weight {
 			drawn = r.Nodes()[index]
 		}
 	}

@@ -89,14 +89,14 @@ func (c *client) connect() {
 		options := service.OpenOptions{
 			DocumentID: c.id, ClientID: c.name, Editor: c.kind == editorClient, After: c.reader.Position(), RouteToken: c.routeToken,
 		}
-		a.call(func(s service.Service) { a.session = s.Open(options, a) })
+		a.callService(func(s service.Service) { a.session = s.Open(options, a) })
 	}
 	c.sendPending()
 }
 
 func (c *client) disconnect() {
 	if a := c.attempt; a != nil && c.hasSession() {
-		defer a.call(func(service.Service) { a.session.Close() })
+		defer a.callService(func(service.Service) { a.session.Close() })
 	}
 	c.attempt = nil
 }
@@ -153,9 +153,9 @@ func (c *client) sendPending() {
 	firstClientSeq := request.FirstClientSeq
 	done := func(response *wire.Response) { a.handleAppendResponse(firstClientSeq, response) }
 	if c.hasSession() {
-		a.call(func(service.Service) { a.session.Append(request, c.wrapCallback(a.connection, done)) })
+		a.callService(func(service.Service) { a.session.Append(request, c.wrapCallback(a.connection, done)) })
 	} else if a.isOpen() {
-		c.submit(a.node, &wire.Request{Operation: &wire.Request_Append{Append: request}}, done)
+		c.submitRequest(a.node, &wire.Request{Operation: &wire.Request_Append{Append: request}}, done)
 	}
 }
 

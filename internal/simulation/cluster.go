@@ -139,8 +139,8 @@ func (c *cluster) reportf(kind, format string, arguments ...any) {
 	c.reportViolation(&invariant.Violation{Kind: kind, Detail: fmt.Sprintf(format, arguments...)})
 }
 
-// advance runs the cluster for duration, or until a violation.
-func (c *cluster) advance(duration time.Duration) {
+// advanceTime runs the cluster for duration, or until a violation.
+func (c *cluster) advanceTime(duration time.Duration) {
 	c.RunUntil(duration, func() bool { return c.violation != nil })
 }
 
@@ -154,7 +154,7 @@ func (c *cluster) waitUntil(kind string, timeout time.Duration, check func() err
 		if elapsed >= timeout {
 			c.reportf(kind, "after %v: %v", timeout, err)
 		}
-		c.advance(min(max(pollInterval, elapsed/10), timeout-elapsed))
+		c.advanceTime(min(max(pollInterval, elapsed/10), timeout-elapsed))
 	}
 }
 
@@ -185,10 +185,10 @@ func (c *cluster) checkEachNode(description string, holds func(*fabric.Fabric) b
 	}
 }
 
-// initialize does what an operator does: it repeats `bivane init` until that succeeds.
-func (c *cluster) initialize() {
+// initializeCluster does what an operator does: it repeats `bivane init` until that succeeds.
+func (c *cluster) initializeCluster() {
 	c.waitUntil("join", time.Minute, c.checkEachNode("joined", func(f *fabric.Fabric) bool { return f.Overlay().IsJoined() }))
-	c.advance(time.Second)
+	c.advanceTime(time.Second)
 	lastError := errors.New("no node has answered")
 	c.waitUntil("init", 2*time.Minute, func() error {
 		if node := c.drawNode(); lastError != nil {

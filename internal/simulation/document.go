@@ -42,8 +42,8 @@ func connectTo(node *world.Node) connection {
 
 func (c connection) isOpen() bool { return c.node.IsRunning() && c.node.Environment() == c.env }
 
-// call runs action on the node's event loop, unless the connection has ended.
-func (c connection) call(action func(service.Service)) {
+// callService runs action on the node's event loop, unless the connection has ended.
+func (c connection) callService(action func(service.Service)) {
 	if c.isOpen() {
 		c.node.Do(func() { action(getFabric(c.node).Service()) })
 	}
@@ -51,10 +51,10 @@ func (c connection) call(action func(service.Service)) {
 
 func (d *document) isDeleted() bool { return d.group.Configuration().GetDeleted() }
 
-// submit sends request to node. done is not called if the node stops first.
-func (d *document) submit(node *world.Node, request *wire.Request, done func(*wire.Response)) {
+// submitRequest sends request to node. done is not called if the node stops first.
+func (d *document) submitRequest(node *world.Node, request *wire.Request, done func(*wire.Response)) {
 	through := connectTo(node)
-	through.call(func(s service.Service) { s.Submit(d.id, request, d.wrapCallback(through, done)) })
+	through.callService(func(s service.Service) { s.Submit(d.id, request, d.wrapCallback(through, done)) })
 }
 
 // wrapCallback adds the checks that hold for every response to a request that starts now.
@@ -108,7 +108,7 @@ func (d *document) beginLinearizableRead() func(seq uint64) {
 // readPage reads the page that follows the position of reader.
 func (d *document) readPage(node *world.Node, reader *checker.Reader, limit *uint32, done func(*wire.Response)) {
 	checkSeq := d.beginLinearizableRead()
-	d.submit(node, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: reader.Position(), Limit: limit}}}, func(response *wire.Response) {
+	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: reader.Position(), Limit: limit}}}, func(response *wire.Response) {
 		d.checkError(response.Error, wire.ErrorCode_ERROR_CODE_NOT_FOUND)
 		if page := response.Page; page != nil {
 			d.counters["client.read"]++
@@ -146,15 +146,15 @@ func (d *document) makeSnapshot(seq uint64) *wire.Snapshot {
 
 func (d *document) writeSnapshot(node *world.Node, seq uint64) {
 	d.maxSnapshotSeq = max(d.maxSnapshotSeq, seq)
-	d.submit(node, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: d.makeSnapshot(seq)}}, d.checkCommand)
+	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: d.makeSnapshot(seq)}}, d.checkCommand)
 }
 
 func (d *document) requestMove(node *world.Node, site string) {
-	d.submit(node, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}}, d.checkCommand)
+	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}}, d.checkCommand)
 }
 
 func (d *document) requestDeletion(node *world.Node) {
-	d.submit(node, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, func(response *wire.Response) {
+	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, func(response *wire.Response) {
 		d.checkCommand(response)
 		if response.Error == nil && !d.isDeleted() {
 			d.reportf("I6 deletion before commit", "the deletion of %s succeeded", d.id)

@@ -18,7 +18,7 @@ type fault struct {
 var (
 	crashFault     = fault{"crash", onEachNode((*world.Node).Crash, (*world.Node).Start)}
 	pauseFault     = fault{"pause", onEachNode((*world.Node).Pause, (*world.Node).Resume)}
-	isolationFault = fault{"isolate", (*injector).isolate}
+	isolationFault = fault{"isolate", (*injector).isolateNodes}
 )
 
 var faults = []weighted[fault]{
@@ -68,7 +68,7 @@ func setDraining(node *world.Node, isDraining bool) {
 	})
 }
 
-func (n *injector) isolate(targets []*world.Node) func() { return n.Isolate(targets...).Heal }
+func (n *injector) isolateNodes(targets []*world.Node) func() { return n.Isolate(targets...).Heal }
 
 func (n *injector) blockOneWay(targets []*world.Node) func() {
 	isOutbound := n.DrawBool(0.5)
@@ -92,7 +92,7 @@ func (n *injector) blockSomePeers(targets []*world.Node) func() {
 func (n *injector) splitCluster(targets []*world.Node) func() {
 	side := append(n.drawHalf(), targets...)
 	n.tracef("one side: %v", side)
-	return n.isolate(side)
+	return n.isolateNodes(side)
 }
 
 func (n *injector) slowLinks(targets []*world.Node) func() {

@@ -55,11 +55,11 @@ func (n *injector) startRound(duration time.Duration) {
 	mix := drawMix(n.cluster, faults)
 	for range drawOne(n.cluster, 0, 1, 2, 4, 8, 16) {
 		chosen := drawOne(n.cluster, mix...)
-		n.scheduleOnTarget(duration, func(target *world.Node) { n.inject(chosen, target) })
+		n.scheduleOnTarget(duration, func(target *world.Node) { n.injectFault(chosen, target) })
 	}
 	if n.DrawBool(0.7) {
 		chosen := drawOne(n.cluster, diskLosses...)
-		n.scheduleOnTarget(duration, func(target *world.Node) { n.inject(chosen, target) })
+		n.scheduleOnTarget(duration, func(target *world.Node) { n.injectFault(chosen, target) })
 	}
 }
 
@@ -97,8 +97,8 @@ func (n *injector) drawTarget() *world.Node {
 	return n.drawNode()
 }
 
-// inject starts a fault on target, its site or its failure domain.
-func (n *injector) inject(chosen fault, target *world.Node) {
+// injectFault starts a fault on target, its site or its failure domain.
+func (n *injector) injectFault(chosen fault, target *world.Node) {
 	targets := n.listNodes(drawOne(n.cluster,
 		func(node *world.Node) bool { return node == target },
 		func(node *world.Node) bool { return node.Self.Site == target.Self.Site },

@@ -20,8 +20,8 @@ func TestRolledBackVoterWaitsForTheCandidateItVotedFor(t *testing.T) {
 	s.getNode("A").Do(func() { s.getReplica("A").HandOver(s.getState("E").ReplicaId) })
 	s.runUntilStep(stepVoteResponse, "D", "E")
 	s.runFor(10 * time.Millisecond)
-	s.partition("E", anySite)
-	s.partition("A", "C")
+	s.partitionSites("E", anySite)
+	s.partitionSites("A", "C")
 	rollBack()
 	isAcknowledged := s.startWrite("A")
 	s.runFor(150 * time.Millisecond)
@@ -34,10 +34,10 @@ func TestRolledBackVoterWaitsForTheCandidateItVotedFor(t *testing.T) {
 func TestLostAnswerCountsOnlyAfterHomeShardRead(t *testing.T) {
 	s := newScript(t)
 	rollBack := s.copyDisk("A")
-	healB := s.partition("B", anySite)
+	healB := s.partitionSites("B", anySite)
 	s.moveTo("A", "DEF")
 	s.writeAt("D")
-	s.partition("ABC", "DEF")
+	s.partitionSites("ABC", "DEF")
 	s.restartOnEmptyDisk(s.getNode("C"))
 	rollBack()
 	healB()
@@ -50,7 +50,7 @@ func TestGroupElectsAfterNewVotersMissTheEndOfJointConfiguration(t *testing.T) {
 	s := newScript(t)
 	s.startMove("A", "DEF")
 	s.runUntilStep(stepHandover, "A", "D")
-	s.restart(s.getNodes("EF")...)
+	s.restartNodes(s.getNodes("EF")...)
 	s.getNode("D").CutPower()
 	require.True(t, location.IsJoint(s.getState("E").Record.Configuration))
 	s.runFor(3 * time.Second)
@@ -72,7 +72,7 @@ func TestReportCoversWritesWhoseSyncIsPending(t *testing.T) {
 	require.True(t, s.isRecovering("B"))
 	s.runUntil(func() bool { return !s.isRecovering("B") })
 	require.GreaterOrEqual(t, s.getState("B").MinimumIndex, ack.GetRaft().Index)
-	s.partition("A", anySite)
+	s.partitionSites("A", anySite)
 	isAcknowledged := s.startWrite("B")
 	s.runFor(3 * time.Second)
 	require.False(t, isAcknowledged())
@@ -89,7 +89,7 @@ func TestRecoveryAsksVotersOfUnappliedConfiguration(t *testing.T) {
 	s.dropStep(stepHeartbeat, "A", anySite)
 	s.runFor(50 * time.Millisecond)
 	require.False(t, location.IsJoint(s.getState("B").Record.Configuration))
-	s.partition("D", anySite)
+	s.partitionSites("D", anySite)
 	s.dropStep(stepVote, anySite, anySite)
 	rollBack()
 	s.runFor(3 * time.Second)
@@ -106,7 +106,7 @@ func TestPromotedLearnerRecoversFromItsLearnerDisk(t *testing.T) {
 	s.runFor(time.Second)
 	s.dropStep(stepAppend, "A", "B")
 	s.writeAt("A")
-	s.partition("A", anySite)
+	s.partitionSites("A", anySite)
 	rollBack()
 	isAcknowledged := s.startWrite("B")
 	s.runFor(5 * time.Second)
@@ -119,7 +119,7 @@ func TestRecoveredReplicasElectAfterTheirBestReporterIsDestroyed(t *testing.T) {
 	s.dropStep(stepAppend, "A", anySite)
 	s.startWrite("A")
 	s.runFor(10 * time.Millisecond)
-	s.restart(s.getNodes("BC")...)
+	s.restartNodes(s.getNodes("BC")...)
 	s.runUntil(func() bool { return !s.isRecovering("B") && !s.isRecovering("C") })
 	require.Greater(t, s.getState("B").MinimumIndex, s.group.LastCommitted().Index)
 	s.destroyNode(s.getNode("A"))
@@ -132,7 +132,7 @@ func TestRetriedCreationCannotPrepareWipedReplica(t *testing.T) {
 	isAcknowledged := s.startWrite("A")
 	creator, wiped, prepare := s.runUntilStep(stepPrepare, "A", "B")
 	s.runUntilStep(stepRegister, "A", anySite)
-	s.partition("A", "C")
+	s.partitionSites("A", "C")
 	s.runUntil(isAcknowledged)
 	s.dropStep(stepReserve, anySite, anySite)
 	s.restartOnEmptyDisk(wiped)
@@ -150,7 +150,7 @@ func TestRetriedCreationCannotPrepareWipedReplica(t *testing.T) {
 
 func TestHeartbeatDoesNotCommitDivergentTail(t *testing.T) {
 	s := newScript(t)
-	heal := s.partition("A", anySite)
+	heal := s.partitionSites("A", anySite)
 	writer := s.connectClient(editorClient, "A")
 	for range 5 {
 		writer.submitEdits(1, 0)
@@ -178,7 +178,7 @@ func TestGroupElectsWhenUnpromotedLearnerHasTheBestLog(t *testing.T) {
 	s.runFor(100 * time.Millisecond)
 	_, pending := getFabric(s.getNode("D")).Engine().InspectLog(s.key, s.getState("D"))
 	require.NotEmpty(t, pending)
-	s.restart(s.getNodes("ABC")...)
+	s.restartNodes(s.getNodes("ABC")...)
 	s.healAndVerify()
 }
 
@@ -199,7 +199,7 @@ func TestGroupElectsWhenOnlyRetiredVotersKnowThatJointConfigurationEnded(t *test
 
 func TestDelayedQueryOfDeadBootDoesNotSilenceLiveBoot(t *testing.T) {
 	s := newScript(t)
-	s.restart(s.getNode("B"))
+	s.restartNodes(s.getNode("B"))
 	// Only the frame with the query is slow, so it arrives after the next boot has connected.
 	remove := s.addRule(stepQuery, "B", "A", func(from, _ *world.Node, _ *wire.Message) bool {
 		s.machines[from.Index].extraRTT = 4 * time.Second
@@ -208,9 +208,9 @@ func TestDelayedQueryOfDeadBootDoesNotSilenceLiveBoot(t *testing.T) {
 	s.runUntilStep(stepQuery, "B", "A")
 	remove()
 	s.machines[s.getNode("B").Index].extraRTT = 0
-	s.restart(s.getNode("B"))
+	s.restartNodes(s.getNode("B"))
 	s.runFor(3 * time.Second)
-	s.partition("C", anySite)
+	s.partitionSites("C", anySite)
 	require.Less(t, s.writeAt("A"), 100*time.Millisecond)
 	s.healAndVerify()
 }
@@ -218,7 +218,7 @@ func TestDelayedQueryOfDeadBootDoesNotSilenceLiveBoot(t *testing.T) {
 func TestHomeShardRecoversFromOneWipedAndTwoRestartedReplicas(t *testing.T) {
 	s := newScript(t)
 	s.restartOnEmptyDisk(s.Nodes()[0])
-	s.restart(s.Nodes()[1:3]...)
+	s.restartNodes(s.Nodes()[1:3]...)
 	s.moveTo("A", "DEF")
 	require.Positive(t, s.counters["recovery.REPLICA_STATUS_LOST"])
 	s.healAndVerify()
@@ -250,8 +250,8 @@ func TestRecoveryAsksRetiredVoter(t *testing.T) {
 	s.dropStep(stepRemoveLearners, anySite, anySite)
 	s.startMove("A", "ABD")
 	s.runUntilStep(stepRemoveLearners, "A", anySite)
-	s.partition("C", anySite)
-	s.restart(s.getNode("B"))
+	s.partitionSites("C", anySite)
+	s.restartNodes(s.getNode("B"))
 	s.runFor(2 * time.Second)
 	require.True(t, s.isRecovering("B"))
 	s.healAndVerify()
@@ -260,7 +260,7 @@ func TestRecoveryAsksRetiredVoter(t *testing.T) {
 func TestReplicaFindsItsRemovalAfterAnAbsenceThatItDidNotNotice(t *testing.T) {
 	s := newScript(t)
 	absent, owner := s.getNode("C"), s.getNode("A")
-	heal := s.partition("C", anySite)
+	heal := s.partitionSites("C", anySite)
 	owner.Do(func() { getFabric(owner).Links().GetPeer(absent.Self).Probe() })
 	s.runFor(400 * time.Millisecond)
 	s.startMove("A", "DEF")

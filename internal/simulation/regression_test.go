@@ -17,7 +17,7 @@ import (
 
 func TestNewLeaderTransfersStateBeforeItsFirstCommit(t *testing.T) {
 	s := newScript(t)
-	heal := s.partition("C", anySite)
+	heal := s.partitionSites("C", anySite)
 	s.writeAt("A")
 	s.runFor(time.Second)
 	s.writeAt("A")
@@ -105,7 +105,7 @@ func TestDeletionEndsAfterEveryReplicaLostItsCommitIndex(t *testing.T) {
 	s := newScript(t)
 	s.requestDeletion(s.getNode("A"))
 	s.runUntil(s.isDeleted)
-	s.restart(s.getNodes("ABC")...)
+	s.restartNodes(s.getNodes("ABC")...)
 	s.waitForConvergence()
 	s.requireNoViolation()
 }
@@ -141,7 +141,7 @@ func TestWriterFindsDocumentThatItsNearestShardReplicaLacks(t *testing.T) {
 	}
 	s.moveTo("A", "AEF")
 	s.runFor(time.Second)
-	s.restart(s.getNode("D"))
+	s.restartNodes(s.getNode("D"))
 	s.writeAt("D")
 	s.healAndVerify()
 }
@@ -170,7 +170,7 @@ func TestReplacedVoterDoesNotCountAsSecondLossOfHomeShard(t *testing.T) {
 	s.restartOnEmptyDisk(s.getNode(members[2].Node.Site))
 	s.runUntilStep(stepRemoveLearners, anySite, anySite)
 	s.runFor(time.Millisecond)
-	s.restart(s.Nodes()...)
+	s.restartNodes(s.Nodes()...)
 	s.destroyNode(s.getNode(members[1].Node.Site))
 	s.declareLost(s.getNode(members[1].Node.Site))
 	s.healAndVerify()
@@ -237,7 +237,8 @@ func TestMoveEndsWhenItsTargetDoesNotKnowThatItIsVoter(t *testing.T) {
 	s := newScript(t)
 	s.startMove("A", "DEF")
 	s.runUntilStep(stepEnterJoint, "A", "D")
-	healAppends, healHeartbeats := s.dropStep(stepAppend, "A", "D"), s.dropStep(stepHeartbeat, "A", "D")
+	healAppends := s.dropStep(stepAppend, "A", "D")
+	healHeartbeats := s.dropStep(stepHeartbeat, "A", "D")
 	s.runUntilStep(stepHandover, "A", anySite)
 	healAppends()
 	healHeartbeats()
@@ -251,7 +252,7 @@ func TestDormantReplicaThatAQueryStartsRecovers(t *testing.T) {
 	s.startWrite("A")
 	s.runUntilStep(stepVote, "A", anySite)
 	s.runFor(time.Millisecond)
-	s.restart(s.getNodes("ABC")...)
+	s.restartNodes(s.getNodes("ABC")...)
 	s.waitForConvergence()
 	s.healAndVerify()
 }
@@ -261,10 +262,10 @@ func TestComparisonFollowsForwardingPointersToItsRemoval(t *testing.T) {
 	s.dropStep(stepAppend, anySite, "C")
 	s.startMove("A", "DEC")
 	s.runUntilStep(stepAddLearners, "A", "B")
-	heal := s.partition("C", anySite)
+	heal := s.partitionSites("C", anySite)
 	s.runUntil(func() bool { return s.getState("A") == nil && s.getState("B") == nil })
 	// The forwarding pointers of A and B keep the configuration that still has C.
-	s.partition("AB", "DEFG")
+	s.partitionSites("AB", "DEFG")
 	s.moveTo("D", "DEF")
 	s.runFor(20 * time.Second)
 	heal()

@@ -33,9 +33,9 @@ func TestOwnerWithHungDiskFailsOver(t *testing.T) {
 
 func TestRemovedReplicasFormNoSecondGroup(t *testing.T) {
 	s := newScript(t)
-	healB := s.partition("B", anySite)
+	healB := s.partitionSites("B", anySite)
 	s.moveTo("A", "ACD")
-	s.partition("BC", anySite)
+	s.partitionSites("BC", anySite)
 	s.moveTo("A", "ADE")
 	healB()
 	isAcknowledgedAtB, isAcknowledgedAtC := s.startWrite("B"), s.startWrite("C")
@@ -84,7 +84,7 @@ func TestRepairStopsWhenSiteReturns(t *testing.T) {
 	editor := s.connectClient(editorClient, "A")
 	editor.submitEdits(12, largeEditBytes)
 	s.runFor(2 * time.Second)
-	heal := s.partition("C", anySite)
+	heal := s.partitionSites("C", anySite)
 	s.writeAt("A")
 	s.runUntilStep(stepChunk, "A", "D")
 	heal()
@@ -125,7 +125,7 @@ func TestDocumentDoesNotBounceWhenEachSiteMeasuresTheOtherAsBetter(t *testing.T)
 func TestFailedForwardIsNotRefunded(t *testing.T) {
 	s := newScript(t)
 	s.writeAt("G")
-	s.partition("G", "A")
+	s.partitionSites("G", "A")
 	var response *wire.Response
 	s.readPage(s.getNode("G"), s.history.BeginRead("a read", 0), nil, func(received *wire.Response) { response = received })
 	s.runUntilStep(stepForward, "B", "A")
@@ -139,8 +139,8 @@ func TestFailedForwardIsNotRefunded(t *testing.T) {
 func TestCutOffRegionOpensItsClosedDocumentCold(t *testing.T) {
 	s := newScript(t)
 	s.runFor(time.Minute)
-	s.partition("ABCDEFG", anySite)
-	s.restart(s.getNode("G"))
+	s.partitionSites("ABCDEFG", anySite)
+	s.restartNodes(s.getNode("G"))
 	s.writeAt("G")
 	s.healAndVerify()
 }
@@ -150,7 +150,7 @@ func TestReadAfterAnElectionIsNotConfirmedByItsDelayedAcks(t *testing.T) {
 	s.getNode("A").Do(func() { s.getReplica("A").HandOver(s.getState("B").ReplicaId) })
 	s.runUntilStep(stepAck, "AC", "B")
 	s.getNode("B").Pause()
-	heal := s.partition("B", "AC")
+	heal := s.partitionSites("B", "AC")
 	s.writeAt("A")
 	var response *wire.Response
 	s.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
@@ -191,7 +191,9 @@ func TestMoveIsAbandonedWhenLearnerSharesItsNodeWithLiveVoter(t *testing.T) {
 			next.Members = append(next.Members, &wire.Member{
 				ReplicaId: 4, Node: shared.Self, BootId: shared.Environment().BootID, Role: wire.Role_ROLE_LEARNER,
 			})
-			next.Members[1].Leaving, next.NextReplicaId, next.TargetOwnerId = true, 5, 1
+			next.Members[1].Leaving = true
+			next.NextReplicaId = 5
+			next.TargetOwnerId = 1
 		}, nil)
 	})
 	s.healAndVerify()

@@ -38,7 +38,7 @@ func TestMinimumPositionCoversMoveThatCommitsDuringRecovery(t *testing.T) {
 
 	s.runFor(50 * time.Millisecond)
 	// The partition is short, so it only delays the query to A.
-	deliverQuery := s.partition("A", "B")
+	deliverQuery := s.partitionSites("A", "B")
 	rollBack()
 	reportCount := s.countStep(stepReport, "CD", "B")
 	s.runUntil(func() bool { return *reportCount == 2 })
@@ -75,11 +75,12 @@ func TestOnlyFollowerThatLostAcknowledgedEntriesCausesNewTerm(t *testing.T) {
 
 func TestStalledFollowerGetsFewHeartbeatsAndOthersNone(t *testing.T) {
 	s := newScript(t)
-	s.partition("B", "C")
-	s.restart(s.getNode("C"))
+	s.partitionSites("B", "C")
+	s.restartNodes(s.getNode("C"))
 	s.runFor(time.Second)
 	s.writeAt("A")
-	stalledCount, currentCount := s.countStep(stepHeartbeat, "A", "C"), s.countStep(stepHeartbeat, "A", "B")
+	stalledCount := s.countStep(stepHeartbeat, "A", "C")
+	currentCount := s.countStep(stepHeartbeat, "A", "B")
 	s.runFor(5 * time.Second)
 	require.True(t, s.isRecovering("C"))
 	require.Nil(t, s.getReplica("C"), "a message that nothing waits for loaded the recovering replica")
@@ -94,7 +95,7 @@ func TestRecoveringVoterAnswersCampaignWithoutItsRepetition(t *testing.T) {
 	s.runFor(time.Minute)
 	term := s.getState("A").Term
 	s.getNode("C").Disk.SetExtraDelay(60 * time.Millisecond)
-	s.restart(s.getNode("B"))
+	s.restartNodes(s.getNode("B"))
 	s.runUntilStep(stepReport, "A", "B")
 	s.dropStep(stepPreVote, "A", "C")
 	s.dropStep(stepVote, "A", "C")

@@ -82,7 +82,7 @@ func drawClusterConfig(seed uint64) clusterConfig {
 func getSiteName(index int) string { return string(rune('A' + index)) }
 
 func (c *cluster) runRounds() {
-	c.initialize()
+	c.initializeCluster()
 	clients, injected := newWorkload(c), newInjector(c)
 	for range 1 + c.Random.IntN(4) {
 		if c.violation == nil {
@@ -102,10 +102,10 @@ func (c *cluster) runRounds() {
 func (c *cluster) runRound(clients *workload, injected *injector) {
 	// The longest rounds close documents and start their repair.
 	duration := drawOne[time.Duration](c, 1, 2, 4, 4, 8, 8, 15, 45) * time.Second
-	clients.schedule(c.documents[:1+c.Random.IntN(len(c.documents))],
+	clients.scheduleActions(c.documents[:1+c.Random.IntN(len(c.documents))],
 		drawOne(c, duration, duration, duration/4), drawOne(c, 5, 30, 100, 200))
 	injected.startRound(duration)
-	c.advance(duration)
+	c.advanceTime(duration)
 	if c.violation != nil {
 		return
 	}
@@ -120,7 +120,7 @@ func (c *cluster) runRound(clients *workload, injected *injector) {
 	c.waitForConvergence()
 	if c.DrawBool(0.15) {
 		clients.closeClients()
-		c.advance(30 * time.Second)
+		c.advanceTime(30 * time.Second)
 		c.waitForConvergence()
 	}
 }

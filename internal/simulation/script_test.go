@@ -80,7 +80,7 @@ func newUninitializedScript(t *testing.T, config clusterConfig) *script {
 // newEmptyScript returns a cluster in which the document does not exist yet.
 func newEmptyScript(t *testing.T, config clusterConfig) *script {
 	s := newUninitializedScript(t, config)
-	s.initialize()
+	s.initializeCluster()
 	s.runFor(3 * time.Second)
 	return s
 }
@@ -169,8 +169,8 @@ func (s *script) runUntilStep(step, from, to string) (sender, receiver *world.No
 	return sender, receiver, message
 }
 
-// partition blocks both directions between two sets of sites.
-func (s *script) partition(sites, others string) (heal func()) {
+// partitionSites blocks both directions between two sets of sites.
+func (s *script) partitionSites(sites, others string) (heal func()) {
 	heal = s.Block(func(from, to *world.Node) bool {
 		return isAtSite(from, sites) != isAtSite(to, sites) && (isAtSite(from, others) || isAtSite(to, others))
 	}).Heal
@@ -178,7 +178,7 @@ func (s *script) partition(sites, others string) (heal func()) {
 	return heal
 }
 
-func (s *script) restart(nodes ...*world.Node) {
+func (s *script) restartNodes(nodes ...*world.Node) {
 	onEachNode((*world.Node).CutPower, (*world.Node).Start)(s.injected, nodes)()
 }
 
@@ -253,7 +253,7 @@ func (s *script) requireNoViolation() {
 
 func (s *script) runFor(duration time.Duration) {
 	s.t.Helper()
-	s.advance(duration)
+	s.advanceTime(duration)
 	s.requireNoViolation()
 }
 

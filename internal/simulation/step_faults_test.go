@@ -30,7 +30,7 @@ func TestEveryFaultAtEveryStep(t *testing.T) {
 			stepHandover, stepRemoveLearners, stepRemoval, stepPublish,
 		}},
 		{"deletion", func(s *script) { s.writeAt("A"); s.requestDeletion(s.getNode("G")) }, []string{stepDelete, stepPublish, stepRemoval}},
-		{"recovery", func(s *script) { s.writeAt("A"); s.restart(s.getNode("B")) }, []string{stepQuery, stepReport}},
+		{"recovery", func(s *script) { s.writeAt("A"); s.restartNodes(s.getNode("B")) }, []string{stepQuery, stepReport}},
 	} {
 		for _, step := range operation.steps {
 			for _, chosen := range allFaults {
@@ -53,7 +53,7 @@ func newSmallScriptConfig() clusterConfig {
 
 func runFaultAtStep(t *testing.T, start func(*script), step string, chosen fault, targetIndex int) {
 	s := newUninitializedScript(t, newSmallScriptConfig())
-	s.initialize()
+	s.initializeCluster()
 	s.runFor(time.Second)
 	s.injected.copyDisks()
 	start(s)
@@ -110,7 +110,7 @@ func (s *script) repeatInitWithout(crashed *world.Node) {
 		s.runFor(2 * time.Second)
 	}
 	crashed.Start()
-	s.initialize()
+	s.initializeCluster()
 	s.healAndVerify()
 	for _, node := range s.Nodes() {
 		require.Equal(s.t, getFabric(crashed).Membership().ClusterID(), getFabric(node).Membership().ClusterID())
@@ -125,7 +125,7 @@ func TestFaultDuringAMoveDelaysAnEditByUnderASecond(t *testing.T) {
 				s.writeAt("Y")
 				s.startMove("A", "XYZ")
 				s.runUntilStep(step, anySite, anySite)
-				s.partition(cut[0], cut[1])
+				s.partitionSites(cut[0], cut[1])
 				require.Less(t, s.writeAt("Y"), time.Second)
 				s.healAndVerify()
 			})

@@ -35,7 +35,7 @@ func (a *attempt) HandlePage(page *wire.Page) bool {
 	if !c.DrawBool(readPauseProbability) {
 		return true
 	}
-	c.AfterFunc(c.DrawDuration(0, maxReadPause), func() { a.call(func(service.Service) { a.session.Resume() }) })
+	c.AfterFunc(c.DrawDuration(0, maxReadPause), func() { a.callService(func(service.Service) { a.session.Resume() }) })
 	return false
 }
 

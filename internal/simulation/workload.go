@@ -55,8 +55,8 @@ func (w *workload) checkConnections() {
 	w.AfterFunc(pollInterval, w.checkConnections)
 }
 
-// schedule spreads actionCount random actions on documents over duration.
-func (w *workload) schedule(documents []*document, duration time.Duration, actionCount int) {
+// scheduleActions spreads actionCount random actions on documents over duration.
+func (w *workload) scheduleActions(documents []*document, duration time.Duration, actionCount int) {
 	actions := drawMix(w.cluster, []weighted[func(*document)]{
 		{40, w.submitEdits}, {8, w.startClient}, {8, w.startRead}, {6, w.startMove}, {4, w.disturbClient},
 		{3, w.startSnapshot}, {2, w.raceCreations}, {2, w.startLocate},
@@ -107,7 +107,7 @@ func (w *workload) disturbClient(d *document) {
 		c.close()
 	case w.DrawBool(0.3) && c.hasSession() && c.attempt != nil:
 		a := c.attempt
-		a.call(func(service.Service) { a.session.SetPresence([]byte(c.name)) })
+		a.callService(func(service.Service) { a.session.SetPresence([]byte(c.name)) })
 	default:
 		c.reconnect()
 	}
@@ -132,14 +132,14 @@ func (w *workload) startSnapshot(d *document) {
 
 func (w *workload) raceCreations(d *document) {
 	for range 3 {
-		d.submit(w.drawNode(), &wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}}, func(response *wire.Response) {
+		d.submitRequest(w.drawNode(), &wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}}, func(response *wire.Response) {
 			d.checkError(response.Error)
 		})
 	}
 }
 
 func (w *workload) startLocate(d *document) {
-	d.submit(w.drawNode(), wire.NewLocateRequest(), d.checkCommand)
+	d.submitRequest(w.drawNode(), wire.NewLocateRequest(), d.checkCommand)
 }
 
 func (w *workload) checkCaughtUp() error {

@@ -161,7 +161,9 @@ func (m *contractMachine) closeSnapshots() {
 
 func checkReader(t *rapid.T, reader host.Reader, expected contents) {
 	require.Equal(t, expected, readContents(reader))
-	start, end, limit := keys.Draw(t, "start"), keys.Draw(t, "end"), rapid.IntRange(1, 8).Draw(t, "limit")
+	start := keys.Draw(t, "start")
+	end := keys.Draw(t, "end")
+	limit := rapid.IntRange(1, 8).Draw(t, "limit")
 	value, found := reader.Get([]byte(start))
 	expectedValue, isExpected := expected[start]
 	require.Equal(t, fmt.Sprint(expectedValue, isExpected), fmt.Sprint(string(value), found))

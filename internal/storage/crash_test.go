@@ -60,7 +60,9 @@ func (f asynchronousFile) StartSyncData(done func(error)) { go func() { done(f.S
 
 // writeRandomCommits returns the contents after each commit. The key "commit" holds its index.
 func writeRandomCommits(store *pebbleStore, recorder *crashRecorder) []contents {
-	random, current, commits := rand.New(rand.NewPCG(1, 1)), contents{}, []contents{{}}
+	random := rand.New(rand.NewPCG(1, 1))
+	current := contents{}
+	commits := []contents{{}}
 	setValue := func(key, value string) {
 		store.Set([]byte(key), []byte(value))
 		current[key] = value
@@ -73,7 +75,8 @@ func writeRandomCommits(store *pebbleStore, recorder *crashRecorder) []contents 
 		prefix := fmt.Sprint("k", random.IntN(30))
 		store.DeleteRange([]byte(prefix), []byte(prefix+"\xff"))
 		maps.DeleteFunc(current, func(key, _ string) bool { return strings.HasPrefix(key, prefix) })
-		if commits = append(commits, maps.Clone(current)); random.IntN(3) == 0 {
+		commits = append(commits, maps.Clone(current))
+		if random.IntN(3) == 0 {
 			store.Commit(0)
 		} else {
 			store.commitAndSync()

@@ -56,7 +56,7 @@ func (e *eraser) schedulePass() {
 	}
 }
 
-func (e *eraser) run(ctx context.Context) {
+func (e *eraser) runPasses(ctx context.Context) {
 	for {
 		startedAt := time.Now()
 		if err := e.runPass(ctx); err != nil && ctx.Err() == nil {

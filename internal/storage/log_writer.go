@@ -71,7 +71,9 @@ func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, 
 		w.spareBuffer = nil
 	}
 	last := &w.queue[len(w.queue)-1]
-	last.data, last.syncID, last.onSealed = append(last.data, records...), max(last.syncID, syncID), onSealed
+	last.data = append(last.data, records...)
+	last.syncID = max(last.syncID, syncID)
+	last.onSealed = onSealed
 	last.isDue = last.isDue || syncID != 0 || onSealed != nil || len(last.data) > maxIdleBytes
 	if !last.isDue && !w.isTimerPending {
 		w.isTimerPending = true
@@ -150,7 +152,9 @@ func (w *logWriter) finishFrame(syncError error) {
 func (w *logWriter) reportFrame(duration time.Duration) {
 	w.config.OnSync(w.current.syncID, duration)
 	w.mutex.Lock()
-	w.spareBuffer, w.current, w.isWriting = resetBuffer(w.current.data), frame{}, false
+	w.spareBuffer = resetBuffer(w.current.data)
+	w.current = frame{}
+	w.isWriting = false
 	w.isIdle.Signal()
 	w.unlockAndWrite()
 }
@@ -170,8 +174,8 @@ func (w *logWriter) closeFile() {
 	}
 }
 
-// drain returns when every commit is durable.
-func (w *logWriter) drain() {
+// drainQueue returns when every commit is durable.
+func (w *logWriter) drainQueue() {
 	w.expireIdleDelay()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

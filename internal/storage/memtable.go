@@ -60,7 +60,8 @@ func (m *memtable) applyRecord(r record) {
 		return
 	}
 	m.unindexedKeys.addKey(r.key)
-	if m.unindexed = append(m.unindexed, makeIndexEntry(r.key, at)); len(m.unindexed) == maxUnindexedWrites {
+	m.unindexed = append(m.unindexed, makeIndexEntry(r.key, at))
+	if len(m.unindexed) == maxUnindexedWrites {
 		m.indexWrites()
 	}
 }
@@ -105,7 +106,9 @@ func (m *memtable) deleteRange(deleted keyRange) {
 }
 
 func (m *memtable) markCommitted() {
-	m.undoLog, m.committedDeleted, m.committedEnd = m.undoLog[:0], m.deleted, m.end
+	m.undoLog = m.undoLog[:0]
+	m.committedDeleted = m.deleted
+	m.committedEnd = m.end
 }
 
 // copyCommitted returns a read-only copy of the state at the last markCommitted. The trees are copied on write.

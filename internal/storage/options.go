@@ -25,7 +25,9 @@ const (
 // newComparer returns the bytewise order, with Bloom filters on the prefixes that package disk defines.
 func newComparer() *pebble.Comparer {
 	comparer := *pebble.DefaultComparer
-	comparer.Name, comparer.Split, comparer.ImmediateSuccessor = "bivane.1", disk.GetPrefixLength, appendNextPrefix
+	comparer.Name = "bivane.1"
+	comparer.Split = disk.GetPrefixLength
+	comparer.ImmediateSuccessor = appendNextPrefix
 	return &comparer
 }
 

@@ -46,7 +46,9 @@ func (s *Store) isRotationDue() bool {
 
 // rotateSegment seals the active memtable. Its flush starts when the log calls onSealed.
 func (s *Store) rotateSegment() (onSealed func()) {
-	table, source, hasErasure := s.active, s.segment, s.hasErasure
+	table := s.active
+	source := s.segment
+	hasErasure := s.hasErasure
 	table.indexWrites()
 	sealed, flushed := make(chan struct{}), make(chan struct{})
 	prerequisites := append(slices.Clone(s.flushes), sealed)

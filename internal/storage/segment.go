@@ -85,7 +85,8 @@ func (s segment) readMemtable(fs vfs.FS, directory string) (table *memtable, isS
 		offset += frameHeaderBytes + len(records)
 		for len(records) > 0 {
 			var r record
-			if r, records = decodeRecord(records); r.kind == kindSeal {
+			r, records = decodeRecord(records)
+			if r.kind == kindSeal {
 				return table, true, nil
 			}
 			table.applyRecord(r)

@@ -96,7 +96,7 @@ func Open(config Config) (*Store, error) {
 	s.startSegment(flushedNumber + 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.draining, s.stopGoroutines, s.eraser = ctx.Done(), cancel, newEraser(db, s.requestCommit, fail)
-	s.goroutines.Go(func() { s.eraser.run(ctx) })
+	s.goroutines.Go(func() { s.eraser.runPasses(ctx) })
 	return s, nil
 }
 
@@ -113,7 +113,7 @@ func (s *Store) Close() error {
 // the process ends.
 func (s *Store) Drain() {
 	s.stopGoroutines()
-	s.log.drain()
+	s.log.drainQueue()
 	s.goroutines.Wait()
 }
 

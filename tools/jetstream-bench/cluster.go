@@ -110,7 +110,8 @@ func retryOperation(ctx context.Context, operation func(context.Context) error) 
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, 5*time.Second)
 		err := operation(attemptContext)
-		if cancel(); err == nil || ctx.Err() != nil {
+		cancel()
+		if err == nil || ctx.Err() != nil {
 			return err
 		}
 		time.Sleep(100 * time.Millisecond)

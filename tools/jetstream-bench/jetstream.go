@@ -100,7 +100,8 @@ func (j *jetStreamSystem) createStream(ctx context.Context, index int, subject s
 		if err != nil {
 			return err
 		}
-		if leader = j.clients[stream.CachedInfo().Cluster.Leader]; leader == nil {
+		leader = j.clients[stream.CachedInfo().Cluster.Leader]
+		if leader == nil {
 			return errors.New("the stream has no leader")
 		}
 		return nil

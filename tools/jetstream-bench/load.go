@@ -159,8 +159,10 @@ func (l *load) measureThroughput(ctx context.Context, servers *cluster, measured
 		return err
 	}
 	ackCount, cpuSeconds := float64(latencies.TotalCount()), endSeconds-startSeconds
-	measured.AcksPerSecond, measured.ResidentMB = int(ackCount/l.duration.Seconds()), residentBytes>>20
-	measured.AckP50Ms, measured.AckP99Ms = latencies.ValueAtPercentile(50)/1000, latencies.ValueAtPercentile(99)/1000
+	measured.AcksPerSecond = int(ackCount / l.duration.Seconds())
+	measured.ResidentMB = residentBytes >> 20
+	measured.AckP50Ms = latencies.ValueAtPercentile(50) / 1000
+	measured.AckP99Ms = latencies.ValueAtPercentile(99) / 1000
 	measured.CPUMicrosecondsPerEdit = math.Round(cpuSeconds*1e7/ackCount) / 10
 	measured.CPUPercent = int(100 * cpuSeconds / l.duration.Seconds())
 	return profiles.Wait()

@@ -115,7 +115,8 @@ func (r *resolver) resolveInjection(injection *Injection) {
 		r.destroyed[node] = injection.Kind == scenario.Destroy
 	}
 	injection.Targets = slices.Compact(injection.Targets)
-	if injection.IsPartial = injection.Peers != scenario.Any || injection.PeerFraction < 1; injection.IsPartial {
+	injection.IsPartial = injection.Peers != scenario.Any || injection.PeerFraction < 1
+	if injection.IsPartial {
 		peers := slices.DeleteFunc(r.rankSites(injection.Peers), injection.HitsSite)
 		if injection.Peers == scenario.Busiest {
 			peers = takeFirst(peers, 1)

@@ -21,7 +21,8 @@ func NewModel(world *geography.Map) *Model {
 	for from, site := range world.Sites {
 		row, replicaRTT := make([]time.Duration, len(world.Sites)), time.Duration(math.MaxInt64)
 		for to, other := range world.Sites {
-			if row[to] = world.RTT(from, to); other.FailureDomain != site.FailureDomain {
+			row[to] = world.RTT(from, to)
+			if other.FailureDomain != site.FailureDomain {
 				replicaRTT = min(replicaRTT, row[to])
 			}
 		}

@@ -125,7 +125,8 @@ func (p *connectionPool) acquireConnection(m *member) *connection {
 		p.generator.recorder.addConnections(1)
 	}
 	c := available[len(available)-1]
-	if c.memberCount++; c.isFull() {
+	c.memberCount++
+	if c.isFull() {
 		available = available[:len(available)-1]
 	}
 	p.available[target] = available
@@ -139,7 +140,8 @@ func (p *connectionPool) releaseConnection(c *connection) {
 	if c.isFull() {
 		available = append(available, c)
 	}
-	if c.memberCount--; c.memberCount == 0 {
+	c.memberCount--
+	if c.memberCount == 0 {
 		available = slices.DeleteFunc(available, func(other *connection) bool { return other == c })
 		c.getClient().Close()
 		p.generator.recorder.addConnections(-1)

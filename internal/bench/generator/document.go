@@ -65,7 +65,7 @@ func (d *document) withLock(function func()) {
 }
 
 func (d *document) updateGroup(change func(*result.Group)) {
-	d.generator.recorder.update(func(m *result.Measurements) { change(&m.Groups[d.plan.GroupIndex]) })
+	d.generator.recorder.updateMeasurements(func(m *result.Measurements) { change(&m.Groups[d.plan.GroupIndex]) })
 }
 
 func (d *document) newClientID(role string) string {
@@ -203,7 +203,7 @@ func (d *document) finishEdits() {
 			}
 		}
 	}
-	d.generator.recorder.update(func(m *result.Measurements) {
+	d.generator.recorder.updateMeasurements(func(m *result.Measurements) {
 		d.faultState.recordImpacts(m)
 		if d.slowestEdit != nil {
 			m.SlowEdits = append(m.SlowEdits, *d.slowestEdit)

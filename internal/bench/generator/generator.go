@@ -60,7 +60,7 @@ func newGenerator(ctx context.Context, job *Job) (*generator, error) {
 	for documentPlan := range plan.ListDocuments(isOwn) {
 		g.documents = append(g.documents, newDocument(g, documentPlan, historyChecker))
 	}
-	g.recorder.update(func(m *result.Measurements) { m.Documents = len(g.documents) })
+	g.recorder.updateMeasurements(func(m *result.Measurements) { m.Documents = len(g.documents) })
 	return g, nil
 }
 

@@ -58,7 +58,7 @@ func (d *document) handleFaultStart(fault *trackedFault) {
 			if d.waitUntilRepaired(ctx, site, hitReplicas, replicaCount) {
 				repairTime = g.getTime() - fault.Start
 			}
-			g.recorder.update(func(m *result.Measurements) { m.Faults[fault.index].Repair.Record(toMilliseconds(repairTime)) })
+			g.recorder.updateMeasurements(func(m *result.Measurements) { m.Faults[fault.index].Repair.Record(toMilliseconds(repairTime)) })
 		})
 	}
 }
@@ -169,7 +169,7 @@ func (d *document) recordRecovery(lastHeal time.Duration, isWritable bool) {
 		d.history.RecordRecovery(recoveryTime)
 		d.refreshLocationLater()
 	}
-	d.generator.recorder.update(func(m *result.Measurements) {
+	d.generator.recorder.updateMeasurements(func(m *result.Measurements) {
 		for index := range d.faultState.impacts {
 			if impact := &d.faultState.impacts[index]; !impact.isRecovered {
 				impact.isRecovered = true

@@ -66,7 +66,7 @@ func (d *document) observeRoute(route client.Route, isMeasured bool) {
 	d.history.RecordRoute(route.ForwardCount, route.LookupHops)
 	d.generator.recorder.responseCount.Add(1)
 	if isMeasured {
-		d.generator.recorder.update(func(m *result.Measurements) { recordRoute(m, route, true) })
+		d.generator.recorder.updateMeasurements(func(m *result.Measurements) { recordRoute(m, route, true) })
 	}
 }
 

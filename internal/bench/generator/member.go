@@ -116,8 +116,8 @@ func (m *member) startTravel(destination workload.Member) {
 	m.plan = destination
 }
 
-// retire stops the member's typing, and closes its session once its edits are acknowledged.
-func (m *member) retire() {
+// retireEditor stops the member's typing, and closes its session once its edits are acknowledged.
+func (m *member) retireEditor() {
 	m.isRetired, m.typing = true, nil
 	if len(m.pending) == 0 {
 		m.closeSession()
@@ -154,7 +154,7 @@ func (m *member) finishOpening(latency time.Duration, err error) {
 func (m *member) handleError(err error, _ time.Duration) {
 	d := m.document
 	m.hasFailed = true
-	d.generator.recorder.update(func(m *result.Measurements) { m.ClientErrors++ })
+	d.generator.recorder.updateMeasurements(func(m *result.Measurements) { m.ClientErrors++ })
 	if client.GetErrorCode(err) == codeNotFound {
 		m.getReader().RecordHead(checker.Head{})
 	} else {

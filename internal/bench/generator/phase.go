@@ -67,7 +67,7 @@ func (d *document) moveMembers(scheduled time.Duration) {
 		}
 	case scenario.Handoff:
 		for _, member := range d.members {
-			member.retire()
+			member.retireEditor()
 		}
 		d.members = nil
 	}

@@ -67,14 +67,14 @@ func toMilliseconds(latency time.Duration) float64 {
 	return float64(latency) / float64(time.Millisecond)
 }
 
-func (r *recorder) update(change func(*result.Measurements)) {
+func (r *recorder) updateMeasurements(change func(*result.Measurements)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	change(&r.measurements)
 }
 
 func (r *recorder) updateProgress(change func(*Progress)) {
-	r.update(func(*result.Measurements) { change(&r.progress) })
+	r.updateMeasurements(func(*result.Measurements) { change(&r.progress) })
 }
 
 func (r *recorder) getProgress() (progress Progress) {
@@ -84,7 +84,7 @@ func (r *recorder) getProgress() (progress Progress) {
 
 func (r *recorder) copyMeasurements() *result.Measurements {
 	copied := &result.Measurements{}
-	r.update(copied.Merge)
+	r.updateMeasurements(copied.Merge)
 	for index := range r.shards {
 		shard := &r.shards[index]
 		shard.mutex.Lock()
@@ -97,21 +97,21 @@ func (r *recorder) copyMeasurements() *result.Measurements {
 }
 
 func (r *recorder) addSessions(count int) {
-	r.update(func(m *result.Measurements) {
+	r.updateMeasurements(func(m *result.Measurements) {
 		r.sessionCount += count
 		m.Sessions = max(m.Sessions, r.sessionCount)
 	})
 }
 
 func (r *recorder) addConnections(count int) {
-	r.update(func(m *result.Measurements) {
+	r.updateMeasurements(func(m *result.Measurements) {
 		r.connectionCount += count
 		m.Connections = max(m.Connections, r.connectionCount)
 	})
 }
 
 func (r *recorder) recordViolation(violation checker.Violation, now time.Duration) {
-	r.update(func(m *result.Measurements) {
+	r.updateMeasurements(func(m *result.Measurements) {
 		r.progress.Violations++
 		result.AddCount(&m.ViolationCounts, violation.Kind, 1)
 		if m.ViolationCounts[violation.Kind] == 1 {
@@ -125,7 +125,7 @@ func (r *recorder) recordViolation(violation checker.Violation, now time.Duratio
 
 // recordOffer counts an edit that was scheduled at the given time and handed to its client now.
 func (r *recorder) recordOffer(group int, scheduled, now time.Duration) {
-	r.update(func(m *result.Measurements) {
+	r.updateMeasurements(func(m *result.Measurements) {
 		r.progress.OfferedEdits++
 		if scheduled >= 0 {
 			m.Groups[group].Offered++
@@ -137,7 +137,7 @@ func (r *recorder) recordOffer(group int, scheduled, now time.Duration) {
 // recordAck measures an acknowledged edit. path is the least latency through its actual owner.
 func (r *recorder) recordAck(groupIndex int, edit *pendingEdit, ack *client.Ack, path, now time.Duration) {
 	const interactiveLatency = 50 * time.Millisecond
-	r.update(func(m *result.Measurements) {
+	r.updateMeasurements(func(m *result.Measurements) {
 		r.progress.AcknowledgedEdits++
 		if edit.scheduled < 0 {
 			return
@@ -184,5 +184,5 @@ func (g *generator) measureOwnCPU(ctx context.Context) {
 	}
 	start := getCPUTimeAt(0)
 	used := getCPUTimeAt(g.job.Scenario.Duration.Duration) - start
-	g.recorder.update(func(m *result.Measurements) { m.Cost.GeneratorCPUSeconds = used.Seconds() })
+	g.recorder.updateMeasurements(func(m *result.Measurements) { m.Cost.GeneratorCPUSeconds = used.Seconds() })
 }

@@ -191,6 +191,6 @@ func (d *document) startRead(scheduled time.Duration) time.Duration {
 
 // reportFailure reports a request that got a terminal error, or no answer by the end of the run.
 func (d *document) reportFailure(request string, err error) {
-	d.generator.recorder.update(func(m *result.Measurements) { m.ClientErrors++ })
+	d.generator.recorder.updateMeasurements(func(m *result.Measurements) { m.ClientErrors++ })
 	d.withLock(func() { d.history.RecordUnavailable(fmt.Errorf("%s failed: %w; %s", request, err, &d.location)) })
 }

@@ -46,17 +46,19 @@ func getUpperBound(key int32) float64 {
 }
 
 // Record counts value, which may be positive infinity.
-func (h *Histogram) Record(value float64) { h.add(getKey(value), value, 1) }
+func (h *Histogram) Record(value float64) { h.addToBucket(getKey(value), value, 1) }
 
 // RecordMany counts value count times.
-func (h *Histogram) RecordMany(value float64, count uint64) { h.add(getKey(value), value, count) }
+func (h *Histogram) RecordMany(value float64, count uint64) {
+	h.addToBucket(getKey(value), value, count)
+}
 
 // RecordCoarse is Record with wider buckets, for histograms that must stay small.
 func (h *Histogram) RecordCoarse(value float64) {
-	h.add((getKey(value)+coarseStep-1)&^(coarseStep-1), value, 1)
+	h.addToBucket((getKey(value)+coarseStep-1)&^(coarseStep-1), value, 1)
 }
 
-func (h *Histogram) add(key int32, value float64, count uint64) {
+func (h *Histogram) addToBucket(key int32, value float64, count uint64) {
 	if count == 0 || math.IsInf(value, 1) {
 		h.InfiniteCount += count
 		return
@@ -107,7 +109,8 @@ func (h *Histogram) Quantile(fraction float64) float64 {
 	}
 	var cumulative uint64
 	for _, key := range slices.Sorted(maps.Keys(h.Buckets)) {
-		if cumulative += h.Buckets[key]; cumulative >= rank && cumulative < h.FiniteCount {
+		cumulative += h.Buckets[key]
+		if cumulative >= rank && cumulative < h.FiniteCount {
 			return getUpperBound(key)
 		}
 	}

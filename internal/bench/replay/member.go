@@ -121,8 +121,12 @@ func (m *member) offerEdit() {
 		m.offlineEditCount++
 		return
 	}
-	d, r, editPhase := m.document, m.document.run, m.document.phase
-	start, site, userRTT := r.getTime(), m.plan.Site, m.getUserRTT()
+	d := m.document
+	r := m.document.run
+	editPhase := m.document.phase
+	start := r.getTime()
+	site := m.plan.Site
+	userRTT := m.getUserRTT()
 	editPhase.firstEdit = min(editPhase.firstEdit, start)
 	if start >= 0 {
 		d.group.Offered++

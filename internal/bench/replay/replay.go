@@ -200,5 +200,6 @@ func (r *run) measureTraffic() {
 		statistics := getFabric(node).Links().Statistics()
 		total, maintenance = total+statistics.InterSiteBytes, maintenance+statistics.MaintenanceBytes
 	}
-	cost.InterSiteBytes, cost.MaintenanceBytes = total-cost.InterSiteBytes, maintenance-cost.MaintenanceBytes
+	cost.InterSiteBytes = total - cost.InterSiteBytes
+	cost.MaintenanceBytes = maintenance - cost.MaintenanceBytes
 }

@@ -96,7 +96,8 @@ func buildFaults(run *result.Result) Faults {
 			Targets: injection.Targets, FaultFigures: buildFaultFigures(measured),
 		})
 	}
-	total.QuorumLostDocuments, total.FalseFailovers = run.Measurements.QuorumLostDocuments, run.Measurements.FalseFailovers
+	total.QuorumLostDocuments = run.Measurements.QuorumLostDocuments
+	total.FalseFailovers = run.Measurements.FalseFailovers
 	return Faults{FaultFigures: buildFaultFigures(total), Each: each}
 }
 

@@ -71,7 +71,8 @@ func (r *runner) startGenerators() error {
 	job.Concurrency = 1 + min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, maxClusterConcurrency/max(1, len(r.Hosts)))/job.Count
 	for job.Index = range job.Count {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
-		command.Env, command.Stderr = append(getGeneratorEnvironment(job.Processors), os.Environ()...), os.Stderr
+		command.Env = append(getGeneratorEnvironment(job.Processors), os.Environ()...)
+		command.Stderr = os.Stderr
 		if err := r.generators.startProcess(command, job); err != nil {
 			return fmt.Errorf("start a generator: %w", err)
 		}

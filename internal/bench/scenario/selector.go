@@ -28,7 +28,7 @@ func filterBy(matches func(geography.Site) bool) siteMatcher {
 	return func(world *geography.Map) []int { return world.FilterSites(matches) }
 }
 
-func (s Selector) parse() (siteMatcher, error) {
+func (s Selector) parseMatcher() (siteMatcher, error) {
 	kind, argument, _ := strings.Cut(string(s), ":")
 	switch {
 	case s == Any:
@@ -65,7 +65,7 @@ func parseNear(argument string) (siteMatcher, error) {
 
 // Resolve returns the indexes of the matching sites, of which there is at least one.
 func (s Selector) Resolve(world *geography.Map) ([]int, error) {
-	matchSites, err := s.parse()
+	matchSites, err := s.parseMatcher()
 	if err != nil {
 		return nil, err
 	}

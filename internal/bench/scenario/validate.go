@@ -31,23 +31,23 @@ type validator struct {
 	problems []error
 }
 
-func (v *validator) require(condition bool, key, format string, arguments ...any) {
+func (v *validator) requireCondition(condition bool, key, format string, arguments ...any) {
 	if !condition {
 		v.problems = append(v.problems, fmt.Errorf("%s%s %s", v.prefix, key, fmt.Sprintf(format, arguments...)))
 	}
 }
 
 func checkBounds[T cmp.Ordered](v *validator, key string, value, minimum, maximum T) {
-	v.require(value >= minimum && value <= maximum, key, "is %v, expected %v to %v", value, minimum, maximum)
+	v.requireCondition(value >= minimum && value <= maximum, key, "is %v, expected %v to %v", value, minimum, maximum)
 }
 
 func checkRange[T int | float64](v *validator, key string, value Range[T], minimum, maximum T) {
-	v.require(len(value) == 2 && minimum <= value.Min() && value.Min() <= value.Max() && value.Max() <= maximum,
+	v.requireCondition(len(value) == 2 && minimum <= value.Min() && value.Min() <= value.Max() && value.Max() <= maximum,
 		key, "is %v, expected [min, max] with %v <= min <= max <= %v", value, minimum, maximum)
 }
 
 func checkChoice[T ~string](v *validator, key string, value T, choices ...T) {
-	v.require(slices.Contains(choices, value), key, "is %q, expected one of %v", value, choices)
+	v.requireCondition(slices.Contains(choices, value), key, "is %q, expected one of %v", value, choices)
 }
 
 func (v *validator) checkDuration(key string, value Duration) {
@@ -55,8 +55,8 @@ func (v *validator) checkDuration(key string, value Duration) {
 }
 
 func (v *validator) checkSelector(key string, selector Selector, keywords ...Selector) {
-	_, err := selector.parse()
-	v.require(err == nil || slices.Contains(keywords, selector), key, "is invalid: %v", err)
+	_, err := selector.parseMatcher()
+	v.requireCondition(err == nil || slices.Contains(keywords, selector), key, "is invalid: %v", err)
 }
 
 // checkSchedule checks the keys that moves and faults share.
@@ -64,21 +64,21 @@ func (v *validator) checkSchedule(s *Scenario, at Duration, repeat int, every Du
 	checkBounds(v, "at", at.Duration, -s.Warmup.Duration, s.Duration.Duration)
 	checkBounds(v, "repeat", repeat, 1, maxRepeatCount)
 	v.checkDuration("every", every)
-	v.require(repeat <= 1 || every.Duration > 0, "every", "is required when repeat is %d", repeat)
+	v.requireCondition(repeat <= 1 || every.Duration > 0, "every", "is required when repeat is %d", repeat)
 }
 
 // Validate returns an error that names every key whose value is missing or out of range.
 func (s *Scenario) Validate() error {
 	v := &validator{}
-	v.require(s.Name != "", "name", "is required")
+	v.requireCondition(s.Name != "", "name", "is required")
 	v.checkDuration("warmup", s.Warmup)
 	checkBounds(v, "duration", s.Duration.Duration, time.Millisecond, maxDuration)
-	v.require(len(s.Documents) > 0, "documents", "needs at least one [[documents]] group")
+	v.requireCondition(len(s.Documents) > 0, "documents", "needs at least one [[documents]] group")
 	v.prefix = "topology."
 	v.checkTopology(s.Topology)
 	for index, group := range s.Documents {
 		v.prefix = fmt.Sprintf("documents[%d].", index)
-		v.require(s.FindGroup(group.Name) == index, "name", "%q is used by an earlier group", group.Name)
+		v.requireCondition(s.FindGroup(group.Name) == index, "name", "%q is used by an earlier group", group.Name)
 		checkBounds(v, "open_at", group.OpenAt.Duration, -s.Warmup.Duration, s.Duration.Duration)
 		v.checkGroup(group)
 	}
@@ -113,8 +113,8 @@ func (v *validator) checkTopology(topology Topology) {
 }
 
 func (v *validator) checkGroup(group Group) {
-	v.require(group.Name != "" && len(group.Name) <= maxGroupNameBytes, "name", "is required, with at most %d bytes", maxGroupNameBytes)
-	v.require(group.Count >= 1 && group.Count <= maxCount, "count", "is required, from 1 to %d, but is %d", maxCount, group.Count)
+	v.requireCondition(group.Name != "" && len(group.Name) <= maxGroupNameBytes, "name", "is required, with at most %d bytes", maxGroupNameBytes)
+	v.requireCondition(group.Count >= 1 && group.Count <= maxCount, "count", "is required, from 1 to %d, but is %d", maxCount, group.Count)
 	checkBounds(v, "edits_per_second", group.EditsPerSecond, 0, maxRate)
 	checkBounds(v, "zipf", group.Zipf, 0, 20)
 	checkBounds(v, "max_editor_rate", group.MaxEditorRate, 1e-6, maxRate)
@@ -125,20 +125,20 @@ func (v *validator) checkGroup(group Group) {
 	checkBounds(v, "initial_edits", group.InitialEdits, 0, maxCount)
 	checkBounds(v, "reads_per_second", group.ReadsPerSecond, 0, maxRate)
 	v.checkSelector("read_from", group.ReadFrom, Editors)
-	v.require(len(group.Locations) > 0, "locations", "needs at least one selector")
+	v.requireCondition(len(group.Locations) > 0, "locations", "needs at least one selector")
 	for _, location := range group.Locations {
 		v.checkSelector("locations", location)
 	}
 	checkBounds(v, "spread_km", group.SpreadKm, 0, maxDistanceKm)
-	v.require(group.Turn.Duration == 0 || group.Turn.Duration >= time.Millisecond, "turn", "is %v, expected 0s or at least 1ms", group.Turn)
+	v.requireCondition(group.Turn.Duration == 0 || group.Turn.Duration >= time.Millisecond, "turn", "is %v, expected 0s or at least 1ms", group.Turn)
 	v.checkSelector("created_at", group.CreatedAt, Editors, FirstEdit)
 	v.checkDuration("open_over", group.OpenOver)
 }
 
 func (v *validator) checkMove(s *Scenario, move Move) {
 	group := s.FindGroup(move.Documents)
-	v.require(group >= 0, "documents", "is %q, which names no [[documents]] group", move.Documents)
-	v.require(group < 0 || !s.Documents[group].Idle, "documents", "is %q, an idle group, which has no users", move.Documents)
+	v.requireCondition(group >= 0, "documents", "is %q, which names no [[documents]] group", move.Documents)
+	v.requireCondition(group < 0 || !s.Documents[group].Idle, "documents", "is %q, an idle group, which has no users", move.Documents)
 	checkBounds(v, "count", move.Count, 0, maxCount)
 	v.checkSchedule(s, move.At, move.Repeat, move.Every)
 	v.checkDuration("over", move.Over)
@@ -146,7 +146,7 @@ func (v *validator) checkMove(s *Scenario, move Move) {
 	checkRange(v, "distance_km", move.DistanceKm, 0, maxDistanceKm)
 	checkChoice(v, "mode", move.Mode, Travel, Handoff, Join)
 	v.checkDuration("offline", move.Offline)
-	v.require(move.Offline.Duration == 0 || move.Mode == Travel, "offline", "applies to the mode travel, not to %q", move.Mode)
+	v.requireCondition(move.Offline.Duration == 0 || move.Mode == Travel, "offline", "applies to the mode travel, not to %q", move.Mode)
 }
 
 func (v *validator) checkFault(s *Scenario, fault Fault) {
@@ -163,9 +163,9 @@ func (v *validator) checkFault(s *Scenario, fault Fault) {
 }
 
 func (v *validator) checkExpectation(expectation Expectation) {
-	v.require(expectation.Key != "", "key", "is required")
-	v.require(expectation.Min != nil || expectation.Max != nil, "max", "or min is required")
+	v.requireCondition(expectation.Key != "", "key", "is required")
+	v.requireCondition(expectation.Min != nil || expectation.Max != nil, "max", "or min is required")
 	for _, bound := range []*float64{expectation.Min, expectation.Max} {
-		v.require(bound == nil || math.Abs(*bound) <= math.MaxFloat64, "max", "and min must be finite")
+		v.requireCondition(bound == nil || math.Abs(*bound) <= math.MaxFloat64, "max", "and min must be finite")
 	}
 }

@@ -130,7 +130,8 @@ func (p *Plan) drawNextPhase(document *Document, move scheduledMove, random *ran
 		}
 	}
 	for _, member := range arriving {
-		member.User, member.TurnIndex = p.DrawUser(random, phase.Centre, document.Group.SpreadKm), phase.TurnCount-1
+		member.User = p.DrawUser(random, phase.Centre, document.Group.SpreadKm)
+		member.TurnIndex = phase.TurnCount - 1
 		phase.Members = append(phase.Members, member)
 	}
 	return phase

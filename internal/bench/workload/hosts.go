@@ -111,7 +111,8 @@ func (w *World) ListReplicaSites(owner int) []int {
 	for _, neighbour := range w.Neighbours[owner] {
 		isSameDomain := func(site int) bool { return w.Sites[site].FailureDomain == w.Sites[neighbour].FailureDomain }
 		if !slices.ContainsFunc(sites, isSameDomain) {
-			if sites = append(sites, neighbour); len(sites) == minimumFailureDomains {
+			sites = append(sites, neighbour)
+			if len(sites) == minimumFailureDomains {
 				break
 			}
 		}
@@ -133,7 +134,9 @@ func (w *World) bisectSites(sites []int, loads []float64, firstHost, hostCount i
 		total += loads[site]
 	}
 	leftHostCount := hostCount / 2
-	target, leftLoad, cut := total*float64(leftHostCount)/float64(hostCount), 0.0, 0
+	target := total * float64(leftHostCount) / float64(hostCount)
+	leftLoad := 0.0
+	cut := 0
 	for cut < len(sites)-(hostCount-leftHostCount) && (cut < leftHostCount || leftLoad+loads[sites[cut]]/2 < target) {
 		leftLoad += loads[sites[cut]]
 		cut++

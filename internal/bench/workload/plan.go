@@ -67,7 +67,8 @@ func (p *Plan) drawUserCounts(group *groupPlan, random *rand.Rand) {
 		return
 	}
 	for index := range limits {
-		editorCount, viewerCount := drawUniform(random, group.Editors), drawUniform(random, group.Viewers)
+		editorCount := drawUniform(random, group.Editors)
+		viewerCount := drawUniform(random, group.Viewers)
 		group.editorCounts[index], group.viewerCounts[index] = int32(editorCount), int32(viewerCount)
 		limits[index] = float64(editorCount) * group.MaxEditorRate / float64(countTurns(group.Group, editorCount))
 		p.SessionCount += editorCount + viewerCount

@@ -58,7 +58,8 @@ func newSelection(world *geography.Map, sites []int) *selection {
 		}
 		if weight > 0 {
 			total += weight
-			result.drawable, result.cumulativeWeights = append(result.drawable, site), append(result.cumulativeWeights, total)
+			result.drawable = append(result.drawable, site)
+			result.cumulativeWeights = append(result.cumulativeWeights, total)
 		}
 	}
 	return result

@@ -92,7 +92,8 @@ func TestTypingHasItsRateFromTheStartInBurstsOfTwelve(t *testing.T) {
 	pauseCount, end := 0, time.Duration(0)
 	for range 120_000 {
 		previous := end
-		if end = typing.DrawNextEdit(random, previous); end-previous != 100*time.Millisecond {
+		end = typing.DrawNextEdit(random, previous)
+		if end-previous != 100*time.Millisecond {
 			pauseCount++
 		}
 	}

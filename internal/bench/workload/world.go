@@ -82,7 +82,8 @@ func (w *World) addNeighbours(site int) {
 		}
 	}
 	slices.SortStableFunc(neighbours, func(a, b int) int { return cmp.Compare(distances[a], distances[b]) })
-	w.distancesKm, w.Neighbours = append(w.distancesKm, distances), append(w.Neighbours, neighbours)
+	w.distancesKm = append(w.distancesKm, distances)
+	w.Neighbours = append(w.Neighbours, neighbours)
 }
 
 // MatchSites returns the sites of one of the scenario's selectors.

@@ -41,7 +41,9 @@ func parseTable(content []byte) ([]row, error) {
 		text = "#" + text
 	}
 	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = detectDelimiter(text), '#', -1
+	reader.Comma = detectDelimiter(text)
+	reader.Comment = '#'
+	reader.FieldsPerRecord = -1
 	reader.TrimLeadingSpace = reader.Comma != '\t'
 	var rows []row
 	for {
@@ -52,7 +54,8 @@ func parseTable(content []byte) ([]row, error) {
 		if err != nil {
 			return nil, err
 		}
-		if cells = trimCells(cells); len(cells) > 0 {
+		cells = trimCells(cells)
+		if len(cells) > 0 {
 			line, _ := reader.FieldPos(0)
 			rows = append(rows, row{line, cells})
 		}
@@ -66,7 +69,8 @@ func parseTable(content []byte) ([]row, error) {
 func trimCells(cells []string) []string {
 	length := 0
 	for index, cell := range cells {
-		if cells[index] = strings.TrimSpace(cell); cells[index] != "" {
+		cells[index] = strings.TrimSpace(cell)
+		if cells[index] != "" {
 			length = index + 1
 		}
 	}

@@ -45,7 +45,8 @@ func startCounter(t *testing.T, c *client.Client) (acknowledgedSeq *atomic.Uint6
 		for seq := uint64(2); !isStopped.Load() && !t.Failed(); seq++ {
 			_, err := session.Append(newContext(t), strconv.AppendUint(nil, seq, 10))
 			assert.NoError(t, err)
-			if acknowledgedSeq.Store(seq); seq%10 == 0 {
+			acknowledgedSeq.Store(seq)
+			if seq%10 == 0 {
 				assert.NoError(t, c.WriteSnapshot(newContext(t), "live", seq-3, []byte("compacted")))
 			}
 		}

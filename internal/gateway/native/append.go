@@ -72,8 +72,12 @@ func (s *session) validateAppend(request *protocol.Append) *protocol.Error {
 func (s *session) sendResult(firstClientSeq uint64, response *wire.Response, failure *protocol.Error) {
 	s.connection.config.CountError(failure)
 	m := resultPool.Get().(*resultMessage)
-	m.message.Id, m.message.Body, m.body.AppendResult = s.id, &m.body, &m.result
-	m.result.FirstClientSeq, m.result.Error, m.result.Acks = firstClientSeq, failure, m.acks[:0]
+	m.message.Id = s.id
+	m.message.Body = &m.body
+	m.body.AppendResult = &m.result
+	m.result.FirstClientSeq = firstClientSeq
+	m.result.Error = failure
+	m.result.Acks = m.acks[:0]
 	m.result.Route = convert.Route(response.ForwardCount, response.LookupHops, response.RedirectCount)
 	for index, ack := range response.Acks {
 		converted := &m.firstAck

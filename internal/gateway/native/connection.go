@@ -39,7 +39,7 @@ func (c *connection) serveMessages() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, session := range c.sessions {
-		session.end(nil)
+		session.endSession(nil)
 	}
 }
 
@@ -143,7 +143,7 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 	case *protocol.ClientMessage_RefreshToken:
 		c.withSession(message.Id, func(s *session) { s.refreshToken(body.RefreshToken.Token) })
 	case *protocol.ClientMessage_Close:
-		c.withSession(message.Id, func(s *session) { s.end(nil) })
+		c.withSession(message.Id, func(s *session) { s.endSession(nil) })
 	case *protocol.ClientMessage_Ping:
 		if !c.closeIfUnhealthy() {
 			c.sendMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: body.Ping.Nonce}}})

@@ -56,7 +56,7 @@ func (s *session) HandlePresence(changes []*wire.Presence) {
 func (s *session) HandleError(cause *wire.Error) {
 	c, failure := s.connection, problem.FromWire(cause)
 	if !failure.Retryable {
-		go c.withSession(s.id, func(*session) { s.end(failure) })
+		go c.withSession(s.id, func(*session) { s.endSession(failure) })
 		return
 	}
 	c.config.CountError(failure)

@@ -76,7 +76,7 @@ func (s *session) authorizeToken(token string) *protocol.Error {
 	}, func(failure *protocol.Error) {
 		c.withSession(s.id, func(*session) {
 			if s.grant == grant {
-				s.end(failure)
+				s.endSession(failure)
 			}
 		})
 	})
@@ -85,13 +85,13 @@ func (s *session) authorizeToken(token string) *protocol.Error {
 
 func (s *session) refreshToken(token string) {
 	if failure := s.authorizeToken(token); failure != nil {
-		s.end(failure)
+		s.endSession(failure)
 	}
 }
 
 func (s *session) setPresence(data []byte) {
 	if failure := protocol.ValidatePresence(data); failure != nil {
-		s.end(failure)
+		s.endSession(failure)
 	} else if len(data) == 0 {
 		s.handle.SetPresence(nil)
 	} else {
@@ -99,8 +99,8 @@ func (s *session) setPresence(data []byte) {
 	}
 }
 
-// end closes the session, and reports failure to the client unless it is nil.
-func (s *session) end(failure *protocol.Error) {
+// endSession closes the session, and reports failure to the client unless it is nil.
+func (s *session) endSession(failure *protocol.Error) {
 	c := s.connection
 	delete(c.sessions, s.id)
 	c.socket.SetSessionCount(len(c.sessions))

@@ -85,9 +85,10 @@ func (c *Conn) getDrainSignal() <-chan struct{} {
 // SetSessionCount scales the rate limit of a connection that carries many users.
 func (c *Conn) SetSessionCount(count int) { c.sessionCount.Store(int64(count)) }
 
-// throttle charges a message of size bytes, and waits if the connection is above its rate.
-func (c *Conn) throttle(size int) {
-	if c.unchargedCost += 1 + size/bytesPerMessage; c.unchargedCost < chargeInterval {
+// throttleInput charges a message of size bytes, and waits if the connection is above its rate.
+func (c *Conn) throttleInput(size int) {
+	c.unchargedCost += 1 + size/bytesPerMessage
+	if c.unchargedCost < chargeInterval {
 		return
 	}
 	now, scale := time.Now(), 1+float64(c.sessionCount.Load())/sessionsPerRate

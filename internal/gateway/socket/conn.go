@@ -93,7 +93,7 @@ func (c *Conn) Close(code int, reason string) {
 }
 
 func (c *Conn) shutDown(ctx context.Context) {
-	defer context.AfterFunc(ctx, c.terminate)()
+	defer context.AfterFunc(ctx, c.closeSocket)()
 	if c.options.OnShutdown != nil {
 		c.options.OnShutdown()
 	}
@@ -101,18 +101,18 @@ func (c *Conn) shutDown(ctx context.Context) {
 	<-c.terminated
 }
 
-// linger closes the socket when the client has closed its side, or after lingerTimeout.
-func (c *Conn) linger() {
-	defer time.AfterFunc(lingerTimeout, c.terminate).Stop()
+// lingerAndClose closes the socket when the client has closed its side, or after lingerTimeout.
+func (c *Conn) lingerAndClose() {
+	defer time.AfterFunc(lingerTimeout, c.closeSocket).Stop()
 	if stream, ok := c.stream.(interface{ CloseWrite() error }); ok {
 		_ = stream.CloseWrite() // After a failure the read fails too.
 	}
 	_, _ = io.Copy(io.Discard, c.stream)
-	c.terminate()
+	c.closeSocket()
 }
 
-// terminate closes the socket at once.
-func (c *Conn) terminate() {
+// closeSocket closes the socket at once.
+func (c *Conn) closeSocket() {
 	c.terminateOnce.Do(func() {
 		c.mutex.Lock()
 		c.closing = true

@@ -55,7 +55,8 @@ func (f *flusher) runWorker() {
 func (f *flusher) takePending(batch []*Conn) (count int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if count = copy(batch, f.pending); count == 0 {
+	count = copy(batch, f.pending)
+	if count == 0 {
 		f.workerCount--
 	}
 	clear(f.pending[:count])

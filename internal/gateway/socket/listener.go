@@ -81,7 +81,8 @@ func (c *backlogConn) hasBacklog() bool { return c.consumeBacklog(0) != nil }
 func (c *backlogConn) consumeBacklog(byteCount int) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.backlog = c.backlog[byteCount:]; len(c.backlog) == 0 {
+	c.backlog = c.backlog[byteCount:]
+	if len(c.backlog) == 0 {
 		c.backlog = nil
 	}
 	return c.backlog

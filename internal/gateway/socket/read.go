@@ -85,7 +85,7 @@ func (c *Conn) ReadPart(scratch []byte, size int64, limit int) (data []byte, err
 		data, err = c.readUnbuffered(size, limit)
 	}
 	if err == nil {
-		c.throttle(len(data))
+		c.throttleInput(len(data))
 	}
 	// While the connection lingers its input is discarded concurrently, so data may have gaps.
 	if c.ctx.Err() != nil {
@@ -162,7 +162,7 @@ func (c *Conn) handleControlFrame(header ws.Header, frame io.Reader) error {
 	if _, err := io.ReadFull(frame, payload); err != nil {
 		return err
 	}
-	c.throttle(len(payload))
+	c.throttleInput(len(payload))
 	switch header.OpCode {
 	case ws.OpPing:
 		c.sendControlFrame(ws.OpPong, payload)

@@ -47,11 +47,12 @@ func (c *Conn) SendDelivery(parts ...[]byte) bool { return c.sendMessage(priorit
 func (c *Conn) sendMessage(priority priority, parts [][]byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.enqueue(ws.OpBinary, parts) {
+	if !c.enqueueFrame(ws.OpBinary, parts) {
 		return false
 	}
 	if !c.isScheduled[priority] {
-		if c.isScheduled[priority] = c.hub.turn.scheduleFlush(c, priority); !c.isScheduled[priority] {
+		c.isScheduled[priority] = c.hub.turn.scheduleFlush(c, priority)
+		if !c.isScheduled[priority] {
 			c.startWriter()
 		}
 	}
@@ -72,13 +73,14 @@ func (c *Conn) flushScheduled(priority priority) {
 	c.mutex.Unlock()
 	writtenBytes := pending.size
 	if err := c.writeQueue(pending, c.stream); err != nil {
-		go c.terminate()
+		go c.closeSocket()
 	}
 	c.mutex.Lock()
 	c.releaseQueuedBytes(writtenBytes)
 	// Other goroutines may have queued messages during the write.
 	hasUnscheduled := c.queue != nil && (c.closing || c.isScheduled == [priorityCount]bool{})
-	if c.writing = hasUnscheduled || c.output.hasBacklog(); c.writing {
+	c.writing = hasUnscheduled || c.output.hasBacklog()
+	if c.writing {
 		go c.runWriter()
 	}
 }
@@ -95,21 +97,21 @@ func (c *Conn) FlushUnlessBlocked() {
 func (c *Conn) sendControlFrame(opCode ws.OpCode, payload []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.enqueue(opCode, [][]byte{payload}) {
+	if c.enqueueFrame(opCode, [][]byte{payload}) {
 		c.closing = opCode == ws.OpClose
 		c.startWriter()
 	}
 }
 
-// enqueue returns false if the connection is closing. The caller holds c.mutex.
-func (c *Conn) enqueue(opCode ws.OpCode, parts [][]byte) bool {
+// enqueueFrame returns false if the connection is closing. The caller holds c.mutex.
+func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
 	if c.closing {
 		return false
 	}
 	if c.drained != nil && (c.queuedBytes > maxQueuedBytes || c.hub.queuedBytes.Load() > hubQueueBytes) {
 		c.closing = true
 		c.hub.slowConsumerCount.Add(1)
-		go c.terminate()
+		go c.closeSocket()
 		return false
 	}
 	if c.queue == nil {
@@ -139,10 +141,12 @@ func (c *Conn) startWriter() {
 func (c *Conn) runWriter() {
 	c.terminateOnError(c.output.drainBacklog(c.hub.limits.WriteTimeout))
 	for pending := c.takeQueue(0); pending != nil; {
-		writtenBytes, isLast := pending.size, pending.segments[len(pending.segments)-1].opCode == ws.OpClose
+		writtenBytes := pending.size
+		isLast := pending.segments[len(pending.segments)-1].opCode == ws.OpClose
 		err := c.writeQueue(pending, (*blockingWriter)(c))
-		if c.terminateOnError(err); err == nil && isLast {
-			c.linger()
+		c.terminateOnError(err)
+		if err == nil && isLast {
+			c.lingerAndClose()
 		}
 		pending = c.takeQueue(writtenBytes)
 	}
@@ -153,7 +157,7 @@ func (c *Conn) terminateOnError(err error) {
 		c.hub.slowConsumerCount.Add(1)
 	}
 	if err != nil {
-		c.terminate()
+		c.closeSocket()
 	}
 }
 

@@ -33,7 +33,7 @@ func connectClients(t *testing.T, hub *Hub, count int) (conns []*Conn, clients [
 		require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 		conn := <-upgraded
 		t.Cleanup(func() {
-			conn.terminate()
+			conn.closeSocket()
 			client.Close()
 		})
 		conns, clients = append(conns, conn), append(clients, client)

@@ -59,7 +59,7 @@ func (b *Budget) ReadAll(ctx context.Context, source Source, limit int) (data []
 	}
 	for len(data) < end {
 		if len(data) == ChunkBytes {
-			if reserved, err = b.reserve(ctx, int64(min(end, limit))); err != nil {
+			if reserved, err = b.reserveBytes(ctx, int64(min(end, limit))); err != nil {
 				return nil, 0, err
 			}
 			data = slices.Grow(data, max(0, int(source.Size)-len(data)))
@@ -96,7 +96,7 @@ func appendFrom(reader io.Reader, data []byte, count int) ([]byte, error) {
 	return data, nil
 }
 
-func (b *Budget) reserve(ctx context.Context, size int64) (int64, error) {
+func (b *Budget) reserveBytes(ctx context.Context, size int64) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, service.RequestTimeout)
 	defer cancel()
 	if b.available.Acquire(ctx, size) != nil {

@@ -36,7 +36,7 @@ type appender struct {
 	start      sync.Once
 	worker     sync.WaitGroup
 
-	// The goroutine of run owns these fields. sent[0] has firstClientSeq.
+	// The goroutine of runWorker owns these fields. sent[0] has firstClientSeq.
 	firstClientSeq uint64
 	sent           []*pendingEdit
 	// failingSince is zero unless the last result was an error.
@@ -57,7 +57,7 @@ func (a *appender) enqueueEdit(data []byte) {
 	if a.connection.socket.Acquire(len(data)) != nil {
 		return
 	}
-	a.start.Do(func() { a.worker.Go(a.run) })
+	a.start.Do(func() { a.worker.Go(a.runWorker) })
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.hasFailed {
@@ -65,21 +65,22 @@ func (a *appender) enqueueEdit(data []byte) {
 		return
 	}
 	a.queue = append(a.queue, data)
-	notify(a.signal)
+	notifyReceiver(a.signal)
 }
 
-// finish waits until every edit is stored or has failed.
-func (a *appender) finish() {
+// waitUntilFinished waits until every edit is stored or has failed.
+func (a *appender) waitUntilFinished() {
 	a.mutex.Lock()
 	a.isFinishing = true
 	a.mutex.Unlock()
-	notify(a.signal)
-	if a.worker.Wait(); !a.hasFailed {
+	notifyReceiver(a.signal)
+	a.worker.Wait()
+	if !a.hasFailed {
 		a.connection.handler.releaseAuthor(a.connection.room.documentID, author{a.clientID, a.firstClientSeq})
 	}
 }
 
-func (a *appender) run() {
+func (a *appender) runWorker() {
 	for {
 		isFinishing := a.sendQueue()
 		var response chan *wire.Response
@@ -128,7 +129,8 @@ func (a *appender) takeUpdates(freeCount int) (updates [][]byte, isFinishing boo
 	defer a.mutex.Unlock()
 	count, byteCount := 0, 0
 	for _, data := range a.queue {
-		if byteCount += len(data); count > 0 && (len(a.queue) <= freeCount || byteCount > maxMergeBytes) {
+		byteCount += len(data)
+		if count > 0 && (len(a.queue) <= freeCount || byteCount > maxMergeBytes) {
 			break
 		}
 		count++
@@ -151,7 +153,9 @@ func (a *appender) handleResult(failure *wire.Error) bool {
 	if failure == nil {
 		a.releaseEdit(a.sent[0])
 		a.sent[0] = nil
-		a.sent, a.firstClientSeq, a.failingSince = a.sent[1:], a.firstClientSeq+1, time.Time{}
+		a.sent = a.sent[1:]
+		a.firstClientSeq++
+		a.failingSince = time.Time{}
 		return true
 	}
 	if a.failingSince.IsZero() {

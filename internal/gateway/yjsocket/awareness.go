@@ -35,14 +35,17 @@ func (c *connection) handleAwareness(payload []byte) *protocol.Error {
 			return errAwarenessTooLarge
 		}
 	}
-	if entries = c.room.removeEchoes(c, entries); len(entries) == 0 {
+	entries = c.room.removeEchoes(c, entries)
+	if len(entries) == 0 {
 		return nil
 	}
 	for _, entry := range entries {
-		if delete(c.awareness, entry.Client); entry.State != nil && len(c.awareness) < maxSessionEntries {
+		delete(c.awareness, entry.Client)
+		if entry.State != nil && len(c.awareness) < maxSessionEntries {
 			entry.State = bytes.Clone(entry.State)
 			// A relayed state that does not fit still arrives through its own tab's connection.
-			if c.awareness[entry.Client] = entry; len(c.encodePresence()) > service.MaxPresenceBytes {
+			c.awareness[entry.Client] = entry
+			if len(c.encodePresence()) > service.MaxPresenceBytes {
 				delete(c.awareness, entry.Client)
 			}
 		}

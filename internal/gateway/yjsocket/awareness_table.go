@@ -58,7 +58,8 @@ func (t *awarenessTable) replaceSession(sessionID string, entries []yjs.Awarenes
 			changes = append(changes, entry)
 		}
 	}
-	if t.announced[sessionID] = entries; len(entries) == 0 {
+	t.announced[sessionID] = entries
+	if len(entries) == 0 {
 		delete(t.announced, sessionID)
 	}
 	return changes

@@ -49,7 +49,8 @@ func startFixture(t *testing.T, config gateway.Config) *fixture {
 func (f *fixture) startGateway(config gateway.Config) *fixture {
 	registry := prometheus.NewRegistry()
 	config.YjsLimits.KeepaliveInterval = cmp.Or(config.YjsLimits.KeepaliveInterval, time.Hour)
-	config.Service, config.Registerer = cmp.Or[service.Service](config.Service, f.service), registry
+	config.Service = cmp.Or[service.Service](config.Service, f.service)
+	config.Registerer = registry
 	return &fixture{Server: gatewaytest.Start(f.t, config), t: f.t, service: f.service, registry: registry}
 }
 

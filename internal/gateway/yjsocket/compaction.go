@@ -25,7 +25,7 @@ func getRequiredSaving(snapshotBytes int) int {
 // scheduleCompaction requires room.mutex.
 func (r *room) scheduleCompaction() {
 	if r.bytesUntilCheck == 0 {
-		notify(r.compactionSignal)
+		notifyReceiver(r.compactionSignal)
 	}
 }
 

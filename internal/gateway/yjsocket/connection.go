@@ -65,10 +65,10 @@ func (h *Handler) acceptConnection(w http.ResponseWriter, r *http.Request, docum
 		return
 	}
 	// Returning frees the request and the HTTP server's stack.
-	go c.serve(documentID, grant)
+	go c.serveDocument(documentID, grant)
 }
 
-func (c *connection) serve(documentID string, grant *auth.Grant) {
+func (c *connection) serveDocument(documentID string, grant *auth.Grant) {
 	h := c.handler
 	// The client reconnects with provider.params, which the application may have refreshed.
 	defer h.config.Verifier.Watch(grant, nil, func(failure *protocol.Error) { c.closeWithCode(socket.CloseTryAgainLater, failure) })()
@@ -78,7 +78,7 @@ func (c *connection) serve(documentID string, grant *auth.Grant) {
 	if grant.Allows(documentID, auth.Write) {
 		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.
 		c.appender, c.expectsStep2 = newAppender(c, h.acquireAuthor(documentID)), true
-		defer c.appender.finish()
+		defer c.appender.waitUntilFinished()
 	}
 	c.room.addMember(c)
 	defer c.room.removeMember(c)

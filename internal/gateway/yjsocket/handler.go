@@ -138,7 +138,7 @@ func (h *Handler) acquireRoom(documentID string) *room {
 	if acquired == nil || acquired.failure.Load() != nil {
 		acquired = newRoom(h, documentID)
 		h.rooms[documentID] = acquired
-		go acquired.run()
+		go acquired.runSubscription()
 	}
 	acquired.referenceCount++
 	return acquired
@@ -147,7 +147,8 @@ func (h *Handler) acquireRoom(documentID string) *room {
 func (h *Handler) releaseRoom(released *room) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if released.referenceCount--; released.referenceCount > 0 {
+	released.referenceCount--
+	if released.referenceCount > 0 {
 		return
 	}
 	if h.rooms[released.documentID] == released {
@@ -200,8 +201,8 @@ func (h *Handler) submitRequest(ctx context.Context, documentID string, request 
 	}
 }
 
-// notify wakes the receiver of signal, which has a capacity of 1. It does not block.
-func notify(signal chan<- struct{}) {
+// notifyReceiver wakes the receiver of signal, which has a capacity of 1. It does not block.
+func notifyReceiver(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:

@@ -38,7 +38,7 @@ func (i *inbox) updateEvents(update func(*events)) {
 	i.mutex.Lock()
 	update(&i.pending)
 	i.mutex.Unlock()
-	notify(i.signal)
+	notifyReceiver(i.signal)
 }
 
 func (i *inbox) takeEvents() (taken events) {

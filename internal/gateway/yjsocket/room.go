@@ -31,7 +31,7 @@ type room struct {
 	failure          atomic.Pointer[protocol.Error]
 	compactionSignal chan struct{}
 
-	// The goroutine of run owns these fields. subscription is nil while the document does not exist.
+	// The goroutine of runSubscription owns these fields. subscription is nil while the document does not exist.
 	subscription service.Session
 	isCreated    bool
 	chargedBytes int64
@@ -54,12 +54,12 @@ func newRoom(h *Handler, documentID string) *room {
 	}
 }
 
-func (r *room) run() {
+func (r *room) runSubscription() {
 	var compactor sync.WaitGroup
 	compactor.Go(r.runCompactor)
-	r.subscribe()
+	r.openSubscription()
 	r.processUntilReleased()
-	r.unsubscribe()
+	r.closeSubscription()
 	compactor.Wait()
 	r.handler.memoryBytes.Add(-r.chargedBytes)
 }
@@ -79,13 +79,13 @@ func (r *room) processUntilReleased() {
 	}
 }
 
-// subscribe opens a viewer session, which neither creates the document nor affects its placement.
-func (r *room) subscribe() {
+// openSubscription opens a viewer session, which neither creates the document nor affects its placement.
+func (r *room) openSubscription() {
 	options := service.OpenOptions{DocumentID: r.documentID, ClientID: generateClientID(), After: r.history.seq}
 	r.subscription = r.handler.config.Service.Open(options, &r.inbox)
 }
 
-func (r *room) unsubscribe() {
+func (r *room) closeSubscription() {
 	if r.subscription != nil {
 		r.subscription.Close()
 		r.subscription = nil
@@ -98,11 +98,12 @@ func (r *room) processEvents(batch events) {
 	}
 	// The subscription races with the first writer's session, which creates the document.
 	if batch.failure.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND {
-		r.unsubscribe()
+		r.closeSubscription()
 		batch.failure = nil
 	}
-	if r.isCreated = r.isCreated || len(batch.openedSeqs) > 0; r.isCreated && r.subscription == nil {
-		r.subscribe()
+	r.isCreated = r.isCreated || len(batch.openedSeqs) > 0
+	if r.isCreated && r.subscription == nil {
+		r.openSubscription()
 	}
 	if batch.pageBytes > largeBatchBytes {
 		defer r.handler.admitInput(batch.pageBytes)()

@@ -37,7 +37,8 @@ func (h *Handler) serveCompaction(w http.ResponseWriter, r *http.Request, docume
 		return failure
 	}
 	body := compactionBody{Seq: snapshot.Seq, SnapshotBytes: len(snapshot.Data)}
-	if body.Compacted = loaded.storedBytes-body.SnapshotBytes >= getRequiredSaving(body.SnapshotBytes); body.Compacted {
+	body.Compacted = loaded.storedBytes-body.SnapshotBytes >= getRequiredSaving(body.SnapshotBytes)
+	if body.Compacted {
 		if failure := h.writeSnapshot(r.Context(), documentID, snapshot); failure != nil {
 			return failure
 		}
@@ -98,7 +99,8 @@ func (h *Handler) CheckSnapshot(ctx context.Context, documentID string, snapshot
 				return protocol.NewError(protocol.CodeSnapshotIncomplete,
 					"the snapshot at seq %d lacks the Yjs update at seq %d", snapshot.Seq, entry.Seq)
 			}
-			if checkedSeq = entry.Seq; checkedSeq >= snapshot.Seq {
+			checkedSeq = entry.Seq
+			if checkedSeq >= snapshot.Seq {
 				return nil
 			}
 		}

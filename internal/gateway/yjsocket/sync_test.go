@@ -18,7 +18,9 @@ import (
 
 func TestUpdateReachesOtherClientsAndIsOneEdit(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
-	author, neighbour, remote := f.connectClient(), f.connectClient(), f.startGateway(gateway.Config{}).connectClient()
+	author := f.connectClient()
+	neighbour := f.connectClient()
+	remote := f.startGateway(gateway.Config{}).connectClient()
 	update, reply := encodeInsertion(1, 0, "hello"), encodeInsertion(2, 0, "from HTTP")
 	author.sendMessage(yjs.MessageUpdate, update)
 	neighbour.expectMessage(yjs.MessageUpdate, update)
@@ -80,7 +82,8 @@ func TestBacklogIsMergedAndStoredOnceDespiteLostAcks(t *testing.T) {
 	f.service.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		response := execute()
 		// A session reports the gap behind a failed append as that append's error.
-		if requestCount++; requestCount%100 == 0 || response.Error != nil {
+		requestCount++
+		if requestCount%100 == 0 || response.Error != nil {
 			response = wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the reply was lost")
 		}
 		done(response)

@@ -39,7 +39,8 @@ type Boot struct {
 
 func newBoot(env *host.Environment, config overlay.Config) *Boot {
 	b := &Boot{env: env}
-	config.ClientURL, config.AdminURL = "https://"+env.Self.Name+":7400", "https://"+env.Self.Name+":7402"
+	config.ClientURL = "https://" + env.Self.Name + ":7400"
+	config.AdminURL = "https://" + env.Self.Name + ":7402"
 	b.Links = link.NewManager(env, b)
 	b.Overlay = overlay.New(env, b.Links, config, b)
 	b.Membership = membership.New(env, b.Links, b.Overlay, func() {})

@@ -86,7 +86,8 @@ func (b *bootHistory) checkAppliedEntry(key string, configuration *wire.Configur
 		return
 	}
 	m := b.monitor
-	group, applied := m.getStartedGroup(key, configuration.GroupId), committedEntry{entry.Term, xxhash.Sum64(entry.Data)}
+	group := m.getStartedGroup(key, configuration.GroupId)
+	applied := committedEntry{entry.Term, xxhash.Sum64(entry.Data)}
 	switch offset := int(entry.Index - firstEntryIndex); {
 	case offset == len(group.entries):
 		group.entries = append(group.entries, applied)

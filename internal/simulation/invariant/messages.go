@@ -40,7 +40,8 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 		boot.arrivals[request.Operation] = request
 	}
 	if request := message.GetRaft(); isVoteRequest(request) {
-		replica, last := boot.replicas[replicaName{request.GroupId, request.To}], getLastPosition(request)
+		replica := boot.replicas[replicaName{request.GroupId, request.To}]
+		last := getLastPosition(request)
 		if replica != nil && replica.candidates != nil && replica.candidates[request.From].IsBefore(last) {
 			replica.candidates[request.From] = last
 		}
@@ -91,7 +92,8 @@ func getLastPosition(request *wire.RaftMessage) replication.Position {
 // checkRaftMessage checks that a replica is silent until it has recovered and then supports no log
 // that lacks an earlier commit (I8), and that its votes and acknowledgements are on its synced disk (I2).
 func (b *bootHistory) checkRaftMessage(key string, message *wire.RaftMessage) {
-	messageType, replica := raftpb.MessageType(message.Type), b.replicas[replicaName{message.GroupId, message.From}]
+	messageType := raftpb.MessageType(message.Type)
+	replica := b.replicas[replicaName{message.GroupId, message.From}]
 	if replica.isRecovering {
 		b.monitor.reportf("I8 message before recovery", "%s sent %s for %s", b.node, messageType, key)
 	}

@@ -30,8 +30,8 @@ type boot struct {
 // isAlive is false once the process is killed. The rest of a turn in progress then has no effect.
 func (b *boot) isAlive() bool { return b.node.boot == b }
 
-// post queues action for the next turn.
-func (b *boot) post(action func()) {
+// postAction queues action for the next turn.
+func (b *boot) postAction(action func()) {
 	w := b.node.world
 	b.inbox = append(b.inbox, action)
 	if len(b.inbox) == 1 {
@@ -44,7 +44,7 @@ func (b *boot) scheduleTurn(at time.Duration) {
 	at = max(at, w.now)
 	if !b.isWakeScheduled || at < b.wakeAt {
 		b.wakeAt, b.isWakeScheduled = at, true
-		w.events.push(at, b.wakeCallback)
+		w.events.pushEvent(at, b.wakeCallback)
 	}
 }
 

@@ -50,7 +50,7 @@ func (d *Disk) SetHung(isHung bool) {
 	}
 }
 
-func (d *Disk) open(b *boot) host.Store {
+func (d *Disk) openStore(b *boot) host.Store {
 	w := d.node.world
 	d.elapsedSyncID = 0
 	d.store = d.store.Clone(0, func(syncID uint64) {
@@ -64,8 +64,8 @@ func (d *Disk) open(b *boot) host.Store {
 	return d.store
 }
 
-// close keeps the first keptCommitCount unsynced commits and discards the rest.
-func (d *Disk) close(keptCommitCount int) { d.store = d.store.Clone(keptCommitCount, nil) }
+// closeStore keeps the first keptCommitCount unsynced commits and discards the rest.
+func (d *Disk) closeStore(keptCommitCount int) { d.store = d.store.Clone(keptCommitCount, nil) }
 
 func (d *Disk) finishSync(syncID uint64) {
 	d.elapsedSyncID = max(d.elapsedSyncID, syncID)
@@ -74,5 +74,5 @@ func (d *Disk) finishSync(syncID uint64) {
 	}
 	d.store.CompleteSync(syncID)
 	b := d.node.boot
-	b.post(func() { b.environment.Disk.HandleSynced(syncID) })
+	b.postAction(func() { b.environment.Disk.HandleSynced(syncID) })
 }

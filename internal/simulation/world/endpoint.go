@@ -53,7 +53,7 @@ type endpoint struct {
 	reordered, stale []*wire.Message
 }
 
-func (e *endpoint) transmit(outgoing packet) {
+func (e *endpoint) transmitPacket(outgoing packet) {
 	w := e.boot.node.world
 	delay := w.config.RTT(e.boot.node, e.remote) / 2
 	if w.config.Jitter > 0 {
@@ -70,7 +70,7 @@ func (e *endpoint) transmit(outgoing packet) {
 	}
 	receiver.inbound = append(receiver.inbound, outgoing)
 	if len(receiver.inbound) == 1 {
-		w.events.push(outgoing.arrivesAt, receiver.arrivalCallback)
+		w.events.pushEvent(outgoing.arrivesAt, receiver.arrivalCallback)
 	}
 }
 
@@ -87,16 +87,16 @@ func (e *endpoint) handleArrival() {
 		e.inbound = e.inbound[:0]
 	} else {
 		e.inbound = e.inbound[1:]
-		w.events.push(max(e.inbound[0].arrivesAt, w.now), e.arrivalCallback)
+		w.events.pushEvent(max(e.inbound[0].arrivesAt, w.now), e.arrivalCallback)
 	}
 	switch {
 	case e.isClosed:
 	case e.boot.isAlive():
-		e.boot.post(func() { e.receive(arrived) })
+		e.boot.postAction(func() { e.receivePacket(arrived) })
 	default:
 		// The machine lost power and has started again, so it does not know the connection.
-		e.remove()
-		e.transmit(packet{kind: packetClose})
+		e.removeConnection()
+		e.transmitPacket(packet{kind: packetClose})
 	}
 }
 
@@ -112,22 +112,22 @@ func (e *endpoint) scheduleRetransmission() {
 	e.boot.node.world.AfterFunc(e.retransmissionTimeout, e.arrivalCallback)
 }
 
-// receive runs in the receiver's turn.
-func (e *endpoint) receive(arrived packet) {
+// receivePacket runs in the receiver's turn.
+func (e *endpoint) receivePacket(arrived packet) {
 	if e.isClosed {
 		return
 	}
 	switch arrived.kind {
 	case packetClientHello:
 		e.startedAt = e.boot.environment.Clock.Now()
-		e.transmit(packet{kind: packetServerHello})
+		e.transmitPacket(packet{kind: packetServerHello})
 	case packetServerHello:
-		e.transmit(packet{kind: packetFinished})
-		e.open()
+		e.transmitPacket(packet{kind: packetFinished})
+		e.openConnection()
 	case packetFinished:
-		e.open()
+		e.openConnection()
 	case packetClose:
-		e.fail(ErrReset)
+		e.failConnection(ErrReset)
 	case packetDroppedFrame:
 		e.delayMessages(decodeFrame(arrived.data))
 	case packetFrame:
@@ -136,10 +136,10 @@ func (e *endpoint) receive(arrived packet) {
 	}
 }
 
-func (e *endpoint) open() {
+func (e *endpoint) openConnection() {
 	e.isOpen = true
 	for _, outgoing := range e.unsent {
-		e.transmit(outgoing)
+		e.transmitPacket(outgoing)
 	}
 	e.unsent = nil
 	handshake := host.Handshake{Site: e.remote.Self.Site, Node: e.remote.Self.Name, StartedAt: e.startedAt}

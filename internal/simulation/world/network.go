@@ -30,7 +30,7 @@ var (
 func (b *boot) Dial(address string) host.ConnectionID {
 	dialler := b.addEndpoint()
 	dialler.startedAt = b.environment.Clock.Now()
-	dialler.connect(address, dialAttemptCount)
+	dialler.connectTo(address, dialAttemptCount)
 	return dialler.id
 }
 
@@ -54,7 +54,7 @@ func (b *boot) Send(connection host.ConnectionID, frame *wire.Frame) int {
 		outgoing.kind = packetDroppedFrame
 	}
 	if sender.isOpen {
-		sender.transmit(outgoing)
+		sender.transmitPacket(outgoing)
 		sender.failIfOverflowing(len(data))
 	} else {
 		sender.unsent = append(sender.unsent, outgoing)
@@ -68,9 +68,9 @@ func (b *boot) Close(connection host.ConnectionID) {
 	if closing == nil || !b.isAlive() {
 		return
 	}
-	closing.remove()
+	closing.removeConnection()
 	if closing.peer != nil {
-		closing.transmit(packet{kind: packetClose})
+		closing.transmitPacket(packet{kind: packetClose})
 	}
 }
 
@@ -105,8 +105,8 @@ func (n *Node) ResetConnections(peer *Node) {
 	})
 }
 
-// connect performs the TCP handshake, which needs no turn of the remote process.
-func (e *endpoint) connect(address string, attemptCount int) {
+// connectTo performs the TCP handshake, which needs no turn of the remote process.
+func (e *endpoint) connectTo(address string, attemptCount int) {
 	local := e.boot.node
 	w := local.world
 	e.remote = w.byAddress[address]
@@ -122,13 +122,13 @@ func (e *endpoint) connect(address string, attemptCount int) {
 		switch {
 		case e.isClosed || !e.boot.isAlive():
 		case !w.CanReach(local, e.remote) || !w.CanReach(e.remote, local):
-			w.AfterFunc(dialRetryInterval, func() { e.connect(address, attemptCount-1) })
+			w.AfterFunc(dialRetryInterval, func() { e.connectTo(address, attemptCount-1) })
 		case !e.remote.IsRunning():
 			e.failAfter(0, ErrRefused)
 		default:
 			e.peer = e.remote.boot.addEndpoint()
 			e.peer.peer, e.peer.remote = e, local
-			e.transmit(packet{kind: packetClientHello})
+			e.transmitPacket(packet{kind: packetClientHello})
 		}
 	})
 }
@@ -142,21 +142,21 @@ func (e *endpoint) failIfOverflowing(frameBytes int) {
 	}
 	e.peer.inbound, e.busyUntil = e.peer.inbound[:1], w.now
 	e.boot.Close(e.id)
-	e.boot.post(func() { e.boot.program.Connections().HandleClose(e.id, ErrOverflow) })
+	e.boot.postAction(func() { e.boot.program.Connections().HandleClose(e.id, ErrOverflow) })
 }
 
 func (e *endpoint) failAfter(delay time.Duration, cause error) {
-	e.boot.node.world.AfterFunc(delay, func() { e.boot.post(func() { e.fail(cause) }) })
+	e.boot.node.world.AfterFunc(delay, func() { e.boot.postAction(func() { e.failConnection(cause) }) })
 }
 
-func (e *endpoint) fail(cause error) {
+func (e *endpoint) failConnection(cause error) {
 	if !e.isClosed {
-		e.remove()
+		e.removeConnection()
 		e.boot.program.Connections().HandleClose(e.id, cause)
 	}
 }
 
-func (e *endpoint) remove() {
+func (e *endpoint) removeConnection() {
 	e.isClosed = true
 	delete(e.boot.endpoints, e.id)
 }

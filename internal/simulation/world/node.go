@@ -81,7 +81,7 @@ func (n *Node) Start() {
 		Clock:   clock,
 		Random:  rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
 		Network: b,
-		Disk:    host.NewDisk(n.Disk.open(b), clock),
+		Disk:    host.NewDisk(n.Disk.openStore(b), clock),
 		Logger:  w.newLogger(n),
 	}
 	n.boot, n.isPoweredOff = b, false
@@ -96,7 +96,7 @@ func (n *Node) Do(action func()) {
 	if b == nil {
 		return
 	}
-	b.post(action)
+	b.postAction(action)
 	if !n.world.isInTurn && !b.isPaused {
 		b.runTurn()
 	}
@@ -109,14 +109,14 @@ func (n *Node) Crash() {
 	if b == nil {
 		return
 	}
-	n.Disk.close(n.world.Random.IntN(n.Disk.store.CountUnsyncedCommits() + 1))
+	n.Disk.closeStore(n.world.Random.IntN(n.Disk.store.CountUnsyncedCommits() + 1))
 	b.closeConnections()
 	n.boot = nil
 }
 
 // CutPower stops the machine. Peers hear nothing until it starts, and every unsynced write is lost.
 func (n *Node) CutPower() {
-	n.Disk.close(0)
+	n.Disk.closeStore(0)
 	n.boot, n.isPoweredOff = nil, true
 }
 

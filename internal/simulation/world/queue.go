@@ -19,7 +19,7 @@ type eventQueue struct {
 	sequence uint64
 }
 
-func (q *eventQueue) push(at time.Duration, callback func()) {
+func (q *eventQueue) pushEvent(at time.Duration, callback func()) {
 	q.sequence++
 	added := event{at, q.sequence, callback}
 	q.heap = append(q.heap, added)

@@ -82,7 +82,7 @@ func (w *World) Fingerprint() uint64 { return w.fingerprint }
 
 // AfterFunc runs callback after delay, outside any node's turn.
 func (w *World) AfterFunc(delay time.Duration, callback func()) {
-	w.events.push(w.now+max(delay, 0), callback)
+	w.events.pushEvent(w.now+max(delay, 0), callback)
 }
 
 // RunFor runs the events of the next duration.
