@@ -71,6 +71,9 @@ reading the code against the record, without a reproduction of their own.
 | 10 | A session's appends got `unavailable` after up to 10 s. | An append that gets a gap just before its timeout is sent again with a new 5 s, although its predecessor has failed. | Fail it with its predecessor's error. |
 | 11 | After a link failure, Sydney and Paris did not see each other's presence for 13 s, until the next fault. Edits reached Sydney in batches. | A detached feed answers a push by closing its subscription, and subscribes again after 200 ms. With a longer RTT, the release arrives during that read and voids it. The owner's next push repeats the cycle. | Give a release the version of its subscription, and ignore an older one. |
 
+Both were then reproduced in simulated time and fixed (`1dc70e4`). For 10, a deferred append keeps its own deadline instead,
+which also covers a predecessor that succeeds late.
+
 ## Fixed findings
 
 Each was fixed in the product, or for the fourth in the documentation, and then checked again.

@@ -37,7 +37,7 @@ Seeds 2, 3 and 4, alternately:
 | 100 | 0, 0.05, 0 | 102, 126, 100 | 13,192, 12,963, 12,970 | 847, 549, 701 |
 | 200 | 0.15, 0.3, 0.3 | 197, 200, 195 | 17,563, 17,633, 18,215 | 118, 67, 97 |
 
-At 200 the opens use only 55% of the uplinks, because the estimate takes 10 s to decay. The remaining suspicions come in the first
+At 200 the opens use only 55% of the uplinks, probably because the estimate takes 10 s to decay. The remaining suspicions come in the first
 second, before any late answer has arrived. The next peak verified in 22 s, but it had 128 hosts, so it is not a clean comparison.
 
 The cost: a congested node takes up to 12 s longer to suspect a peer that has really failed.
