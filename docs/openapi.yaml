@@ -25,6 +25,10 @@ paths:
       parameters:
         - { name: after, in: query, description: Return the edits after this seq., schema: { $ref: "#/components/schemas/Number" } }
         - { name: limit, in: query, description: The most edits to return., schema: { $ref: "#/components/schemas/Number" } }
+        - name: known_seq
+          in: query
+          description: The seq of an earlier page that this read continues. The page is at least that recent, but need not be linearizable.
+          schema: { $ref: "#/components/schemas/Number" }
       responses:
         "200":
           description: A page of about 1 MiB or 4,096 edits at most.

@@ -1,0 +1,54 @@
+# Reading and using the product as a newcomer
+
+## Problem
+
+The tests exercise what their authors expected. This pass looked for the rest: it followed an edit, a move and a failover
+through the code, ran the documented examples with good and bad input, and compared the code's assumptions with its libraries.
+
+## Bugs
+
+Each has a regression test.
+
+| found by | bug | fix |
+|---|---|---|
+| Comparing the two libraries | After a restore, a TypeScript session that had more edits than its document reported that it was synced | It ends with `history_lost` |
+| `site remove`, then a restart of `bivane dev` | Every later start waited for the removed node to join | Any node's statistics name the removed ones, which stay down. The removed node itself may not know |
+| A gzip body | It was acknowledged and stored undecoded | 400 `invalid_request` |
+| 176 rewritten configuration, scenario and CSV files | One silent misread: an RTT matrix with its row names in the last column | The name column is searched for |
+| A faults file with `paris` for `paris-1` | It was accepted and injected nothing | Unknown fields, nodes and sites are refused |
+| Wrong arguments, a URL without a scheme, a swapped port | The messages named neither the flag nor the remedy | They do |
+
+Reading also showed that key files were written by two functions, of which one did not sync. One function remains.
+
+## Structure
+
+| finding | change |
+|---|---|
+| A deletion or a commanded move polled every 20 ms for the end of another move | The migrator calls back |
+| Fan-in counters, jittered backoff, the list of current configurations, the readiness test and the 405 answer stood two to four times | One function each. `Migrator.Reserve` keeps its counter, because it needs each node's index |
+| `replica.go`, `ownership.go`, `clock.go` and `admin_server.go` had two jobs | `contacts.go`, `reads.go`, `lag.go` and `probes.go` |
+| 115 `if` headers had a side effect, and 125 tuple assignments were long | Separate statements |
+| About 130 names were one verb or a metaphor (`yield`, `applicant`, `paidUntil`), or named the removed `RawNode` loop | Renamed |
+
+The last two were rewritten from the syntax tree, not by text search. A tuple was split only if no later part could read an
+earlier target. In the protocol packages, every counter of 60 simulator seeds was the same before and after.
+
+`deadcode -test` finds no unreachable function. A search for repeated runs of lines found little but imports and
+declarations: each duplicate above was written differently each time, and only reading found it.
+
+## Library assumptions
+
+| library | assumption | compared with | result |
+|---|---|---|---|
+| gobwas/ws | The header is validated and the size limit applied before a payload is allocated; an end between fragments is an error | `wsutil.Reader.NextFrame` | Holds |
+| y-websocket | Close codes 4400 to 4499 stop it; it reconnects after 30 s without a message | Its source | Holds |
+| etcd/raft | Votes and answers to appends follow its rules | Not its source: the seeded tests against `RawNode` | They pass |
+| Pebble | An ingested table's range deletions hide only older tables; a compaction erases the bytes | Not its source: the store's contract and erasure tests | They pass |
+
+## Left as it is
+
+- `PUT /v1/docs/{id}` ignores a body. Refusing one would break clients that send `{}` with every request, so the API page says it.
+- A blocked `write` to the log stops the whole process, because it bypasses the Go scheduler. Peers see a pause, which is
+  safe. [Operations](../docs/operations.md#disk-failures) says so.
+- The demo still offers a removed site as a location.
+- The overlay, most of placement, the bench, the simulator and the audit were not read line by line.
