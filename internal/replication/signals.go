@@ -63,8 +63,8 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 		r.markChanged()
 	}
 	if signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE && signal.From == r.state.Record.OwnerId {
-		// The old owner has already waited for the target of its handover.
-		r.election.awaitedTargetTerm = signal.Term
+		// The old owner has already waited for the target of its handover. Its term may be behind.
+		r.election.awaitedTargetTerm = max(r.election.awaitedTargetTerm, signal.Term)
 	}
 	switch {
 	case r.leadership != nil && signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE:
