@@ -31,11 +31,17 @@ func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
 	p.done(response, responder)
 }
 
-// ResolveRetry corrects the response to a request whose earlier attempt may have taken effect: a
-// deletion that finds the document deleted has succeeded.
+// ResolveRetry corrects the response to a request whose earlier attempt may have taken effect, if it
+// finds the document deleted: a deletion has succeeded, and the outcome of an append is unknown.
 func ResolveRetry(request *wire.Request, response *wire.Response) {
-	if request.GetDelete() != nil && response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_DELETED {
+	if response.Error.GetCode() != wire.ErrorCode_ERROR_CODE_DELETED {
+		return
+	}
+	if request.GetDelete() != nil {
 		response.Error = nil
+	} else if request.GetAppend() != nil {
+		response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the document was deleted while the append was retried; it may have been applied before")
 	}
 }
 
