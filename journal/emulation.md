@@ -28,6 +28,18 @@ arrivals while it waits and a timer interrupts it through the read deadline.
 
 `tc netem` would add loss and congestion control, but needs root and a class for each pair of nodes.
 
+## When a delay starts
+
+The delay first started when the receiver read the bytes, so a busy receiver's wait counted twice. It now starts at the
+kernel's receive timestamp. In three alternating runs of a shortened `steady`, excess p50 was 3.0, 2.4 and 2.3 ms before,
+and 2.5, 2.5 and 1.7 ms after; p99 was 33, 15 and 12 against 17, 17 and 3.1 ms. The host was quiet only in the last run, so this shows
+no gain by itself. The change stays because it is the correct model.
+
+## Hosts
+
+With whole sites on a host, the busiest site of the peak put 5.7% of the load on one of 128 hosts, and its failure moved that to
+one or two others. The layout `ranges` divides a region over four hosts by key, as real sites divide it over machines.
+
 ## Isolation
 
 Releasing held bytes at the heal would hide a real hazard: after 20 s of silence TCP's next
