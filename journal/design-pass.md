@@ -45,6 +45,13 @@ declarations: each duplicate above was written differently each time, and only r
 | etcd/raft | Votes and answers to appends follow its rules | Not its source: the seeded tests against `RawNode` | They pass |
 | Pebble | An ingested table's range deletions hide only older tables; a compaction erases the bytes | Not its source: the store's contract and erasure tests | They pass |
 
+## Fresh clone
+
+At 433a5f2, with empty Go and npm caches on a shared 32-core machine, `go run ./cmd/bivane dev` served writes after 44 s, and
+`make test` passed in 566 s. That suite runs the TypeScript examples. The README's requests, the Go example, the demo, the
+console, the smoke scenario and the document, status, key, backup and drain commands were run separately, and worked.
+The steps that need systemd, a Prometheus server or several hosts were not run.
+
 ## Left as it is
 
 - `PUT /v1/docs/{id}` ignores a body. Refusing one would break clients that send `{}` with every request, so the API page says it.
