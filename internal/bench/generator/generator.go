@@ -14,6 +14,10 @@ import (
 	"github.com/bivane/fabric/internal/checker"
 )
 
+// ballastBytes of untouched memory count as live heap, which makes collections rare. Each one delays
+// all of the generator's clients.
+const ballastBytes = 384 << 20
+
 // generator is the state of one generator process. Times count from the end of warmup.
 type generator struct {
 	job         *Job
@@ -84,6 +88,8 @@ func (g *generator) runStages(ctx context.Context, setStage func(Stage)) error {
 	for _, document := range g.documents {
 		document.scheduleWorkload()
 	}
+	ballast := make([]byte, ballastBytes)
+	defer runtime.KeepAlive(ballast)
 	runtime.GC() // The garbage of the preload must not cause a collection in the run.
 	setStage(Ready)
 	start, err := g.waitForCommand(ctx)

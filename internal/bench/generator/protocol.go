@@ -38,7 +38,7 @@ type Job struct {
 	Index, Count int
 	// Concurrency is how many documents are preloaded, opened or verified at once.
 	Concurrency int
-	// Processors is GOMAXPROCS while the load runs. A second one that is mostly idle doubles the CPU time.
+	// Processors is GOMAXPROCS while the load runs. With only one, a garbage collection would stall the clients.
 	Processors int
 }
 

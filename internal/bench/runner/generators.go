@@ -33,7 +33,7 @@ const (
 // getGeneratorEnvironment trades memory for fewer collections, each of which stalls all of a generator's
 // clients, and keeps idle threads from spinning.
 func getGeneratorEnvironment(processorCount int) []string {
-	return []string{fmt.Sprint("GOMAXPROCS=", max(2, processorCount)), fmt.Sprint("GOGC=", 100*min(max(4, processorCount), 16))}
+	return []string{fmt.Sprint("GOMAXPROCS=", processorCount), fmt.Sprint("GOGC=", 100*min(max(4, processorCount), 16))}
 }
 
 // generatorSet is the generator processes of one host.
@@ -81,7 +81,7 @@ func (r *runner) startGenerators() error {
 }
 
 // countGenerators returns how many generators this host's documents need, and the processors of each.
-// A generator has several only if its documents are too few to be divided further.
+// A generator has more than two only if its documents are too few to be divided further.
 func (r *runner) countGenerators() (generatorCount, processorCount, documentCount int) {
 	var sessionCount, messageRate, highestRate float64
 	isLocal := func(_ int, documentID string, centre int) bool {
@@ -98,7 +98,7 @@ func (r *runner) countGenerators() (generatorCount, processorCount, documentCoun
 	needed := max(connectionCount/connectionsPerGenerator, sessionCount/sessionsPerGenerator, messageRate/messagesPerGenerator)
 	generatorCount = max(1, min(documentCount, int(math.Ceil(needed))))
 	processorCount = int(math.Ceil(max(highestRate, messageRate/float64(generatorCount)) / messagesPerGenerator))
-	return generatorCount, max(1, min(processorCount, runtime.GOMAXPROCS(0)*3/4)), documentCount
+	return generatorCount, max(2, min(processorCount, runtime.GOMAXPROCS(0)*3/4)), documentCount
 }
 
 func (s *generatorSet) startProcess(command *exec.Cmd, job generator.Job) error {
