@@ -86,7 +86,7 @@ func (r *Replica) continueAttempt() {
 		r.endAttempt()
 	case r.shouldAvoidOwnership():
 		r.endAttempt()
-	case r.election.awaitedTargetTerm != r.state.Term && r.mayBeHandingOver():
+	case r.election.awaitedTargetTerm < r.state.Term && r.mayBeHandingOver():
 		r.election.awaitedTargetTerm = r.state.Term
 		r.extendAttempt(leaderCheckMargin)
 		r.election.awaitedID = r.Configuration().TargetOwnerId

@@ -73,11 +73,14 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 			r.stepDown()
 		}
 	}
+	wasLeading := r.leadership != nil
 	r.answerVoteRequest(request)
 	if !isCurrent || !r.isLoaded() {
 		return
 	}
-	if candidateLast.IsBefore(r.log.last) {
+	// A candidate that lacks only a new leader's first entry can still win. If that leader campaigned
+	// at once, the two could depose each other for ever.
+	if candidateLast.IsBefore(r.log.last) && !wasLeading {
 		r.stopAwaiting(request.From)
 		r.seekOwner()
 	} else {

@@ -12,10 +12,12 @@ import (
 
 // arrival is a request that a router has sent to this node.
 type arrival struct {
-	router  *Router
-	from    *link.Peer
-	message *wire.Message
-	request *wire.Request
+	router *Router
+	from   *link.Peer
+	// fromBootID is the boot of from that sent the request.
+	fromBootID uint64
+	message    *wire.Message
+	request    *wire.Request
 	// forwardCount includes the forwards from this node that failed (I5).
 	forwardCount uint32
 	hasWaited    bool
@@ -28,10 +30,15 @@ type arrival struct {
 // for an election, or redirects.
 func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	request := message.GetRequest()
-	(&arrival{router: r, from: from, message: message, request: request, forwardCount: request.ForwardCount}).dispatchRequest()
+	arrived := &arrival{router: r, from: from, fromBootID: from.BootID(), message: message, request: request, forwardCount: request.ForwardCount}
+	arrived.dispatchRequest()
 }
 
 func (a *arrival) dispatchRequest() {
+	// The sender has restarted while the request waited. A subscription would pass for one of its new boot.
+	if a.from.BootID() != a.fromBootID {
+		return
+	}
 	router, key := a.router, a.message.Key
 	replica := router.engine.Load(key)
 	if replica == nil {

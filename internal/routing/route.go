@@ -120,6 +120,10 @@ func (t *route) sendAll() {
 func (t *route) startAttempt() {
 	if t.record.GetConfiguration().GetDeleted() {
 		t.failRequests(t.requests, NewDeletedError())
+		if !t.isClosed() {
+			// Their callbacks have added requests.
+			t.retryTimer.Reset(0)
+		}
 		return
 	}
 	t.router.probeSuspected(t.record)
