@@ -58,7 +58,19 @@ scheduler, which includes building and recording each edit, is about 7%. On a sa
 `generator_lag_ms` p99 reached 126 ms, so it is printed in every summary: a run with high lag measures
 the machine.
 
-Half of that profile was Go waking its second thread. A generator now runs the load on one processor unless a single document needs more.
+Half of that profile was Go waking its second thread. A generator was therefore given one processor, unless a single document needed more.
 Side by side on an idle machine, two processors used 323, 309 and 290 µs an edit, and one used 232, 215 and 207, with the same lag and
 latency. On a busy machine one processor had more lag: a p99 of 4 to 24 ms, against 5 ms in a single run with two. Polling the client sockets on a
 timer took it from 298 to 258 µs in one pair of runs. [Fan-out](fan-out.md) has the generator's figures for a large audience.
+
+That was a mistake. In the comparison with the tag `baseline`, `steady` had an excess p99 of 41, 7.4 and 18 ms against the tag's 8.8, 5.2 and 6.4.
+The slow edits came in bursts every 9 s, with generator lag but without slow syncs, which pointed at the generator's garbage collection.
+One run each, on 18 cores:
+
+| generator | excess p99 / p99.9, ms | lag p99.9, ms |
+|---|---|---|
+| one processor | 73 / 130 | 36 |
+| two | 8.8 / 40 | 14 |
+| two, and a heap ballast that makes collections rare (chosen) | 4.5 / 5.6 | 0.9 |
+
+The published peak, headroom and storm runs still had the one-processor generator.

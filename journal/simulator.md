@@ -106,3 +106,16 @@ The downloads were merged too, because 20 readers at one site did fetch 20 copie
 not linearizable for a read that arrived after the first was sent. So the owner confirms each read, and omits a snapshot that it
 has already sent to the same batch of reads. The first version identified a snapshot by its seq. Review found that one may be
 replaced at the same seq, and that overlapping reads then returned the old bytes. It is now identified by epoch and log index.
+
+## Four stalls in 100,000 seeds
+
+Sweeps of 35,000 seeds during the work on speed found nothing. The full sweep at `433a5f2` found no safety violation and four of P5.
+
+| seed | cause | fix |
+|---|---|---|
+| 9096464 | A new leader, deposed by a candidate that lacked only its first entry, campaigned at once. The candidate won with the third voter and did the same, for 270 terms. | A deposed leader waits for the candidate. |
+| 9080620 | The only electable voter was a term behind the retired owner, whose signals renewed its wait for the handover's target. | It waits only in a term above the recorded one. |
+| 9094787 | A read waited for an election while its sender restarted. It then subscribed with the old boot's version, so the new boot ignored the release. | A waiting request ends with its sender's boot. |
+| 9006082 | A request joined the route of a deleted document from the callback of one that was being failed, and no timer ran. | The route starts another attempt. |
+
+The same 100,000 seeds pass with the fixes. Faults at this rate are too rare for CI's seeds, so a change to elections needs the full sweep.
