@@ -6,45 +6,69 @@ documentation alone, by a model that wrote none of the product and fixed none of
 
 ## Result
 
-The last check ran on commit `24c45cf`, on one machine. P1 to P5 held. **It was not clean: [two findings](#open-findings) are open.**
+The last check ran on the code of commit `5501076`, on one machine and on separate ones.
+P1 to P5 held. **It was not clean: [one finding](#open-finding) is open**, which loses nothing.
 
-Its 10 runs had 40 rounds of faults and 1,251,991 events. Counted for each node, the faults were 283 old and 184 empty
-disks, 279 power losses, 227 crashes, 74 pauses and 29 graceful restarts, beside 404 partitions and 20 drain requests.
-Seeds 101 to 104 were new, and the others had failed on earlier commits.
+### On one machine
+
+Its 10 runs had 60 rounds of faults and 3,362,563 events. Counted for each node, the faults were 586 old and 326 empty
+disks, 526 power losses, 509 crashes, 136 pauses and 51 graceful restarts, beside 660 partitions and 45 drain requests.
+Seeds 501 to 506 were new, and the others had failed on earlier commits. A seed does not fix the timing, so the
+evidence for each fix is its regression test.
 
 | seed | cluster | scale | events | slowest edit after a heal | violations |
 |---|---|---|---|---|---|
-| 101 | 8 sites | 1 | 269,330 | 2.6 s | 0 |
-| 102 | 5 sites of 2 nodes | 0.5 | 104,237 | 2.3 s | 0 |
-| 103 | `shared-domains.csv` | 0.5 | 106,250 | 5.0 s | 0 |
-| 104 | 3 sites | 0.5 | 159,188 | 1.5 s | 0 |
-| 3 | 8 sites | 0.5 | 81,271 | 2.5 s | 0 |
-| 5 | 8 sites | 0.5 | 153,888 | 2.1 s | 0 |
-| 8 | `shared-domains.csv` | 0.4 | 76,896 | 5.8 s | 0 |
-| 14 | 4 sites of 2 nodes | 0.4 | 115,758 | 2.5 s | 0 |
-| 16 | `shared-domains.csv` | 0.4 | 92,680 | 4.0 s | 0 |
-| 20 | `shared-domains.csv` | 0.4 | 92,493 | 4.9 s | 2 (finding 11) |
+| 501 | 8 sites, `--revive` | 1 | 672,855 | 2.6 s | 0 |
+| 502 | 5 sites of 2 nodes, `--revive` | 0.5 | 279,201 | 1.4 s | 0 |
+| 503 | `shared-domains.csv` | 0.5 | 171,251 | 7.3 s | 0 |
+| 504 | `shared-domains.csv`, 2 nodes a site | 0.5 | 210,315 | 6.0 s | 0 |
+| 505 | 3 sites | 0.5 | 260,670 | 2.7 s | 0 |
+| 506 | 12 sites | 1 | 525,559 | 3.9 s | 0 |
+| 20 | `shared-domains.csv` | 0.4 | 97,572 | 3.7 s | 0 |
+| 204 | 6 sites of 2 nodes, `--revive` | 0.5 | 139,805 | 2.7 s | 0 |
+| 216 | `shared-domains.csv`, 2 nodes a site | 0.5 | 319,747 | 3.6 s | 0 |
+| 218 | 8 sites, `--revive` | 1 | 685,588 | 1.8 s | 0 |
 
 | promise | checked | result |
 |---|---|---|
-| P1: an ack names two failure domains | 310,214 acks | held |
-| P1: an acknowledged edit is in every later read | 76,404 reads and opens, and a final read of 3,205 documents | held |
-| P2: one order; each edit once, in its client's order and in real-time order | 2,308,124 observations of edits | held |
-| P2: linearizable reads and gapless subscriptions | those reads, and 612,171 pages | held |
-| P3: one owner for each epoch, and no answer from a replaced one | 950,505 responses | held |
-| P4: at most 3 forwards for each attempt | 337,346 routes, as the nodes report them | held |
-| P5: edits are acknowledged and subscribers current within 10 s of a heal | 25,491 edits, 14,020 checks of subscribers | held |
-| Replicas are in different failure domains | 2,662 locations | held |
-| A document is created once, `not_found` is linearizable, and a deleted name stays deleted | 686, 437 and 3,924 responses | held |
-| `expected_seq` is honoured, a refused edit is not applied, and each 409 states a true cause | 295,667 edits, 8,570 refusals | held |
-| A snapshot is returned unchanged and is not lost; `limit` and `more` are exact | 7,252 snapshots, 50,946 pages | held |
-| Errors have the documented code, status and retry hint | 41,295 errors | held |
-| A request is answered within 5 s (checked at 7 s) | 481,837 requests | no case in these runs, but **finding 10 is not fixed** |
-| Presence reaches the other sessions, and ends with its session | 5,149 pairs of sessions | **2 violations** |
-| Yjs: `synced` has every stored update, each update is stored unchanged, and clients converge | 1,030 syncs, 116,931 spans | held |
-| Replication returns to full, and no node exits by itself | 40 rounds | held |
+| P1: an ack names two failure domains | 733,329 acks | held |
+| P1: an acknowledged edit is in every later read | 153,561 reads and opens, and a final read of 4,989 documents | held |
+| P2: one order; each edit once, in its client's order and in real-time order | 7,021,693 observations of edits | held |
+| P2: linearizable reads and gapless subscriptions | those reads, and 1,971,685 pages | held |
+| P3: one owner for each epoch, and no answer from a replaced one | 2,762,680 responses | held |
+| P4: at most 3 forwards for each attempt | 789,043 routes, as the nodes report them | held |
+| P5: edits are acknowledged and subscribers current within 10 s of a heal | 68,670 edits, 26,756 checks of subscribers | held, with hundreds of documents |
+| Replicas are in different failure domains | 5,288 locations | held |
+| A document is created once, `not_found` is linearizable, and a deleted name stays deleted | 1,581, 944 and 11,862 responses | held |
+| `expected_seq` is honoured, a refused edit is not applied, and each 409 states a true cause | 706,233 edits, 17,428 refusals | held |
+| A snapshot is returned unchanged and is not lost; `limit` and `more` are exact | 15,077 snapshots, 101,183 pages | held |
+| Errors have the documented code, status and retry hint | 91,231 errors | held |
+| A request is answered within 5 s (checked at 7 s) | 889,662 requests | held |
+| Presence reaches the other sessions, and ends with its session | 17,509 pairs of sessions | held |
+| Yjs: `synced` has every stored update, each update is stored unchanged, and clients converge | 2,460 syncs, 252,024 spans | held, but see finding 18 |
+| The libraries hide every fault, and report each ack and edit once and in order | 85,066 edits in Go, 86,255 in TypeScript | held |
+| Replication returns to full, no node exits by itself, and `revive` revives nothing that has a majority | 60 rounds | held |
+| After the loss of two sites of an idle cluster, `revive` keeps every edit and restores service | 949 splits in 4 runs | held |
 
-These were checked with scripts that are not in the repository, the last three rows only on earlier commits.
+The brief's P5 has no limit on the number of documents. [Guarantees](../docs/guarantees.md) now states one: of tens of
+thousands that are written at once on one node, the last wait longer. The audit does not reach that scale.
+
+### On separate machines
+
+Eight 2-core virtual machines each ran a site of two nodes, with HTTPS, tokens and no emulation, in two groups 80 ms apart.
+A ninth ran `audit run --seed 601` for 190 s, in four rounds:
+
+1. A pause, a power loss, an old disk, and two sites cut off.
+2. An empty disk, a disk at 10 operations a second, a one-way partition, and a power loss of all machines.
+3. A rotation of the token key, the authority and every certificate, with a power loss; 15% packet loss; the groups cut apart.
+4. A site cut off for 32 s, a power loss of one group, a disk from the first round, and a power loss of all machines.
+
+Of 481,719 events, one broke a rule (finding 18). All 97,322 acks were kept, and the slowest edit after a heal took 2.8 s.
+Replication was full after each round. The old token got 401 after the rotation, and neither library reported an error.
+
+### Other checks
+
+These were checked up to commit `24c45cf`, with scripts that are not in the repository, and were not repeated.
 
 | promise | result |
 |---|---|
@@ -59,20 +83,13 @@ These were checked with scripts that are not in the repository, the last three r
 | No open port without token keys, no token in a log, and a removed site is refused | As documented |
 | `replicas = 5`, with HTTPS and faults from outside (`audit run`) | 29,217 events, no violation, slowest edit 8.3 s |
 
-Not checked here: separate machines, latency and scale, the client libraries, `revive`, and the rotation of keys.
+Not audited: latency and scale, backup and restore, `known_seq`, a revival under load, and the TypeScript library in a browser.
 
-## Open findings
-
-Neither loses an edit or returns a wrong one. Each appeared in one of two runs of seed 20. Their causes come from
-reading the code against the record, without a reproduction of their own.
+## Open finding
 
 | | symptom | cause | proposed fix |
 |---|---|---|---|
-| 10 | A session's appends got `unavailable` after up to 10 s. | An append that gets a gap just before its timeout is sent again with a new 5 s, although its predecessor has failed. | Fail it with its predecessor's error. |
-| 11 | After a link failure, Sydney and Paris did not see each other's presence for 13 s, until the next fault. Edits reached Sydney in batches. | A detached feed answers a push by closing its subscription, and subscribes again after 200 ms. With a longer RTT, the release arrives during that read and voids it. The owner's next push repeats the cycle. | Give a release the version of its subscription, and ignore an older one. |
-
-Both were then reproduced in simulated time and fixed (`1dc70e4`). For 10, a deferred append keeps its own deadline instead,
-which also covers a predecessor that succeeds late.
+| 18 | A Yjs client received an update 130 ms before the sync step 2 that held its predecessors. Yjs buffers such an update, and the client converged. | A connection gets broadcasts once its open has completed, even if its sync step 1 has not arrived. The code shows this; that step 1 was late in this run is inferred. | Broadcast updates only after the first step 2. `TestUncommittedUpdateIsInvisibleAndOutlivesItsClient` then fails, because its client sends no step 1. |
 
 ## Fixed findings
 
@@ -89,12 +106,44 @@ Each was fixed in the product, or for the fourth in the documentation, and then 
 | 7 | After an outage an editor waited up to 17.7 s. Without faults, 150 appends behind a missing one took 16.6 s to fail. | The session answered one of them in each round trip, and a client may resend only after the last. | 0.3 s |
 | 8 | In a site with two nodes, requests had no answer for up to 9 s. | A retry at the site's next node got a new 5 s. | No case |
 | 9 | Two documents were writable 11.2 s after a heal, when 90% took 1.7 s. | A demanded recovery waited in the start-up batch, which the owner answers at one election a millisecond or slower. The mechanism was reproduced; that it caused this run's miss is inferred. | The reproduction went from 9.2 s to 5.0 s, one run each, with the owner on a third of a core. |
+| 10 | A session's appends got `unavailable` after up to 10 s. | An append behind a gap was sent again with a new 5 s. | `TestDeferredAppendKeepsItsDeadline` |
+| 11 | After a link failure, two distant sites lacked each other's presence for 13 s. | The release of an old subscription voided the next one, repeatedly. | `TestDistantSiteReattachesWhileEditsArrive` |
+| 12 | After a restart, a site had no presence and polled for edits. | The fix of 11 numbered subscriptions from 0 in each boot, so a release for the old boot voided the new ones. | `TestReleaseForAnEarlierBootDoesNotDetachAFeed` |
+| 13 | A read returned a snapshot 2 s after another had replaced it at the same seq. | Concurrent reads shared a large snapshot by its seq. | `TestReadReturnsTheSnapshotThatReplacedOneAtTheSameSeq` |
+| 14 | A `DELETE` deleted the document and got 410 (seed 204). | As in 1, but retried at the site's next node. | No case |
+| 15 | Behind 3,500 opens, an append got `unavailable` after 8 s. | Its 5 s started after 3 s in the queue of opens. | `TestWaitInOpenQueueCountsTowardRequestTimeout` |
+| 16 | A document had no owner for over 6 minutes after a heal, until its clients left (seed 216). | In a handover, the target lost its last entry and another voter its disk. The third waits for the target once in a term, but each signal of the retired owner, from an older term, reset that. | `TestOnlyElectableVoterWaitsOnceForTheTargetOfAMove`. Of 600 simulated variants, 5 missed P5 before and none after. |
+| 17 | An append that another client had read got a terminal 410 (seed 218). | Its retry met a later deletion. | It gets `unavailable`. |
 
-None of them lost, duplicated or reordered an acknowledged edit, or returned a stale read. The second needed
+None of them lost, duplicated or reordered an acknowledged edit, and only 13 was a stale read. The second needed
 two disk losses at one node in a few seconds, which the simulator did not draw until then.
+
+Findings 12, 13 and 15 came from reading the changes after `a59d49b`, each proved by a failing test. Like 16, they
+were regressions from small changes. The large rewrites, of Raft's rules and of the write-ahead log, had no finding.
 
 P5 depends on CPU. Before findings 7 and 9 were fixed, a power loss of all nodes just after a disk loss took 13.3 s
 to recover from with 8 nodes on 6 saturated cores, and 6.7 s with the same seed and free cores.
+
+## Changed tests and measuring rules
+
+A changed fault test must be as strict as before, and someone other than its author must confirm that.
+
+| change | verdict |
+|---|---|
+| A lookup may bypass a site for 2 s after its return | A delay is right, because routing is lazy. But any node could answer. Tightened to 1.5 s and the next closest site. |
+| Removed nodes need only be refused by members | Right: two removed nodes cannot know. But it checked one instant. Tightened to every 10 ms. |
+| Yjs differential: a surrogate pair may be divided | Accepted. It applies only out of causal order, at IDs where an input has U+FFFD. |
+| Yjs differential: the size is compared after a client's report | Accepted. Content is still compared before it. The size then has no bound, and was up to 22% above Yjs in 400 seeds. |
+| The audit requires Yjs order only within a connection | Accepted. The client itself reorders across connections, and completeness is still checked. |
+| `7497157`: a simulated connection fails at 64 MiB queued | Accepted. It is the transport's rule, and seed 5087274 then showed a real miss. |
+| `TestReconnectIsNotADeparture` types first; the ping-pong scenarios open inside the run | Accepted. An untouched document now moves, and that move still counts. |
+| The hung-disk test allows 3 syncs, not 2; the recycled-log and throttle tests went with their features | Accepted. A log segment's end needs a sync. New tests cut the power at every operation, and bound a move's wait. |
+| `88fc20f`: a simulated editor leaves a site that answers `site_isolated` | Accepted. Both libraries do. |
+| `61fca5f`, `122157c`, `20a3e7a`: cheaper checks and sockets for large audiences | Accepted. Every copy is still compared, and no delay is shorter than the model's. |
+| `f0ce8ad`, `620a779`, `bcfa6d0`, `42f0b56`: connections pooled by node, delays timed from the arrival, more processors and fewer collections in a generator | Accepted. They remove costs of the bench, so part of the gain over older figures is not the product's. |
+| `b96c59a`: a fault at a handover's target also excuses a failover | Looser, but right: the old owner had already given up its vote. |
+
+No scenario's bound was raised or removed.
 
 ## Can the check fail?
 
@@ -113,3 +162,8 @@ Each rule has a planted violation in a unit test. Two faulty builds of the produ
 - One run restarted a site that had been declared lost. It correctly answered `site_isolated` for good, and the probes that
   stayed with it failed P5. The rule is unchanged, because a healed site must serve.
 - `BIVANE_REPLICAS=5` does not reach the nodes of `bivane dev`, so five replicas were checked on a deployed cluster.
+- A crash before the sync of Pebble's manifest, then a restart and a power loss, seemed able to lose a log segment. A test
+  of that sequence passed: Pebble writes a new manifest when it opens.
+- One early run with a key rotation did not end in 130 s, and its record was lost. The script sometimes restarted a node
+  before its port was free, which left it down beside a wiped site. That is the likely cause. Three runs of the same
+  build passed after the script waited.
