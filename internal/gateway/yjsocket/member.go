@@ -18,8 +18,10 @@ type member struct {
 	isOpened  bool
 	// requested is the state vector of an unanswered sync step 1.
 	requested yjs.StateVector
-	// isCurrent is set once the room has reached openedSeq. The member then receives broadcasts.
+	// isCurrent is set once the room has reached openedSeq. The member then receives awareness.
 	isCurrent bool
+	// isSynchronized is set by the first sync step 2. An earlier update could lack its predecessors.
+	isSynchronized bool
 	// suspended is the state vector at which the socket became congested, or nil. Broadcasts skip the
 	// member until the socket drains, and one difference then replaces them.
 	suspended yjs.StateVector
@@ -103,19 +105,22 @@ func (r *room) sendToMember(c *connection, messageType yjs.MessageType, payload 
 func (r *room) resumeMember(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if vector := c.member.suspended; vector != nil {
-		c.member.suspended = nil
-		if difference := r.encodeDifference(vector); !bytes.Equal(difference, emptyUpdate) {
-			r.sendToMember(c, yjs.MessageUpdate, difference)
-		}
-		r.sendAwareness(c, append(r.awareness.listStates(c.sessionID), r.awareness.listRemovals()...))
+	vector := c.member.suspended
+	if vector == nil {
+		return
 	}
+	c.member.suspended = nil
+	if difference := r.encodeDifference(vector); c.member.isSynchronized && !bytes.Equal(difference, emptyUpdate) {
+		r.sendToMember(c, yjs.MessageUpdate, difference)
+	}
+	r.sendAwareness(c, append(r.awareness.listStates(c.sessionID), r.awareness.listRemovals()...))
 }
 
 func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
 	var encoded []byte
 	for c := range r.members {
-		if !c.member.acceptsBroadcasts() || c.appender != nil && c.appender.clientID == authorID {
+		isAuthor := c.appender != nil && c.appender.clientID == authorID
+		if isAuthor || !c.member.isSynchronized || !c.member.acceptsBroadcasts() {
 			continue
 		}
 		if encoded == nil {

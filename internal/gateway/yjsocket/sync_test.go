@@ -64,8 +64,24 @@ func TestUncommittedUpdateIsInvisibleAndOutlivesItsClient(t *testing.T) {
 
 	other := f.dialClient()
 	other.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+	other.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+	other.expectMessage(yjs.MessageSyncStep2, new(yjs.Update).Encode())
 	f.service.SetInterceptor(nil)
 	other.expectMessage(yjs.MessageUpdate, update)
+}
+
+func TestNoUpdatePrecedesTheFirstSyncStep2(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(encodeInsertion(1, 0, "a"))
+	late := f.dialClient()
+	late.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 1}.Encode())
+
+	observer := f.connectClient()
+	f.postEdits(encodeInsertion(1, 1, "b"))
+	observer.expectMessage(yjs.MessageUpdate, encodeInsertion(1, 1, "b"))
+
+	late.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+	late.expectMessage(yjs.MessageSyncStep2, encodeInsertion(1, 0, "ab"))
 }
 
 func TestBacklogIsMergedAndStoredOnceDespiteLostAcks(t *testing.T) {
