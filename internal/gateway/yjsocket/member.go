@@ -71,7 +71,7 @@ func (r *room) synchronizeMember(c *connection) {
 	}
 	if m.requested != nil {
 		r.sendToMember(c, yjs.MessageSyncStep2, r.encodeDifference(m.requested))
-		m.requested = nil
+		m.requested, m.isSynchronized = nil, true
 	}
 	if isNew {
 		r.sendAwareness(c, r.awareness.listStates(c.sessionID))
