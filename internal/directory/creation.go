@@ -36,7 +36,8 @@ func (d *Directory) CreateDocument(key string, done func(record *wire.Record, is
 			return
 		}
 		group := &wire.KeyedRecord{Key: key, Record: location.NewRecord(d.env.NewID(), members)}
-		d.PrepareGroups([]*wire.KeyedRecord{group}, func(err error) {
+		// The next attempt chooses another node in place of one whose disk has stalled.
+		d.callMembers([]*wire.KeyedRecord{group}, (*link.Peer).CallDurable, newPrepare, func(err error) {
 			if err != nil {
 				fail(err)
 				return
@@ -58,20 +59,29 @@ func isSameGroup(record, other *wire.Record) bool {
 
 // PrepareGroups has every member of groups store a dormant replica.
 func (d *Directory) PrepareGroups(groups []*wire.KeyedRecord, done func(error)) {
-	d.callMembers(groups, done, func(share []*wire.KeyedRecord) *wire.Message {
-		return &wire.Message{Body: &wire.Message_Prepare{Prepare: &wire.Prepare{Groups: share}}}
-	})
+	d.callMembers(groups, (*link.Peer).Call, newPrepare, done)
 }
 
 // StartGroups has every member of the chosen groups start its dormant replica.
 func (d *Directory) StartGroups(groups []*wire.KeyedRecord, done func(error)) {
-	d.callMembers(groups, done, func(share []*wire.KeyedRecord) *wire.Message {
-		return &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{Groups: share}}}
-	})
+	d.callMembers(groups, (*link.Peer).Call, newStart, done)
 }
 
+func newPrepare(groups []*wire.KeyedRecord) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Prepare{Prepare: &wire.Prepare{Groups: groups}}}
+}
+
+func newStart(groups []*wire.KeyedRecord) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{Groups: groups}}}
+}
+
+// callMethod is Call or CallDurable of link.Peer.
+type callMethod func(*link.Peer, *wire.Message, time.Duration, func(*wire.Message, error)) *link.Call
+
 // callMembers calls each node once, with its share of groups.
-func (d *Directory) callMembers(groups []*wire.KeyedRecord, done func(error), newMessage func([]*wire.KeyedRecord) *wire.Message) {
+func (d *Directory) callMembers(
+	groups []*wire.KeyedRecord, call callMethod, newMessage func([]*wire.KeyedRecord) *wire.Message, done func(error),
+) {
 	var peers []*link.Peer
 	shares := map[*link.Peer][]*wire.KeyedRecord{}
 	for _, group := range groups {
@@ -85,7 +95,7 @@ func (d *Directory) callMembers(groups []*wire.KeyedRecord, done func(error), ne
 	}
 	var firstError error
 	host.RunForEach(peers, func(peer *link.Peer, finish func()) {
-		peer.Call(newMessage(shares[peer]), memberTimeout, func(reply *wire.Message, err error) {
+		call(peer, newMessage(shares[peer]), memberTimeout, func(reply *wire.Message, err error) {
 			firstError = cmp.Or(firstError, wire.CheckOutcome(reply, err))
 			finish()
 		})

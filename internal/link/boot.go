@@ -82,7 +82,7 @@ func (p *Peer) replaceBoot(bootID uint64) {
 	p.remoteResetCount = 0
 	p.stateVersion = 0
 	p.gapCount, p.remoteGapCount = 0, 0
-	p.failCalls(ErrReset, func(c *connection) bool { return c.isEstablished })
+	p.failCalls(ErrReset, func(call *Call) bool { return call.connection.isEstablished })
 	for _, c := range slices.Clone(p.connections) {
 		if c.isEstablished {
 			p.hasDiscarded = p.hasDiscarded || c.hasUnacknowledgedMessages()

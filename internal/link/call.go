@@ -12,9 +12,10 @@ import (
 
 // The errors of a call. After each, the peer may or may not have received the request.
 var (
-	ErrTimeout   = errors.New("no reply within the timeout")
-	ErrReset     = errors.New("link was reset")
-	ErrSuspected = errors.New("peer is unreachable")
+	ErrTimeout     = errors.New("no reply within the timeout")
+	ErrReset       = errors.New("link was reset")
+	ErrSuspected   = errors.New("peer is unreachable")
+	ErrDiskStalled = errors.New("peer's disk does not complete syncs")
 )
 
 // Call IDs count up from the top callIDBits of the random boot ID, so a reply to an earlier boot
@@ -28,6 +29,8 @@ type Call struct {
 	// connection carried the request. It is nil on the loopback peer.
 	connection *connection
 	timer      *host.Timer
+	// needsDisk is set if the peer replies after a sync.
+	needsDisk bool
 	// done is nil once the call has ended.
 	done func(*wire.Message, error)
 }
@@ -42,6 +45,17 @@ func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(repl
 // CallBulk is Call on the bulk connection.
 func (p *Peer) CallBulk(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
 	return p.startCall(request, timeout, done, true)
+}
+
+// CallDurable is Call for a request that the peer answers after a sync. It also fails when the
+// peer's disk is or becomes stalled.
+func (p *Peer) CallDurable(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
+	call := p.Call(request, timeout, done)
+	call.needsDisk = true
+	if p.health.isDiskStalled {
+		call.fail(ErrDiskStalled)
+	}
+	return call
 }
 
 // Reply answers request with the body of reply. It does nothing if request is not a call.
@@ -98,15 +112,20 @@ func (c *Call) fail(err error) {
 	c.peer.manager.deferCallback(func() { c.finish(nil, err) })
 }
 
-// failCalls fails, in call order, the calls whose request used a connection that isAffected selects.
-func (p *Peer) failCalls(err error, isAffected func(*connection) bool) {
+// failCalls fails, in call order, the calls that isAffected selects.
+func (p *Peer) failCalls(err error, isAffected func(*Call) bool) {
 	for _, id := range slices.Sorted(maps.Keys(p.calls)) {
-		if call := p.calls[id]; isAffected(call.connection) {
+		if call := p.calls[id]; isAffected(call) {
 			call.fail(err)
 		}
 	}
 }
 
 func (p *Peer) failAllCalls(err error) {
-	p.failCalls(err, func(*connection) bool { return true })
+	p.failCalls(err, func(*Call) bool { return true })
+}
+
+// resetCalls fails the calls whose request used c.
+func (p *Peer) resetCalls(c *connection) {
+	p.failCalls(ErrReset, func(call *Call) bool { return call.connection == c })
 }

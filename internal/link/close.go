@@ -46,7 +46,7 @@ func (m *Manager) removeConnection(c *connection, cause error) {
 	case wasControl:
 		p.handleControlLoss(c, cause)
 	case c.hasUnacknowledgedMessages():
-		p.failCalls(ErrReset, func(other *connection) bool { return other == c })
+		p.resetCalls(c)
 		p.resetLink()
 	}
 }
@@ -85,7 +85,7 @@ func (p *Peer) discardAbandonedConnections(kept *connection) {
 			continue
 		}
 		p.hasDiscarded = p.hasDiscarded || c.hasUnacknowledgedMessages()
-		p.failCalls(ErrReset, func(other *connection) bool { return other == c })
+		p.resetCalls(c)
 		p.manager.discardConnection(c, ErrReset)
 	}
 }

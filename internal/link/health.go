@@ -87,6 +87,9 @@ func (p *Peer) setHealth(next health) {
 	} else if p.health.isOverdue && !next.isOverdue {
 		m.overdueCount--
 	}
+	if next.isDiskStalled && !p.health.isDiskStalled {
+		p.failCalls(ErrDiskStalled, func(call *Call) bool { return call.needsDisk })
+	}
 	p.health = next
 	m.deferCallback(func() { m.handler.HandleHealthChange(p) })
 }
