@@ -139,7 +139,7 @@ func (c *Cluster) newNode(siteIndex, ordinal int) *Node {
 		hostIndex = c.config.NodeHosts[siteIndex][ordinal]
 	}
 	n := &Node{
-		Index: len(c.nodes), SiteIndex: siteIndex, Site: site.Name, Name: site.Name + "-" + strconv.Itoa(ordinal+1),
+		Index: len(c.nodes), SiteIndex: siteIndex, Site: site.Name, Name: site.FormatNodeName(ordinal),
 		FailureDomain: site.FailureDomain, IsLocal: hostIndex == c.config.HostIndex,
 		cluster: c, host: c.config.Hosts[hostIndex],
 	}

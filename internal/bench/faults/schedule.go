@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/bivane/fabric/internal/bench/scenario"
@@ -16,14 +15,13 @@ import (
 
 // Node identifies a node by its site's index and its own name.
 type Node struct {
-	// Index counts within the site.
-	Site, Index int
-	Name        string
+	Site int
+	Name string
 }
 
 // GetNode returns the node with the given index in a site.
 func GetNode(world *workload.World, site, index int) Node {
-	return Node{site, index, world.Sites[site].Name + "-" + strconv.Itoa(index+1)}
+	return Node{site, world.Sites[site].FormatNodeName(index)}
 }
 
 // Injection is one occurrence of a fault.

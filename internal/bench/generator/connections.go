@@ -41,13 +41,20 @@ type connection struct {
 	getClient func() *client.Client
 }
 
+// endpoint is a node that clients dial.
+type endpoint struct {
+	faults.Node
+	// isRemote is set for a node on another host.
+	isRemote bool
+}
+
 // connectionPool creates connections that have their users' delays.
 type connectionPool struct {
-	sortedURLs [][]string
-	generator  *generator
-	// siteLists[site] lists every site by its distance from site.
+	generator *generator
+	// sortedURLs[site] lists the site's nodes by key range, and siteLists[site] every site by its distance.
+	sortedURLs     [][]string
 	siteLists      []func() []client.Site
-	nodesByAddress map[string]faults.Node
+	nodesByAddress map[string]endpoint
 
 	mutex sync.Mutex
 	// available holds the connections that have capacity for a member.
@@ -61,13 +68,13 @@ type connectionPool struct {
 func newConnectionPool(g *generator) *connectionPool {
 	siteCount := len(g.world.Sites)
 	pool := &connectionPool{
-		generator: g, nodesByAddress: map[string]faults.Node{}, random: g.world.NewRandom("shared connections", g.job.Index),
+		generator: g, nodesByAddress: map[string]endpoint{}, random: g.world.NewRandom("shared connections", g.job.Index),
 		available: map[destination][]*connection{}, shared: make([][]*connection, siteCount), sharedUses: make([]int, siteCount),
 	}
 	for site, urls := range g.job.ClientURLs {
 		for index, url := range urls {
 			_, address, _ := strings.Cut(url, "://")
-			pool.nodesByAddress[address] = faults.GetNode(g.world, site, index)
+			pool.nodesByAddress[address] = endpoint{faults.GetNode(g.world, site, index), g.job.NodeHosts[site][index] != g.job.HostIndex}
 		}
 		pool.sortedURLs = append(pool.sortedURLs, sortByRange(urls))
 		pool.siteLists = append(pool.siteLists, sync.OnceValue(func() []client.Site { return pool.listSites(site) }))
@@ -178,10 +185,10 @@ func (c *connection) getRTT(site int) time.Duration {
 func (c *connection) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
 	g, node := c.pool.generator, c.pool.nodesByAddress[address]
 	path := emulation.Path{RTT: c.getRTT(node.Site), Jitter: g.job.Scenario.Topology.Jitter}
-	if g.job.NodeHosts[node.Site][node.Index] != g.job.HostIndex {
+	if node.isRemote {
 		path.RTT = max(0, path.RTT-g.job.HostRTT)
 	}
-	isolations := slices.DeleteFunc(slices.Clone(g.faults.faults), func(f *trackedFault) bool { return !f.Clients || !f.targets[node] })
+	isolations := slices.DeleteFunc(slices.Clone(g.faults.faults), func(f *trackedFault) bool { return !f.Clients || !f.targets[node.Node] })
 	if len(isolations) > 0 {
 		path.IsBlocked = func() bool {
 			now := g.getTime()

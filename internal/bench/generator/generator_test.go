@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/bench/faults"
 	"github.com/bivane/fabric/internal/bench/result"
 	"github.com/bivane/fabric/internal/bench/scenario"
@@ -166,4 +167,21 @@ func TestQuorumUnderOverlappingFaults(t *testing.T) {
 	require.True(t, hasQuorum(crash, newImpact(scenario.Isolate, workload.Never, 1, 2)))
 	require.False(t, hasQuorum(crash, newImpact(scenario.Isolate, workload.Never, 0, 1)))
 	require.False(t, hasQuorum(crash, newImpact(scenario.Destroy, time.Second, 1)))
+}
+
+func TestFaultHitsTheReplicasOnEveryNodeOfItsTarget(t *testing.T) {
+	s, err := scenario.Parse([]byte(testScenario + "[[faults]]\nkind = 'crash'\nat = '0s'\ntarget = 'site:london'"))
+	require.NoError(t, err)
+	s.Topology.NodesPerSite = scenario.Range[int]{3, 3}
+	plan, err := workload.NewPlan(s)
+	require.NoError(t, err)
+	job := &Job{Scenario: *s, Injections: faults.BuildSchedule(plan), NodeHosts: plan.AssignHosts(1, workload.Regional), Count: 1}
+	g, err := newGenerator(t.Context(), job)
+	require.NoError(t, err)
+	for index, node := range []string{"london-1", "london-2", "london-3"} {
+		d := g.documents[index]
+		d.location.replicas = g.convertReplicas(&client.Location{Replicas: []*protocol.Replica{{Site: "london", Node: node}}})
+		d.handleFaultStart(g.faults.faults[0])
+		require.Len(t, d.faultState.impacts, 1, node)
+	}
 }

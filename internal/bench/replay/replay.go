@@ -100,13 +100,13 @@ func newRun(plan *workload.Plan, policy placement.Config) *run {
 	})
 	policy.CentralSite = plan.Sites[0].Name
 	config := fabric.Config{Placement: policy, Observer: fabric.Observer{OnOwnership: r.observeOwnership}}
-	config.Overlay.Seeds = []string{plan.Sites[0].Name + "-1"}
+	config.Overlay.Seeds = []string{plan.Sites[0].FormatNodeName(0)}
 	r.siteNodes = make([][]*world.Node, len(plan.Sites))
 	for index, site := range plan.Sites {
 		r.siteIndexes[site.Name], r.checker.FailureDomains[site.Name] = index, site.FailureDomain
 		for number := range plan.NodeCounts[index] {
 			nodeSites = append(nodeSites, index)
-			node := &wire.Node{Name: fmt.Sprintf("%s-%d", site.Name, number+1), Site: site.Name, FailureDomain: site.FailureDomain}
+			node := &wire.Node{Name: site.FormatNodeName(number), Site: site.Name, FailureDomain: site.FailureDomain}
 			r.siteNodes[index] = append(r.siteNodes[index], r.AddNode(node, func(env *host.Environment) world.Program {
 				return fabric.New(env, config)
 			}))

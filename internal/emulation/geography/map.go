@@ -5,6 +5,7 @@ package geography
 
 import (
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -21,6 +22,9 @@ type Site struct {
 	// Weight is the site's relative share of users.
 	Weight float64
 }
+
+// FormatNodeName returns the name of the site's node with the given index, which counts from 0.
+func (s Site) FormatNodeName(index int) string { return s.Name + "-" + strconv.Itoa(index+1) }
 
 // Map is an immutable set of sites. Methods identify a site by its index in Sites.
 type Map struct {
