@@ -150,13 +150,8 @@ func TestReplicaThatAppliedItsOwnRemovalDeletesItself(t *testing.T) {
 	s := newScript(t)
 	s.dropStep(stepRemoval, anySite, "C")
 	s.moveTo("A", "ABD")
-	state, owner := s.getState("A"), s.getNode("A")
-	owner.Do(func() {
-		getFabric(owner).Links().GetPeer(s.getNode("C").Self).Send(&wire.Message{Key: s.key, Body: &wire.Message_Raft{Raft: &wire.RaftMessage{
-			GroupId: s.group.Configuration().GroupId, Type: int32(raftpb.MsgHeartbeat),
-			From: 1, To: 3, Term: state.Term, Commit: state.Commit,
-		}}})
-	})
+	state := s.getState("A")
+	s.sendRaftMessage("A", "C", &wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: state.Term, Commit: state.Commit})
 	s.runUntil(func() bool { return s.getState("C").Record.Configuration.Index == s.group.Configuration().Index })
 	s.waitForConvergence()
 	s.requireNoViolation()

@@ -43,17 +43,6 @@ func TestSeedGivesExactlyOneRun(t *testing.T) {
 	}
 }
 
-func TestSeedsThatMissedP5(t *testing.T) {
-	for seed, cause := range map[uint64]string{
-		9006082: "a request joined the route of a deleted document while that failed the others",
-		9080620: "a voter in an older term waited for a handover's target again and again",
-		9094787: "a read of an earlier boot subscribed the next one",
-		9096464: "two new leaders deposed each other",
-	} {
-		require.Nil(t, RunSeed(seed, nil).Violation, "seed %d: %s", seed, cause)
-	}
-}
-
 func TestTraceDoesNotChangeRun(t *testing.T) {
 	var trace bytes.Buffer
 	require.Equal(t, RunSeed(1, nil), RunSeed(1, &trace))

@@ -158,6 +158,16 @@ func (s *script) dropStep(step, from, to string) (heal func()) {
 	return s.addRule(step, from, to, func(_, _ *world.Node, _ *wire.Message) bool { return false })
 }
 
+// countSteps counts the matching messages from now on.
+func (s *script) countSteps(step, from, to string) *int {
+	count := new(int)
+	s.addRule(step, from, to, func(_, _ *world.Node, _ *wire.Message) bool {
+		*count++
+		return true
+	})
+	return count
+}
+
 // runUntilStep returns when a matching message is in flight.
 func (s *script) runUntilStep(step, from, to string) (sender, receiver *world.Node, message *wire.Message) {
 	s.t.Helper()
@@ -221,6 +231,16 @@ func (s *script) sendRequest(from, to string, request *wire.Request, done func(*
 		getFabric(sender).Links().GetPeer(s.getNode(to).Self).Call(message, time.Second, func(reply *wire.Message, _ error) {
 			done(reply.GetResponse())
 		})
+	})
+}
+
+// sendRaftMessage addresses message from the replica at one site to that at another, and sends it.
+func (s *script) sendRaftMessage(from, to string, message *wire.RaftMessage) {
+	message.GroupId = s.group.Configuration().GroupId
+	message.From, message.To = s.getState(from).ReplicaId, s.getState(to).ReplicaId
+	sender := s.getNode(from)
+	sender.Do(func() {
+		getFabric(sender).Links().GetPeer(s.getNode(to).Self).Send(&wire.Message{Key: s.key, Body: &wire.Message_Raft{Raft: message}})
 	})
 }
 
