@@ -2,10 +2,12 @@ package storage_test
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -116,6 +118,35 @@ func TestPowerLossAtAnyOperationKeepsEverySyncedCommit(t *testing.T) {
 	for _, image := range recorder.images {
 		checkRestart(image.fs, image.syncedCommit)
 	}
+}
+
+// unlockedFS lets a second store open the directory of one that has failed, as the end of a process does.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// The restart reads an ingestion from the page cache, and deletes the segment that it replaces. That is
+// safe only because pebble.Open writes a new manifest.
+func TestPowerLossAfterCrashBeforeManifestSyncKeepsEverySyncedCommit(t *testing.T) {
+	const cacheBytes = 16 << 10
+	fs := vfs.NewCrashableMem()
+	var isArmed atomic.Bool
+	crashed := openSizedStore(t, unlockedFS{errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+		if isArmed.Load() && isSync && strings.Contains(operation.Path, "MANIFEST") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))}, cacheBytes)
+	isArmed.Store(true)
+	crashed.fill("a", 1, 4*cacheBytes)
+	require.ErrorIs(t, <-crashed.failures, errorfs.ErrInjected)
+
+	restarted := openStore(t, fs)
+	restarted.fill("b", 1, 10)
+	recovered := restarted.cutPower()
+	defer recovered.close()
+	require.Equal(t, []string{"a00000000", "b00000000"}, slices.Sorted(maps.Keys(readContents(recovered))))
 }
 
 // writeSegment leaves one segment with three frames in directory.
