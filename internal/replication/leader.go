@@ -82,6 +82,9 @@ func (r *Replica) handleFollowerMessage(sender *contact, message *wire.RaftMessa
 		r.becomeFollower()
 	case message.Term < r.state.Term || r.leadership == nil:
 		return
+	case raftpb.MessageType(message.Type) == raftpb.MsgAppResp && message.Index > r.log.last.Index:
+		// The sender has learned of a later term's commit through advanceCommit, which keeps its term.
+		r.becomeFollower()
 	default:
 		sender.progress.RecentActive = true
 		switch {
