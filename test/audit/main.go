@@ -23,12 +23,13 @@ import (
 // promisedTimeouts gives the 5 s response timeout 2 s for large bodies, the network and scheduling.
 var promisedTimeouts = check.Timeouts{Recovery: 10 * time.Second, Response: 7 * time.Second}
 
+const defaultReplicaCount = 3
+
 type options struct {
 	load.Config
-	outputDirectory string
-	timeouts        check.Timeouts
-	output          io.Writer
-	mustRevive      bool
+	timeouts   check.Timeouts
+	output     io.Writer
+	mustRevive bool
 }
 
 func main() {
@@ -36,9 +37,11 @@ func main() {
 	root := &cobra.Command{Use: "audit", Short: "Check the fabric's promises from the clients' side", SilenceUsage: true}
 	root.PersistentFlags().Uint64Var(&o.Seed, "seed", 1, "seed of the load and the faults")
 	root.PersistentFlags().Float64Var(&o.Scale, "scale", 1, "multiplier of the numbers of clients and documents")
-	root.PersistentFlags().StringVar(&o.outputDirectory, "out", "out/audit", "directory for the record")
+	root.PersistentFlags().StringVar(&o.OutputDirectory, "out", "out/audit", "directory for the record")
+	root.PersistentFlags().StringVar(&o.Binary, "binary", "bin/bivane", "the bivane executable")
+	root.PersistentFlags().IntVar(&o.ReplicaCount, "replicas", defaultReplicaCount, "replicas of each document")
 	root.PersistentFlags().StringSliceVar(&o.TypeScriptCommand, "typescript", nil,
-		"command and arguments that run typescript-driver.ts, separated by commas")
+		"command and arguments that run a driver in test/audit/typescript, separated by commas")
 	root.AddCommand(newRunCommand(o), newLocalCommand(o), &cobra.Command{
 		Use: "check RECORD", Short: "Check a saved record", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
@@ -58,7 +61,7 @@ func newRunCommand(o *options) *cobra.Command {
 	command := &cobra.Command{
 		Use: "run CLUSTER_FILE", Short: "Load and check a running cluster", Args: cobra.ExactArgs(1),
 	}
-	command.Flags().StringVar(&o.TokenFile, "token-file", "", "file with an admin token for the prefix audit/, read for each use")
+	command.Flags().StringVar(&o.TokenFile, "token-file", "", "file with an admin token, read for each use")
 	duration := command.Flags().Duration("duration", time.Minute, "time from the start of the command to the end of the load")
 	healTimes := command.Flags().Int64Slice("heal-at", nil,
 		"Unix times in seconds, ascending, at which all faults have healed and none follows for 10 s")
@@ -82,50 +85,52 @@ func newRunCommand(o *options) *cobra.Command {
 
 func newLocalCommand(o *options) *cobra.Command {
 	command := &cobra.Command{Use: "local [-- DEV_FLAGS]", Short: "Start bivane dev, inject faults under load, and check it"}
-	binary := command.Flags().String("binary", "bin/bivane", "the bivane executable")
 	var plan faults.Plan
 	command.Flags().IntVar(&plan.RoundCount, "rounds", 4, "number of rounds of faults")
 	command.Flags().DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of the faults of one round")
-	command.Flags().BoolVar(&o.mustRevive, "revive", false, "after the load, destroy two sites and revive their documents")
+	command.Flags().BoolVar(&o.mustRevive, "revive", false, "after the rounds, destroy a majority of sites of some documents and revive them")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		plan.Seed = o.Seed
-		return o.auditLocalCluster(*binary, arguments, plan)
+		return o.auditLocalCluster(arguments, plan)
 	}
 	return command
 }
 
-func (o *options) auditLocalCluster(binary string, devArguments []string, plan faults.Plan) error {
-	if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
+func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) error {
+	if err := os.MkdirAll(o.OutputDirectory, 0o755); err != nil {
 		return err
 	}
-	faultLog, err := os.Create(filepath.Join(o.outputDirectory, "faults.log"))
+	faultLog, err := os.Create(filepath.Join(o.OutputDirectory, "faults.log"))
 	if err != nil {
 		return err
 	}
 	defer faultLog.Close()
-	cluster, err := faults.StartCluster(binary, filepath.Join(o.outputDirectory, "cluster"),
+	cluster, err := faults.StartCluster(o.Binary, filepath.Join(o.OutputDirectory, "cluster"),
 		append([]string{"--sites", "8", "--base-port", "0"}, devArguments...), log.New(faultLog, "", log.Lmicroseconds|log.LUTC))
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	var revivalErr error
-	if o.mustRevive {
-		o.DestroySites = func(sites []string) { revivalErr = cluster.DestroyAndRevive(sites) }
+	if o.ReplicaCount != defaultReplicaCount {
+		if err := cluster.SetReplicaCount(o.ReplicaCount); err != nil {
+			return err
+		}
 	}
-	err = o.auditCluster(cluster.GetClusterFile(), func(reportHeal func(bool)) error { return cluster.InjectFaults(plan, reportHeal) })
-	return errors.Join(err, revivalErr)
+	if o.mustRevive {
+		o.MajorityLoss = cluster
+	}
+	return o.auditCluster(cluster.GetClusterFile(), func(reportHeal func(bool)) error { return cluster.InjectFaults(plan, reportHeal) })
 }
 
-func (o *options) auditCluster(clusterFile string, schedule func(reportHeal func(isLast bool)) error) (err error) {
+func (o *options) auditCluster(clusterFile string, schedule load.Schedule) (err error) {
 	if o.Nodes, err = readNodes(clusterFile); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
+	if err := os.MkdirAll(o.OutputDirectory, 0o755); err != nil {
 		return err
 	}
-	events := load.Run(o.Config, func(reportHeal func(bool)) { err = schedule(reportHeal) })
-	return errors.Join(err, history.WriteFile(filepath.Join(o.outputDirectory, "record.jsonl"), events), o.checkRecord(events))
+	events, err := load.Run(o.Config, schedule)
+	return errors.Join(err, history.WriteFile(filepath.Join(o.OutputDirectory, "record.jsonl"), events), o.checkRecord(events))
 }
 
 func readNodes(clusterFile string) ([]load.Node, error) {

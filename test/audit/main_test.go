@@ -22,8 +22,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	report := &strings.Builder{}
 	// Other tests share the CPU, so the promised durations are checked only by the command.
 	timeouts := check.Timeouts{Recovery: 2 * time.Minute, Response: 2 * time.Minute}
-	o := &options{Config: load.Config{Seed: 2, Scale: 0.2}, outputDirectory: t.TempDir(), timeouts: timeouts, output: report}
-	err = o.auditLocalCluster(binary, []string{"--sites", "6"}, faults.Plan{Seed: 2, RoundCount: 1, RoundDuration: 10 * time.Second})
+	config := load.Config{Seed: 2, Scale: 0.2, ReplicaCount: defaultReplicaCount, Binary: binary, OutputDirectory: t.TempDir()}
+	o := &options{Config: config, timeouts: timeouts, output: report}
+	err = o.auditLocalCluster([]string{"--sites", "6"}, faults.Plan{Seed: 2, RoundCount: 1, RoundDuration: 10 * time.Second})
 	require.NoError(t, err, report.String())
 	for _, rule := range []string{"P1 final_read", "P2 linearizable_read", "P5 writable", "P5 subscription_continues", "Yjs converges"} {
 		require.Contains(t, report.String(), rule)

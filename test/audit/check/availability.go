@@ -22,7 +22,7 @@ var expectedStatuses = map[string]int{
 // checkRecovery requires a prompt result for each edit that was pending at a heal or probes it.
 func (d *document) checkRecovery() {
 	for key, attempts := range d.attempts {
-		if key.clientID == "" {
+		if key.clientID == "" || d.undoneEdits[key] {
 			continue
 		}
 		first, resolvedAt := findFirstAttempt(attempts), findResolutionTime(attempts)

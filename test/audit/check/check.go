@@ -1,5 +1,5 @@
 // Package check compares a record with the promises in docs/guarantees.md, docs/http-api.md,
-// docs/wire-protocol.md and docs/yjs.md.
+// docs/wire-protocol.md, docs/backup.md and docs/yjs.md.
 package check
 
 import (
@@ -39,6 +39,7 @@ type Result struct {
 type checker struct {
 	Result
 	timeouts       Timeouts
+	replicaCount   int
 	failureDomains map[string]string
 	heals          []time.Duration
 	silences       map[string][]*history.Event
@@ -56,6 +57,13 @@ type document struct {
 	// appliedSeqs is the inverse of log.
 	appliedSeqs map[editKey]uint64
 	attempts    map[editKey][]*history.Event
+	// undoneEdits has the edits whose result a revival has undone.
+	undoneEdits map[editKey]bool
+	// sentSnapshots has each snapshot that a client may have stored.
+	sentSnapshots map[snapshotKey]bool
+	// These are the first times at which the document was seen to exist, a deletion was sent, and it
+	// was seen to be deleted.
+	existedAt, deleteSentAt, deletedAt time.Duration
 }
 
 // VerifyRecord applies every rule to events.
@@ -69,6 +77,7 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 		switch event.Kind {
 		case history.Member:
 			c.failureDomains[event.Site] = event.FailureDomain
+			c.replicaCount = event.ReplicaCount
 		case history.Heal:
 			c.heals = append(c.heals, event.End)
 		case history.Silence:
@@ -79,6 +88,8 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 	}
 	for _, id := range slices.Sorted(maps.Keys(eventsByDocument)) {
 		d := &document{checker: c, id: id, events: eventsByDocument[id]}
+		copies := d.extractCopies()
+		d.applyRevival()
 		d.buildLog()
 		d.checkLog()
 		d.checkRefusals()
@@ -86,12 +97,17 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 		d.checkSnapshots()
 		d.checkSubscriptions()
 		d.checkPresence()
+		d.buildLifeCycle()
 		d.checkLifeCycle()
 		d.checkOwnership()
+		d.checkReplicas()
 		d.checkRouting()
 		d.checkRecovery()
 		d.checkErrors()
 		d.checkYjs()
+		for _, events := range copies {
+			d.checkCopy(events)
+		}
 	}
 	return c.Result
 }

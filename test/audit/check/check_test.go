@@ -53,7 +53,7 @@ func buildValidRecord() record {
 		event.Protocol, event.Subscriber, event.Spans = protocol, subscriber, spans
 	}
 	for site, domain := range map[string]string{"a": "A", "a2": "A", "b": "B", "c": "C"} {
-		r[site] = &h.Event{Kind: h.Member, Site: site, FailureDomain: domain}
+		r[site] = &h.Event{Kind: h.Member, Site: site, FailureDomain: domain, ReplicaCount: 3}
 	}
 
 	document = "notes"
@@ -73,6 +73,12 @@ func buildValidRecord() record {
 	addMessage("delivery", h.Delivery, h.Native, "viewer", newPage(first, second), nil)
 	addMessage("drain", h.Drain, h.Native, "viewer", h.Response{}, nil)
 	add("read", h.Read, h.Request{}, newPage(first, second))
+	add("continued", h.Read, h.Request{KnownSeq: 1}, newPage(first))
+	add("backup", h.Backup, h.Request{CopyPrefix: "copy/"}, h.Response{})
+	add("restore", h.Restore, h.Request{CopyPrefix: "copy/"}, h.Response{})
+	add("copy", h.Read, h.Request{CopyPrefix: "copy/"}, newPage(first, second))
+	add("final copy", h.Read, h.Request{CopyPrefix: "copy/", IsFinal: true}, newPage(first, second))
+	add("copy retry", h.Append, r["first"].Request, newAck(1)).CopyPrefix = "copy/"
 	add("beyond", h.Snapshot, h.Request{SnapshotSeq: 3}, newRefusal("snapshot_beyond_end", 2, 0))
 	add("snapshot", h.Snapshot, h.Request{SnapshotSeq: 1, Digest: "s"}, h.Response{Seq: 1})
 	add("locate", h.Locate, h.Request{}, h.Response{Epoch: 2, Owner: "a", Replicas: []h.Replica{{Site: "a"}, {Site: "b"}, {Site: "c"}}})
@@ -89,6 +95,15 @@ func buildValidRecord() record {
 	add("delete", h.Delete, h.Request{}, h.Response{})
 	add("deleted", h.Read, h.Request{IsFinal: true}, newRefusal("deleted", 0, 0))
 
+	add("deleted backup", h.Backup, h.Request{CopyPrefix: "copy/"}, h.Response{})
+	add("deleted copy", h.Read, h.Request{CopyPrefix: "copy/", IsFinal: true}, newRefusal("deleted", 0, 0))
+
+	document = "revived"
+	add("kept", h.Append, r["first"].Request, newAck(1))
+	add("lost", h.Append, r["second"].Request, newAck(2))
+	add("revival", h.Revival, h.Request{}, h.Response{Seq: 1})
+	add("revived final", h.Read, h.Request{IsFinal: true}, newPage(first))
+
 	document = "text.yjs"
 	addMessage("send", h.YjsSend, h.Yjs, "author", h.Response{}, newInsertion(7, 0))
 	addMessage("update", h.YjsDelivery, h.Yjs, "peer", h.Response{}, newInsertion(7, 0))
@@ -104,7 +119,7 @@ func buildValidRecord() record {
 var plantedViolations = map[string]func(record){
 	"P1 final_read: lost tail":            func(r record) { r["final"].Seq, r["final"].Edits = 1, nil },
 	"P1 final_read: unreadable":           func(r record) { delete(r, "final") },
-	"P1 two_failure_domains: one domain":  func(r record) { r["first"].StoredAt = []string{"a", "a2"} },
+	"P1 stored_at_majority: one domain":   func(r record) { r["first"].StoredAt = []string{"a", "a2"} },
 	"P2 one_order: replaced edit":         func(r record) { r["delivery"].Edits[0].Digest = "z" },
 	"P2 applied_once: second seq":         func(r record) { r["retry"].Seq = 3 },
 	"P2 client_order: skipped client_seq": func(r record) { r["second"].ClientSeq = 3 },
@@ -144,6 +159,18 @@ var plantedViolations = map[string]func(record){
 	"API no_hang: slow":                   func(r record) { r["read"].End += 8 * time.Second },
 	"API documented_error: status":        func(r record) { r["gap"].Error.Status = 400 },
 	"API documented_error: no retry hint": func(r record) { r["read"].Error = &h.Error{Code: "unavailable", Status: 503, Retryable: true} },
+	"API known_seq: older page":           func(r record) { r["continued"].KnownSeq = 2 },
+	"Backup restored: failed":             func(r record) { r["restore"].Error = &h.Error{Code: h.NoResponse, Retryable: true} },
+	"Backup restored: unreadable":         func(r record) { delete(r, "final copy") },
+	"Backup complete: lost tail":          func(r record) { r["final copy"].Response = r["continued"].Response },
+	"Backup complete: not found":          func(r record) { r["final copy"].Response = newRefusal("not_found", 0, 0) },
+	"Backup complete: spurious deletion":  func(r record) { r["final copy"].Response = r["deleted"].Response },
+	"Backup complete: lost deletion":      func(r record) { r["deleted copy"].Response = newAck(0) },
+	"Backup atomic: partial copy":         func(r record) { r["copy"].Response = r["continued"].Response },
+	"Backup content: replaced edit":       func(r record) { r["final copy"].Edits[0].Digest = "z" },
+	"Backup applied_once: lost window":    func(r record) { r["copy retry"].Seq = 3 },
+	"Revival bounded_loss: old edit":      func(r record) { r["revival"].Start, r["revival"].End = 2*time.Second, 3*time.Second },
+	"P1 final_read: kept seq is lost":     func(r record) { r["revival"].Seq = 2 },
 	"Yjs gapless: skipped clock":          func(r record) { r["update"].Spans = newInsertion(7, 1) },
 	"Yjs content: changed text":           func(r record) { r["update"].Spans[0].Digest = "z" },
 	"Yjs content: collected live text":    func(r record) { r["sync"].Spans[0].Digest = "" },

@@ -9,36 +9,39 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// checkLifeCycle requires one linearizable sequence of missing, existing and deleted.
-func (d *document) checkLifeCycle() {
-	existedAt, deleteSentAt, deletedAt := never, never, never
+func (d *document) buildLifeCycle() {
+	d.existedAt, d.deleteSentAt, d.deletedAt = never, never, never
 	for _, event := range d.events {
 		if event.Kind == history.Delete && mayHaveEffect(event) {
-			deleteSentAt = min(deleteSentAt, event.Start)
+			d.deleteSentAt = min(d.deleteSentAt, event.Start)
 		}
 		if event.GetCode() == "deleted" || event.Kind == history.Delete && event.Error == nil {
-			deletedAt = min(deletedAt, event.End)
+			d.deletedAt = min(d.deletedAt, event.End)
 		}
 		isResponse := event.Kind != history.YjsSend && event.Kind != history.Drain && event.Kind != history.Attachment
 		if event.GetCode() == "deleted" || event.Error == nil && isResponse {
-			existedAt = min(existedAt, event.End)
+			d.existedAt = min(d.existedAt, event.End)
 		}
 	}
+}
+
+// checkLifeCycle requires one linearizable sequence of missing, existing and deleted.
+func (d *document) checkLifeCycle() {
 	creationCount := 0
 	for _, event := range d.events {
 		switch {
 		case event.Created:
 			creationCount++
-			d.expectTrue(creationCount == 1 && event.Start < existedAt, "I6 created_once", event,
-				"creation %d of a document that existed at %v", creationCount, existedAt)
+			d.expectTrue(creationCount == 1 && event.Start < d.existedAt, "I6 created_once", event,
+				"creation %d of a document that existed at %v", creationCount, d.existedAt)
 		case event.GetCode() == "not_found":
 			isCreating := event.Kind == history.Create || event.Kind == history.Append
-			d.expectTrue(event.Start < existedAt && !isCreating, "I6 not_found", event, "the document existed at %v", existedAt)
+			d.expectTrue(event.Start < d.existedAt && !isCreating, "I6 not_found", event, "the document existed at %v", d.existedAt)
 		case event.GetCode() == "deleted":
-			d.expectTrue(deleteSentAt < event.End, "I6 delete_was_sent", event, "every deletion sent by then got a terminal error")
+			d.expectTrue(d.deleteSentAt < event.End, "I6 delete_was_sent", event, "every deletion sent by then got a terminal error")
 		}
-		if event.Start > deletedAt && event.IsDefinite() {
-			d.expectTrue(event.GetCode() == "deleted", "I6 stays_deleted", event, "the document was deleted at %v", deletedAt)
+		if event.Start > d.deletedAt && event.IsDefinite() && !mayBeStale(event) {
+			d.expectTrue(event.GetCode() == "deleted", "I6 stays_deleted", event, "the document was deleted at %v", d.deletedAt)
 		}
 	}
 }

@@ -38,13 +38,17 @@ func (d *document) buildLog() {
 			d.observeEdit(event, event.Seq, getEditKey(event))
 		}
 		for _, edit := range event.Edits {
-			key := editKey{digest: edit.Digest}
-			if d.attempts[key] == nil {
-				key.clientID, key.clientSeq = edit.ClientID, edit.ClientSeq
-			}
-			d.observeEdit(event, edit.Seq, key)
+			d.observeEdit(event, edit.Seq, d.identifyEdit(edit))
 		}
 	}
+}
+
+// identifyEdit ignores the client_id that a gateway has given to an edit that was sent without one.
+func (d *document) identifyEdit(edit history.Edit) editKey {
+	if anonymous := (editKey{digest: edit.Digest}); d.attempts[anonymous] != nil {
+		return anonymous
+	}
+	return editKey{edit.ClientID, edit.ClientSeq, edit.Digest}
 }
 
 func (d *document) observeEdit(event *history.Event, seq uint64, key editKey) {

@@ -16,7 +16,7 @@ func (d *document) checkOwnership() {
 		owners[event.Epoch] = cmp.Or(owners[event.Epoch], event.Owner)
 		d.expectTrue(event.Epoch > 0 && owners[event.Epoch] == event.Owner, "P3 one_owner", event,
 			"epoch %d had owner %q", event.Epoch, owners[event.Epoch])
-		if event.Kind != history.Append && event.Kind != history.Delivery {
+		if event.Kind != history.Append && event.Kind != history.Delivery && !mayBeStale(event) {
 			epochBefore := epochs.getBefore(event.Start)
 			d.expectTrue(event.Epoch >= epochBefore, "P3 epoch_fence", event, "epoch %d was observed before the request", epochBefore)
 		}
@@ -29,14 +29,17 @@ func (d *document) checkOwnership() {
 		d.expectTrue(ack.Epoch >= previous.Epoch, "P3 epoch_order", ack, "seq %d has epoch %d", previous.Seq, previous.Epoch)
 		epochBefore := epochs.getBefore(findFirstAttempt(d.attempts[getEditKey(ack)]).Start)
 		d.expectTrue(ack.Epoch >= epochBefore, "P3 epoch_fence", ack, "epoch %d was observed before the edit was first sent", epochBefore)
-		d.expectTrue(d.countFailureDomains(ack.StoredAt) >= 2, "P1 two_failure_domains", ack, "stored_at is %v", ack.StoredAt)
+		d.expectTrue(d.countFailureDomains(ack.StoredAt) > d.replicaCount/2, "P1 stored_at_majority", ack, "stored_at is %v", ack.StoredAt)
 	}
+}
+
+func (d *document) checkReplicas() {
 	for _, event := range d.selectSuccesses(history.Locate, history.Move) {
 		var sites []string
 		for _, replica := range event.Replicas {
 			sites = append(sites, replica.Site)
 		}
-		d.expectTrue(len(sites) >= 3 && d.countFailureDomains(sites) == len(sites) && slices.Contains(sites, event.Owner),
+		d.expectTrue(len(sites) >= d.replicaCount && d.countFailureDomains(sites) == len(sites) && slices.Contains(sites, event.Owner),
 			"I2 replicas", event, "the replicas are at %v and the owner is %q", sites, event.Owner)
 	}
 }

@@ -7,8 +7,20 @@ import (
 	"github.com/bivane/fabric/test/audit/history"
 )
 
+type snapshotKey struct {
+	seq    uint64
+	digest string
+}
+
+// mayBeStale reports whether the event is a page that need not be linearizable.
+func mayBeStale(event *history.Event) bool { return event.KnownSeq > 0 && event.Error == nil }
+
 func (d *document) checkReads() {
 	for _, event := range d.selectSuccesses(history.Read, history.Open) {
+		if mayBeStale(event) {
+			d.expectTrue(event.Seq >= event.KnownSeq, "API known_seq", event, "seq is %d", event.Seq)
+			continue
+		}
 		seqBefore := d.seqs.getBefore(event.Start)
 		d.expectTrue(event.Seq >= seqBefore, "P2 linearizable_read", event,
 			"seq is %d, but %d was observed before the request", event.Seq, seqBefore)
@@ -51,11 +63,11 @@ func (d *document) checkPage(event *history.Event) {
 }
 
 func (d *document) checkSnapshots() {
-	isWritten := map[editKey]bool{}
+	d.sentSnapshots = map[snapshotKey]bool{}
 	var snapshotSeqs watermark
 	for _, event := range d.events {
 		if event.Kind == history.Snapshot && mayHaveEffect(event) {
-			isWritten[editKey{clientSeq: event.SnapshotSeq, digest: event.Digest}] = true
+			d.sentSnapshots[snapshotKey{event.SnapshotSeq, event.Digest}] = true
 		}
 		if event.Kind == history.Snapshot && event.Error == nil {
 			snapshotSeqs.addValue(event.End, event.SnapshotSeq)
@@ -64,15 +76,19 @@ func (d *document) checkSnapshots() {
 		}
 	}
 	for _, event := range d.selectSuccesses(history.Read, history.Delivery) {
-		if snapshot := event.Snapshot; snapshot != nil && !history.IsYjsDocument(d.id) {
-			d.expectTrue(isWritten[editKey{clientSeq: snapshot.Seq, digest: snapshot.Digest}], "API snapshot_was_sent", event,
-				"no client wrote this snapshot at seq %d", snapshot.Seq)
-		}
+		d.checkSnapshotContent(event)
 		storedSeq := snapshotSeqs.getBefore(event.Start)
-		if event.Kind == history.Read && event.After < storedSeq && (event.Limit == nil || *event.Limit > 0) {
+		if event.Kind == history.Read && !mayBeStale(event) && event.After < storedSeq && (event.Limit == nil || *event.Limit > 0) {
 			d.expectTrue(event.Snapshot != nil && event.Snapshot.Seq >= storedSeq, "API snapshot_is_kept", event,
 				"a snapshot at seq %d was stored before the request", storedSeq)
 		}
+	}
+}
+
+func (d *document) checkSnapshotContent(event *history.Event) {
+	if snapshot := event.Snapshot; snapshot != nil && !history.IsYjsDocument(d.id) {
+		d.expectTrue(d.sentSnapshots[snapshotKey{snapshot.Seq, snapshot.Digest}], "API snapshot_was_sent", event,
+			"no client wrote this snapshot at seq %d", snapshot.Seq)
 	}
 }
 

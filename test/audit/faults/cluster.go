@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -60,6 +61,14 @@ func StartCluster(binary, directory string, arguments []string, logger *log.Logg
 		return nil, err
 	}
 	return c, nil
+}
+
+// SetReplicaCount restarts the nodes with another `replicas` setting, for which `bivane dev` has no flag.
+func (c *Cluster) SetReplicaCount(count int) error {
+	for _, node := range c.Nodes {
+		node.Argv = append(node.Argv, "--replicas", strconv.Itoa(count))
+	}
+	return errors.Join(c.crashNodes("crash", c.Nodes, 0, (*Node).keepDisk), waitUntilSuccess(c.checkRepaired))
 }
 
 // GetClusterFile returns the path of cluster.json.

@@ -66,7 +66,7 @@ func (i *injector) repeatProcessFaults() error {
 	return i.repeatFault(func() error {
 		switch nodes, duration := i.selectSiteOrNode(), i.drawDuration(); i.random.IntN(7) {
 		case 0:
-			return i.crashNodes("crash", nodes, duration, func(*Node) error { return nil })
+			return i.crashNodes("crash", nodes, duration, (*Node).keepDisk)
 		case 1:
 			return i.crashNodes("power loss", nodes, duration, (*Node).dropUnsyncedWrites)
 		case 2:

@@ -88,6 +88,8 @@ func (n *Node) copyDisk() error {
 	return os.CopyFS(path, os.DirFS(n.DataDirectory))
 }
 
+func (n *Node) keepDisk() error { return nil }
+
 func (n *Node) wipeDisk() error { return clearDirectory(n.DataDirectory) }
 
 // restoreDisk puts back the copy that precedes the newest one by age, or the oldest one.

@@ -2,12 +2,16 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"syscall"
+	"time"
 )
 
 var revivedPattern = regexp.MustCompile(`"condition": *"revived"`)
@@ -16,9 +20,8 @@ var revivedPattern = regexp.MustCompile(`"condition": *"revived"`)
 // its exit status only says whether a quorum was down.
 func (i *injector) repeatRevival() error {
 	return i.repeatFault(func() error {
-		ctx, cancel := context.WithDeadline(context.Background(), i.endAt)
-		defer cancel()
-		output, _ := i.runCommand(ctx, i.selectSiteOrNode()[0], "revive", "--accept-data-loss", "--concurrency", "16", "--json")
+		node := i.selectSiteOrNode()[0]
+		output, _ := i.runCommand(time.Until(i.endAt), node, "revive", "--accept-data-loss", "--concurrency", "16", "--json")
 		if revivedPattern.Match(output) {
 			return fmt.Errorf("a split was revived although no majority was lost: %s", output)
 		}
@@ -26,13 +29,10 @@ func (i *injector) repeatRevival() error {
 	})
 }
 
-// DestroyAndRevive exceeds the fault model: it destroys sites for good, and follows docs/backup.md. The
-// cluster must be idle, so that the survivors have every edit and the promises still apply.
-func (c *Cluster) DestroyAndRevive(sites []string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
-	defer cancel()
+// DestroySites exceeds the fault model: it kills the nodes of sites for good, and declares them lost.
+func (c *Cluster) DestroySites(sites []string) (err error) {
+	c.logger.Printf("destroy %v", sites)
 	var survivors []*Node
-	var err error
 	for _, node := range c.Nodes {
 		if slices.Contains(sites, node.Site) {
 			err = errors.Join(err, node.sendSignal(syscall.SIGKILL))
@@ -42,20 +42,40 @@ func (c *Cluster) DestroyAndRevive(sites []string) error {
 	}
 	c.Nodes = survivors
 	for _, site := range sites {
-		_, removalErr := c.runCommand(ctx, survivors[0], "site", "remove", "--lost", "--force", site)
+		_, removalErr := c.runCommand(waitTimeout, c.Nodes[0], "site", "remove", "--lost", "--force", site)
 		err = errors.Join(err, removalErr)
 	}
-	output, revivalErr := c.runCommand(ctx, survivors[0], "revive", "--accept-data-loss", "--json")
-	revivedCount := len(revivedPattern.FindAll(output, -1))
-	c.logger.Printf("destroyed %v, and revived %d splits", sites, revivedCount)
-	if revivedCount == 0 {
-		err = errors.Join(err, fmt.Errorf("no split was revived after the loss of %v: %s", sites, output))
+	return err
+}
+
+// ReviveDocuments returns the last seq that each revived document kept, once the cluster is repaired.
+func (c *Cluster) ReviveDocuments() (map[string]uint64, error) {
+	output, err := c.runCommand(waitTimeout, c.Nodes[0], "revive", "--accept-data-loss", "--json")
+	var report struct {
+		Findings []struct {
+			DocumentID string  `json:"document_id"`
+			Seq        *uint64 `json:"seq"`
+		}
 	}
-	return errors.Join(err, revivalErr, waitUntilSuccess(c.checkRepaired))
+	err = errors.Join(err, json.Unmarshal(output, &report))
+	keptSeqs := map[string]uint64{}
+	for _, finding := range report.Findings {
+		if finding.Seq != nil {
+			keptSeqs[finding.DocumentID] = *finding.Seq
+		}
+	}
+	c.logger.Printf("revived %d documents", len(keptSeqs))
+	if len(keptSeqs) == 0 {
+		err = errors.Join(err, fmt.Errorf("no document was revived: %s", output))
+	}
+	err = errors.Join(err, os.WriteFile(filepath.Join(c.directory, "revive.json"), output, 0o600))
+	return keptSeqs, errors.Join(err, waitUntilSuccess(c.checkRepaired))
 }
 
 // runCommand runs a bivane command against the admin port of node, and returns its standard output.
-func (c *Cluster) runCommand(ctx context.Context, node *Node, arguments ...string) ([]byte, error) {
+func (c *Cluster) runCommand(timeout time.Duration, node *Node, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
 	output, err := exec.CommandContext(ctx, c.dev.Path, append(arguments, "--admin-url", node.AdminURL)...).Output()
 	if err != nil {
 		err = fmt.Errorf("bivane %v: %w: %.2000s", arguments, err, output)

@@ -40,9 +40,18 @@ const (
 	Drain Kind = "drain"
 )
 
+// Commands of an operator. Each run is one event for each document.
+const (
+	Backup  Kind = "backup"
+	Restore Kind = "restore"
+	// Revival starts when the majority is destroyed and ends just before `bivane revive` runs. Its Seq
+	// is the last one that the command reported as kept.
+	Revival Kind = "revival"
+)
+
 // Events without a document.
 const (
-	// Member names a node's Site and FailureDomain.
+	// Member names a node's Site and FailureDomain, and its configured ReplicaCount.
 	Member Kind = "member"
 	// Heal is the end of the last fault of a round.
 	Heal Kind = "heal"
@@ -76,6 +85,7 @@ type Event struct {
 	Site          string        `json:"site,omitzero"`
 	Node          string        `json:"node,omitzero"`
 	FailureDomain string        `json:"failure_domain,omitzero"`
+	ReplicaCount  int           `json:"replica_count,omitzero"`
 	Subscriber    string        `json:"subscriber,omitzero"`
 	// Connection numbers the connections of a Yjs subscriber.
 	Connection uint64 `json:"connection,omitzero"`
@@ -95,7 +105,10 @@ type Request struct {
 	Digest      string  `json:"digest,omitzero"`
 	After       uint64  `json:"after,omitzero"`
 	Limit       *uint32 `json:"limit,omitzero"`
+	KnownSeq    uint64  `json:"known_seq,omitzero"`
 	TargetSite  string  `json:"target_site,omitzero"`
+	// CopyPrefix, if set, selects the copy of Document that was restored with this --add-prefix.
+	CopyPrefix string `json:"copy_prefix,omitzero"`
 	// IsFinal marks a read that began after every writer had ended.
 	IsFinal bool `json:"is_final,omitzero"`
 }
@@ -143,16 +156,6 @@ type Replica struct {
 	Site string `json:"site"`
 }
 
-// Span is a run of one Yjs author's characters that an update inserts or deletes.
-type Span struct {
-	Author     uint64 `json:"author"`
-	Clock      uint64 `json:"clock"`
-	Length     uint64 `json:"length"`
-	IsDeletion bool   `json:"is_deletion,omitzero"`
-	// Digest is empty for a deletion, and for an insertion whose text was garbage-collected.
-	Digest string `json:"digest,omitzero"`
-}
-
 // GetCode returns the error code, or "" after a success.
 func (r *Response) GetCode() string {
 	if r.Error == nil {
@@ -182,15 +185,6 @@ func IsTokenEnd(code string) bool { return code == "token_expired" || code == "t
 func ComputeDigest(data []byte) string {
 	sum := sha256.Sum256(data)
 	return hex.EncodeToString(sum[:8])
-}
-
-// GenerateText returns the characters that the span's author inserts at its clocks.
-func (s Span) GenerateText() []byte {
-	text := make([]byte, s.Length)
-	for index := range text {
-		text[index] = 'a' + byte((s.Author+s.Clock+uint64(index))*0x9e3779b97f4a7c15>>40%26)
-	}
-	return text
 }
 
 // GetPageEnd returns the seq up to which the receiver of the event's page has the document.

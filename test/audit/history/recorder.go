@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
@@ -22,12 +23,11 @@ func NewRecorder() *Recorder { return &Recorder{origin: time.Now()} }
 // GetTime reads the clock.
 func (r *Recorder) GetTime() time.Duration { return time.Since(r.origin) }
 
-// RecordEvent stores a copy of event that ends now, with digests instead of data.
+// RecordEvent stores a copy of event with digests instead of data. End defaults to now, and Start to End.
 func (r *Recorder) RecordEvent(event Event) {
-	event.End, event.WallTime = r.GetTime(), time.Now().UTC().Truncate(time.Millisecond)
-	if event.Start == 0 {
-		event.Start = event.End
-	}
+	event.End = cmp.Or(event.End, r.GetTime())
+	event.Start = cmp.Or(event.Start, event.End)
+	event.WallTime = r.origin.Add(event.End).UTC().Truncate(time.Millisecond)
 	if event.Snapshot != nil {
 		event.Snapshot = new(replaceData(*event.Snapshot))
 	}

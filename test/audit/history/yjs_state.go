@@ -2,6 +2,25 @@ package history
 
 import "slices"
 
+// Span is a run of one Yjs author's characters that an update inserts or deletes.
+type Span struct {
+	Author     uint64 `json:"author"`
+	Clock      uint64 `json:"clock"`
+	Length     uint64 `json:"length"`
+	IsDeletion bool   `json:"is_deletion,omitzero"`
+	// Digest is empty for a deletion, and for an insertion whose text was garbage-collected.
+	Digest string `json:"digest,omitzero"`
+}
+
+// GenerateText returns the characters that the span's author inserts at its clocks.
+func (s Span) GenerateText() []byte {
+	text := make([]byte, s.Length)
+	for index := range text {
+		text[index] = 'a' + byte((s.Author+s.Clock+uint64(index))*0x9e3779b97f4a7c15>>40%26)
+	}
+	return text
+}
+
 // YjsState is the set of inserted and deleted characters of a Yjs document. Its intervals neither
 // touch nor overlap, and are never changed in place, so a shallow clone is independent.
 type YjsState map[YjsKey][]interval

@@ -30,6 +30,13 @@ func newAppend(document, clientID string, clientSeq uint64) operation {
 	return edit
 }
 
+// newSeqRead returns a read of only the document's last seq.
+func newSeqRead(document string) operation {
+	read := newOperation(history.Read, document)
+	read.Limit = new(uint32(0))
+	return read
+}
+
 func newFailure(err error) history.Response {
 	return history.Response{Error: &history.Error{Code: history.NoResponse, Detail: err.Error(), Retryable: true}}
 }

@@ -35,6 +35,9 @@ func encodeQuery(request operation) string {
 	if request.Limit != nil {
 		query.Set("limit", fmt.Sprint(*request.Limit))
 	}
+	if request.KnownSeq > 0 {
+		query.Set("known_seq", fmt.Sprint(request.KnownSeq))
+	}
 	switch request.kind {
 	case history.Read:
 		query.Set("after", fmt.Sprint(request.After))
@@ -48,8 +51,8 @@ func encodeQuery(request operation) string {
 
 func (w *workload) sendHTTPRequest(ctx context.Context, node Node, request operation) history.Response {
 	endpoint := endpoints[request.kind]
-	address := node.ClientURL + fmt.Sprintf(endpoint.pathFormat, url.PathEscape(request.Document)) + "?" + encodeQuery(request)
-	reply, body, err := w.fetchURL(ctx, endpoint.method, address, request.body)
+	path := fmt.Sprintf(endpoint.pathFormat, url.PathEscape(request.CopyPrefix+request.Document))
+	reply, body, err := w.fetchURL(ctx, endpoint.method, node.ClientURL+path+"?"+encodeQuery(request), request.body)
 	if err != nil {
 		return newFailure(err)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/bivane/fabric/test/audit/history"
 )
 
-// typeScriptLibrary is a process that runs typescript-driver.ts.
+// typeScriptLibrary is a process that runs Config.TypeScriptCommand.
 type typeScriptLibrary struct {
 	input io.WriteCloser
 	// exited is closed when every line of the process has been handled.

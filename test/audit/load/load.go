@@ -1,13 +1,16 @@
 // Package load runs the audit's clients and records what they send and receive. It knows only the
-// nodes' client URLs and injects no fault.
+// nodes' URLs and injects no fault.
 package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,18 +32,25 @@ type Node struct {
 	Site          string `json:"site"`
 	FailureDomain string `json:"failure_domain"`
 	ClientURL     string `json:"client_url"`
+	// AdminURL is optional. Without it, backup and restore are not audited.
+	AdminURL string `json:"admin_url"`
 }
 
 // Config describes one run.
 type Config struct {
 	Nodes []Node
-	// TokenFile holds a token that grants "admin" on the prefix "audit/". It may be replaced during the run,
-	// and is empty for nodes without authentication.
+	// ReplicaCount is the nodes' `replicas` setting.
+	ReplicaCount int
+	// Binary is the bivane executable.
+	Binary string
+	// OutputDirectory receives the backup files.
+	OutputDirectory string
+	// TokenFile holds an admin token. It may be replaced during the run, and is empty for nodes without authentication.
 	TokenFile string
-	// TypeScriptCommand runs typescript-driver.ts. Without it that library is not audited.
+	// TypeScriptCommand runs a driver in test/audit/typescript. Without it that library is not audited.
 	TypeScriptCommand []string
-	// DestroySites, if set, runs after the load. Its sites hold the majority of a document's replicas.
-	DestroySites func(sites []string)
+	// MajorityLoss, if set, is injected after the schedule.
+	MajorityLoss MajorityLoss
 	Seed         uint64
 	// Scale multiplies the numbers of clients and documents.
 	Scale float64
@@ -48,7 +58,7 @@ type Config struct {
 
 // Schedule runs beside the load, which stops when it returns. It calls reportHeal whenever no fault
 // is in force and none will begin before the recovery timeout has passed.
-type Schedule func(reportHeal func(isLast bool))
+type Schedule func(reportHeal func(isLast bool)) error
 
 type workload struct {
 	Config
@@ -68,8 +78,8 @@ type workload struct {
 	newestAcks map[string]history.Response
 }
 
-// Run drives the load until schedule returns, reads every document, and returns the record.
-func Run(config Config, schedule Schedule) []*history.Event {
+// Run drives the load until schedule returns, reads every document, and returns the record, also with an error.
+func Run(config Config, schedule Schedule) ([]*history.Event, error) {
 	w := &workload{
 		Config:     config,
 		recorder:   history.NewRecorder(),
@@ -82,22 +92,20 @@ func Run(config Config, schedule Schedule) []*history.Event {
 	defer w.httpClient.CloseIdleConnections()
 	ctx, stop := context.WithCancel(context.Background())
 	for _, node := range w.Nodes {
-		w.recorder.RecordEvent(history.Event{Kind: history.Member, Site: node.Site, FailureDomain: node.FailureDomain})
+		w.recorder.RecordEvent(history.Event{Kind: history.Member, Site: node.Site, FailureDomain: node.FailureDomain, ReplicaCount: w.ReplicaCount})
 		w.tasks.Go(func() { w.monitorNode(ctx, node) })
 	}
 	w.createDocuments()
 	w.startClients(ctx)
-	schedule(w.probeDocuments)
+	err := schedule(w.probeDocuments)
 	stop()
 	w.tasks.Wait()
-	if w.DestroySites != nil {
-		w.DestroySites(w.findMajority(w.closedDocuments[0]))
-		w.probeDocuments(true)
-		w.tasks.Wait()
+	if w.MajorityLoss != nil {
+		err = errors.Join(err, w.runRevival())
 	}
 	forEachConcurrently(w.listDocuments(), w.readFinalState)
 	w.tasks.Wait()
-	return w.recorder.GetEvents()
+	return w.recorder.GetEvents(), err
 }
 
 func (w *workload) createDocuments() {
@@ -120,31 +128,22 @@ func (w *workload) createDocuments() {
 }
 
 func (w *workload) startClients(ctx context.Context) {
-	start := func(count int, run func(context.Context)) {
-		for range w.scaleCount(count) {
-			w.tasks.Go(func() { run(ctx) })
-		}
-	}
-	startPeriodic := func(interval time.Duration, run func()) {
-		w.tasks.Go(func() {
-			for w.sleepAround(ctx, time.Duration(float64(interval)/w.Scale)) {
-				w.tasks.Go(run)
-			}
-		})
-	}
-	start(16, w.runEditor)
+	w.startCopies(ctx, 16, w.runEditor)
 	w.startLibraryUsers(ctx, history.GoLibrary, openGoLibrary)
 	if len(w.TypeScriptCommand) > 0 {
 		w.startLibraryUsers(ctx, history.TypeScriptLibrary, openTypeScriptLibrary)
 	}
-	start(10, w.runRequestWriter)
-	start(6, w.runConditionalWriter)
-	start(3, w.runLifeCycles)
-	start(2, w.runSnapshotWriter)
+	w.startCopies(ctx, 10, w.runRequestWriter)
+	w.startCopies(ctx, 6, w.runConditionalWriter)
+	w.startCopies(ctx, 3, w.runLifeCycles)
+	w.startCopies(ctx, 2, w.runSnapshotWriter)
 	w.tasks.Go(func() { w.runStorms(ctx) })
-	startPeriodic(25*time.Millisecond, w.readRecentEdits)
-	startPeriodic(200*time.Millisecond, w.appendAnonymously)
-	startPeriodic(200*time.Millisecond, w.locateOrMove)
+	if w.Nodes[0].AdminURL != "" {
+		w.tasks.Go(func() { w.runBackups(ctx) })
+	}
+	w.startPeriodic(ctx, 25*time.Millisecond, w.readRecentEdits)
+	w.startPeriodic(ctx, 200*time.Millisecond, w.appendAnonymously)
+	w.startPeriodic(ctx, 200*time.Millisecond, w.locateOrMove)
 	for _, document := range w.yjsDocuments {
 		for range 3 {
 			w.tasks.Go(func() { w.runYjsEditor(ctx, document) })
@@ -153,8 +152,27 @@ func (w *workload) startClients(ctx context.Context) {
 	}
 }
 
+func (w *workload) startCopies(ctx context.Context, count int, run func(context.Context)) {
+	for range w.scaleCount(count) {
+		w.tasks.Go(func() { run(ctx) })
+	}
+}
+
+// startPeriodic does not wait for one run to end before the next.
+func (w *workload) startPeriodic(ctx context.Context, interval time.Duration, run func()) {
+	w.tasks.Go(func() {
+		for w.sleepAround(ctx, time.Duration(float64(interval)/w.Scale)) {
+			w.tasks.Go(run)
+		}
+	})
+}
+
 // recordEvent updates lastSeqs before it reads the clock, so lastSeqs covers every event that has ended.
 func (w *workload) recordEvent(event history.Event) {
+	if event.CopyPrefix != "" {
+		w.recorder.RecordEvent(event)
+		return
+	}
 	w.mutex.Lock()
 	w.lastSeqs[event.Document] = max(w.lastSeqs[event.Document], event.GetObservedSeq())
 	w.mutex.Unlock()
@@ -170,13 +188,10 @@ func (w *workload) getLastSeq(document string) uint64 {
 	return w.lastSeqs[document]
 }
 
-func (w *workload) listDocuments() (documents []string) {
+func (w *workload) listDocuments() []string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for document := range w.lastSeqs {
-		documents = append(documents, document)
-	}
-	return documents
+	return slices.Collect(maps.Keys(w.lastSeqs))
 }
 
 func (w *workload) readToken() string {

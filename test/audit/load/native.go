@@ -67,17 +67,18 @@ func (w *workload) sendNativeRequest(ctx context.Context, node Node, request ope
 }
 
 func (w *workload) encodeRequest(request operation) []*protocol.ClientMessage {
-	body := &protocol.Request{DocumentId: request.Document, Token: w.readToken()}
+	documentID := request.CopyPrefix + request.Document
+	body := &protocol.Request{DocumentId: documentID, Token: w.readToken()}
 	switch request.kind {
 	case history.Append:
-		open := &protocol.Open{DocumentId: request.Document, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: w.readToken()}
+		open := &protocol.Open{DocumentId: documentID, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: w.readToken()}
 		edit := &protocol.Append{FirstClientSeq: request.ClientSeq, Edits: [][]byte{request.body}, ExpectedSeq: request.ExpectedSeq}
 		return []*protocol.ClientMessage{
 			{Id: 1, Body: &protocol.ClientMessage_Open{Open: open}},
 			{Id: 1, Body: &protocol.ClientMessage_Append{Append: edit}},
 		}
 	case history.Read:
-		body.Operation = &protocol.Request_Read{Read: &protocol.Read{After: request.After, Limit: request.Limit}}
+		body.Operation = &protocol.Request_Read{Read: &protocol.Read{After: request.After, Limit: request.Limit, KnownSeq: request.KnownSeq}}
 	case history.Create:
 		body.Operation = &protocol.Request_Create{Create: &protocol.Create{}}
 	case history.Locate:

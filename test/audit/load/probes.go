@@ -63,11 +63,12 @@ func (w *workload) probeFormerOwner(document string, ack history.Response) {
 		return
 	}
 	w.newestAcks[document] = ack
-	read := newOperation(history.Read, document)
-	read.Limit = new(uint32(0))
+	continued := newOperation(history.Read, document)
+	continued.After, continued.KnownSeq = ack.Seq-1, ack.Seq
 	for _, node := range w.Nodes {
 		if node.Site == previous.Owner {
-			w.tasks.Go(func() { w.callOnce(node, history.HTTP, read) })
+			w.tasks.Go(func() { w.callOnce(node, history.HTTP, continued) })
+			w.tasks.Go(func() { w.callOnce(node, history.HTTP, newSeqRead(document)) })
 		}
 	}
 }
@@ -80,13 +81,4 @@ func (w *workload) readFinalState(document string) {
 	} else {
 		w.readAllPages(read)
 	}
-}
-
-// findMajority returns the sites of a majority of the document's replicas.
-func (w *workload) findMajority(document string) (sites []string) {
-	replicas := w.callUntilDefinite(newOperation(history.Locate, document)).Replicas
-	for _, replica := range replicas[:(len(replicas)+1)/2] {
-		sites = append(sites, replica.Site)
-	}
-	return sites
 }

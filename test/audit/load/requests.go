@@ -58,6 +58,11 @@ func (w *workload) readRecentEdits() {
 	if w.drawBoolean(0.3) {
 		read.After, read.Limit = w.random.Uint64N(lastSeq+1), new(w.random.Uint32N(10))
 	}
+	if w.drawBoolean(0.3) {
+		continued := read
+		continued.KnownSeq = lastSeq
+		w.tasks.Go(func() { w.callOnce(w.selectNode(), w.selectProtocol(continued), continued) })
+	}
 	w.callOnce(w.selectNode(), w.selectProtocol(read), read)
 }
 
