@@ -3,7 +3,7 @@ import type { Connection } from "./connection.ts";
 import { Connector } from "./connector.ts";
 import type { EditStore } from "./edit-store.ts";
 import { Emitter } from "./emitter.ts";
-import { BivaneError, hasErrorCode } from "./errors.ts";
+import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
 import type * as protocol from "./protocol.ts";
 import { retryRequest, sendHttpRequest, sendRequest, type RequestOptions } from "./requests.ts";
 import type { SessionOptions } from "./session-types.ts";
@@ -118,7 +118,8 @@ export class Client extends Emitter<ClientEvents> {
       after = getPageEnd(page, after);
       if (page.snapshot) Object.assign(result, { snapshot: page.snapshot, edits: [] });
       for (const edit of page.edits) result.edits.push(edit);
-      result.seq = Math.max(result.seq, after);
+      // After a restore or a revival, the document can end before result.seq.
+      result.seq = Math.max(Math.min(result.seq, page.seq), after);
     }
     return result;
   }
@@ -139,6 +140,7 @@ export class Client extends Emitter<ClientEvents> {
     site: string,
     options: RequestOptions = {},
   ): Promise<protocol.Location> {
+    validation.validateSiteName(site);
     return (await this.runOperation(documentId, { move: { site } }, options)).location!;
   }
 
@@ -175,9 +177,7 @@ export class Client extends Emitter<ClientEvents> {
 
   /** Reconnects to `sites`, nearest first, and ends discovery. Empty takes the client offline. */
   setSites(sites: Site[]): void {
-    this.context.connector.setSites(
-      sites.map((site) => ({ ...site, urls: site.urls.map(validation.normalizeUrl) })),
-    );
+    this.context.connector.setSites(sites.map(validation.normalizeSite));
   }
 
   /** Resolves when the client is connected. */
@@ -213,7 +213,12 @@ export class Client extends Emitter<ClientEvents> {
       connector.throwIfClosed();
       connector.expediteReconnect();
       const token = await fetchToken(getToken, documentId);
-      return send(await connector.waitConnected(signal), token, signal);
+      const connection = await connector.waitConnected(signal);
+      return send(connection, token, signal).catch((error: BivaneError) => {
+        // The next attempt uses another connection, so this node's retryAfterMs does not apply.
+        const hasLeftNode = error === connection.closeReason && error.retryable;
+        throw hasLeftNode ? createRetryableError(error.code, error.message) : error;
+      });
     });
   }
 }

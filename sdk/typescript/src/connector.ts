@@ -181,6 +181,7 @@ export class Connector {
       this.timeoutFactor,
       this.timeoutFactor * REPEATED_SILENCE_MS,
     );
+    connection.liveness!.startRttSampling();
     this.connection = connection;
     for (const waiter of this.waiters) waiter.resolve();
     this.listener.handleConnect(connection);

@@ -1,3 +1,5 @@
+import { addJitter } from "./backoff.ts";
+
 // A node is silent after PING_DELAY_MS + RTT + PONG_TIMEOUT_MS without a message, as in the Go
 // library. Both grow with the queueing delay, so that overload causes neither pings nor reconnects.
 const PING_DELAY_MS = 100;
@@ -5,6 +7,7 @@ const PONG_TIMEOUT_MS = 200;
 const QUEUEING_FACTOR = 3;
 const QUEUEING_HALF_LIFE_MS = 2000;
 const KEEPALIVE_INTERVAL_MS = 10_000;
+const SECOND_SAMPLE_DELAY_MS = 1000;
 /** The WebSocket API shows no progress inside a message, so a download looks like silence. */
 const DOWNLOAD_TIMEOUT_MS = 2000;
 
@@ -28,12 +31,22 @@ export class LivenessMonitor {
   private phase: "idle" | "waiting" | "pinged" = "idle";
   private silence?: AbortController;
   private timer?: ReturnType<typeof setTimeout>;
+  private sampleTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
     private readonly target: LivenessTarget,
     private rttMs: number,
   ) {
     this.setTimer(KEEPALIVE_INTERVAL_MS, () => this.checkSilence());
+  }
+
+  /**
+   * Pings twice. The handshake gives only an upper bound of the RTT, and the first sample has the
+   * queueing delay of the clients that connected at the same time.
+   */
+  startRttSampling(): void {
+    this.target.sendPing();
+    this.sampleTimer = setTimeout(() => this.target.sendPing(), addJitter(SECOND_SAMPLE_DELAY_MS));
   }
 
   /** Records that the client sent a message that has an answer. */
@@ -64,6 +77,7 @@ export class LivenessMonitor {
   }
 
   stop(): void {
+    clearTimeout(this.sampleTimer);
     clearTimeout(this.timer);
     this.silence?.abort();
   }

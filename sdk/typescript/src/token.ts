@@ -1,5 +1,6 @@
 import { raceAbort } from "./async.ts";
 import { BivaneError, createRetryableError } from "./errors.ts";
+import { validateToken } from "./validation.ts";
 
 const TOKEN_TIMEOUT_MS = 10_000;
 
@@ -20,8 +21,8 @@ export async function fetchToken(
       Promise.resolve(getToken(documentId)),
       AbortSignal.timeout(TOKEN_TIMEOUT_MS),
     );
-    if (typeof token === "string") return token.trim();
-    throw new BivaneError("token_invalid", `getToken returned ${typeof token}, expected a string`);
+    validateToken(token);
+    return token.trim();
   } catch (error) {
     if (error instanceof BivaneError) throw error;
     throw createRetryableError("token_unavailable", `getToken failed: ${String(error)}`, error);

@@ -1,10 +1,12 @@
 /** Checks that need no connection, so that bad input fails at the call, also offline. */
 import { BivaneError } from "./errors.ts";
+import type { Site } from "./sites.ts";
 
 export const MAX_ID_BYTES = 256;
 export const MAX_EDIT_BYTES = 4 << 20;
 export const MAX_DOCUMENT_BYTES = 128 << 20;
 export const MAX_PRESENCE_BYTES = 16 << 10;
+const MAX_TOKEN_BYTES = 8 << 10;
 
 const textEncoder = new TextEncoder();
 
@@ -29,6 +31,22 @@ export function validateClientId(clientId: string): void {
   throw new BivaneError(
     "invalid_client_id",
     `clientId must be 1 to ${MAX_ID_BYTES} bytes of UTF-8`,
+  );
+}
+
+/** Throws "invalid_request" unless `site` can name a site. */
+export function validateSiteName(site: string): void {
+  if (isValidId(site)) return;
+  throw new BivaneError("invalid_request", `site must be 1 to ${MAX_ID_BYTES} bytes of UTF-8`);
+}
+
+/** Throws "token_invalid" unless the result of getToken can be sent. A JWT is ASCII. */
+export function validateToken(token: string): void {
+  if (typeof token === "string" && token.length <= MAX_TOKEN_BYTES) return;
+  const actual = typeof token === "string" ? `${token.length} characters` : typeof token;
+  throw new BivaneError(
+    "token_invalid",
+    `getToken returned ${actual}, expected a string of at most ${MAX_TOKEN_BYTES} bytes`,
   );
 }
 
@@ -57,4 +75,11 @@ export function normalizeUrl(url: string): string {
     throw new BivaneError("invalid_request", `url is "${url}", expected an http or https base URL`);
   }
   return url.replace(/\/$/, "");
+}
+
+/** Returns a copy of `site` with normalized URLs, of which it must have at least one. */
+export function normalizeSite(site: Site): Site {
+  if (!site.urls?.length)
+    throw new BivaneError("invalid_request", `site "${site.name}" has no urls`);
+  return { ...site, urls: site.urls.map(normalizeUrl) };
 }

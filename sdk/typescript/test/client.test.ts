@@ -2,11 +2,13 @@ import { expect, test } from "vitest";
 import { Backoff } from "../src/backoff.ts";
 import { BivaneError, Client } from "../src/index.ts";
 import { selectNodeIndex } from "../src/node-index.ts";
+import { Response } from "../src/protocol.ts";
 import { SiteRanking } from "../src/sites.ts";
 import { createClient } from "./fixtures.ts";
 import { MockNode } from "./mock-node.ts";
 
 const POSITION = { epoch: 1, owner: "paris", route: undefined, snapshot: undefined };
+const EMPTY_RESPONSE = Response.decode(new Uint8Array());
 
 test("reaches the nearest site from a distant seed by measurement, and closes its probes", async () => {
   const [seed, middle, opposite, nearest] = await Promise.all([
@@ -89,6 +91,38 @@ test("ends a session that has more edits than its document, as after a restore",
   await client.open("document", { after: 4, skipHistory: true }).waitSynced();
 });
 
+test("readAll ends when the document becomes shorter, as after a revival", async () => {
+  const node = await MockNode.start("paris");
+  const edit = { seq: 1, clientId: "other", clientSeq: 1, data: new Uint8Array() };
+  node.answerMessage = ({ request }) => {
+    const content = request?.read?.after ? { seq: 1, edits: [] } : { seq: 3, edits: [edit] };
+    return [{ response: { ...EMPTY_RESPONSE, page: { ...POSITION, ...content } } }];
+  };
+  const client = createClient({ sites: [node.describeSite()] });
+  expect(await client.readAll("document")).toMatchObject({ seq: 1, edits: [{ seq: 1 }] });
+});
+
+test("a request does not wait for the retry hint of a node that the client has left", async () => {
+  const [stopping, healthy] = await Promise.all([
+    MockNode.start("stopping"),
+    MockNode.start("healthy"),
+  ]);
+  const details = { retryable: true, retryAfterMs: 3_600_000 };
+  stopping.answerMessage = () => [{ goAway: new BivaneError("shutting_down", "", details) }];
+  healthy.answerMessage = () => [{ response: { ...EMPTY_RESPONSE, created: true } }];
+  const client = createClient({ sites: [stopping.describeSite(), healthy.describeSite()] });
+  expect(await client.create("document")).toBe(true);
+});
+
+test("refuses a token or a site name that is too large to send", async () => {
+  const oversized = "x".repeat(100_000);
+  const session = createClient({ sites: [], getToken: () => oversized }).open("document");
+  await expect(session.waitSynced()).rejects.toHaveProperty("code", "token_invalid");
+  await expect(createClient({ sites: [] }).move("document", oversized)).rejects.toThrow(
+    "site must be",
+  );
+});
+
 test("close ends offline sessions and requests, and pending edits stay readable", async () => {
   const client = createClient({ sites: [] });
   const session = client.open("document");
@@ -133,6 +167,7 @@ test("names the cause of invalid input", () => {
   expect(() => new Client({ urls: ["localhost:7400"] })).toThrow(
     "expected an http or https base URL",
   );
+  expect(() => client.setSites([{ name: "paris", urls: [] }])).toThrow('"paris" has no urls');
   expect(() => client.open("\ud800")).toThrow("documentId must be");
   expect(() => client.open("document", { after: -1 })).toThrow("after is -1");
   expect(() => client.open("document").submit("text" as never)).toThrow(

@@ -47,3 +47,26 @@ test("a late Pong ends the silence and lengthens the next timeout, until it deca
   // The RTT estimate keeps an eighth of the late sample.
   expect(measureTimeoutMs()).toBe(310 + Math.ceil((1000 - RTT_MS) / 8));
 });
+
+test("a second sample corrects the RTT of a connection that opened during overload", () => {
+  const rttSamplesMs = [1000, RTT_MS];
+  let expectation: Expectation = "none";
+  const sendPing = () => {
+    const sampleMs = rttSamplesMs.shift();
+    if (sampleMs) setTimeout(() => monitor.recordRtt(sampleMs), sampleMs);
+  };
+  const target = { getExpectation: () => expectation, sendPing, handleSilence: () => {} };
+  const monitor = new LivenessMonitor(target, 1000);
+  monitor.startRttSampling();
+  // A connection with regular answers sends no other ping.
+  for (let second = 0; second < 30; second++) {
+    vi.advanceTimersByTime(1000);
+    monitor.recordMessage();
+  }
+
+  expectation = "answer";
+  monitor.recordRequest();
+  const startedAt = performance.now();
+  vi.runAllTimers();
+  expect(performance.now() - startedAt).toBe(310);
+});
