@@ -4,12 +4,32 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/bivane/fabric/internal/node/admin"
 )
 
-// IsRemoved reports whether Start found that an operator had removed the node in an earlier run.
+// removalQueryTimeout bounds the delay that a paused node adds to RefreshRemovals.
+const removalQueryTimeout = time.Second
+
+// IsRemoved reports whether Start or RefreshRemovals found that an operator had removed the node.
 func (n *Node) IsRemoved() bool { return n.isRemoved.Load() }
+
+// RefreshRemovals updates IsRemoved from the nodes that answer.
+func (c *Cluster) RefreshRemovals(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, removalQueryTimeout)
+	defer cancel()
+	var queries sync.WaitGroup
+	for _, node := range c.nodes {
+		queries.Go(func() {
+			if statistics, err := node.GetStatistics(ctx); err == nil {
+				c.recordRemovals(statistics)
+			}
+		})
+	}
+	queries.Wait()
+}
 
 // recordRemovals takes the statistics of any node, because a removed node may not know of its removal.
 func (c *Cluster) recordRemovals(statistics *admin.Statistics) {

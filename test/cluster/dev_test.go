@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"encoding/json"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -12,23 +13,37 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/dev"
 	"github.com/bivane/fabric/internal/launcher"
 	"github.com/bivane/fabric/internal/launcher/launchertest"
+	"github.com/bivane/fabric/web/demo"
 )
+
+func readManifest(t *testing.T, directory string) (manifest dev.Manifest) {
+	data, err := os.ReadFile(filepath.Join(directory, "world", "cluster.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &manifest))
+	return manifest
+}
+
+func listDemoSites(t *testing.T, directory string) (names []string) {
+	var sites []demo.Site
+	retryRequest(t, http.MethodGet, readManifest(t, directory).DemoURL+"sites.json", "", &sites)
+	for _, site := range sites {
+		names = append(names, site.Name)
+	}
+	return names
+}
 
 // startDev returns the process and the node of each site.
 func startDev(t *testing.T, directory string, arguments ...string) (*process, map[string]dev.ManifestNode) {
 	p := startProcess(t, directory, append([]string{launchertest.GetBinary(t), "dev", "--dir=world", "--base-port=0"}, arguments...)...)
 	p.waitForOutput(t, "The cluster is ready")
-	data, err := os.ReadFile(filepath.Join(directory, "world", "cluster.json"))
-	require.NoError(t, err)
-	var manifest dev.Manifest
-	require.NoError(t, json.Unmarshal(data, &manifest))
 	nodes := map[string]dev.ManifestNode{}
-	for _, node := range manifest.Nodes {
+	for _, node := range readManifest(t, directory).Nodes {
 		nodes[node.Site] = node
 	}
 	return p, nodes
@@ -75,11 +90,13 @@ func TestDevRestartsWithoutARemovedSite(t *testing.T) {
 	notes.appendEdit(t, nodes["london"].ClientURL)
 	require.NoError(t, syscall.Kill(nodes["paris"].PID, syscall.SIGKILL))
 	retryRequest(t, http.MethodPost, nodes["london"].AdminURL+"/v1/remove", `{"site": "paris", "mode": "forced"}`, nil)
+	waitUntil(t, func(c *assert.CollectT) { assert.NotContains(c, listDemoSites(t, directory), "paris") })
 	require.Zero(t, world.stop(os.Interrupt))
 
 	_, nodes = startDev(t, directory)
 	require.Len(t, nodes, 3)
 	require.NotContains(t, nodes, "paris")
+	require.ElementsMatch(t, slices.Collect(maps.Keys(nodes)), listDemoSites(t, directory))
 	notes.appendEdit(t, nodes["london"].ClientURL)
 	notes.checkEdits(t, nodes["amsterdam"].ClientURL)
 }

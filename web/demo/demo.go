@@ -2,6 +2,7 @@
 package demo
 
 import (
+	"context"
 	"embed"
 	"encoding/json"
 	"net/http"
@@ -19,12 +20,12 @@ type Site struct {
 	ClientURLs []string `json:"client_urls"`
 }
 
-// NewHandler serves the page at "/" and sites at "/sites.json".
-func NewHandler(sites []Site) http.Handler {
+// NewHandler serves the page at "/" and the result of listSites at "/sites.json".
+func NewHandler(listSites func(context.Context) []Site) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /sites.json", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /sites.json", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(sites)
+		_ = json.NewEncoder(w).Encode(listSites(r.Context()))
 	})
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, assets, "assets/index.html")
