@@ -15,15 +15,9 @@ import (
 const defaultCertificateDirectory = "certs"
 
 func newCertCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "cert",
-		Short: "Create the certificates with which nodes authenticate each other",
-		Example: `  bivane cert ca
-  bivane cert node --site paris --node paris-1`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newCertAuthorityCommand(), newCertNodeCommand())
+	command := newCommandGroup("cert", "Create the certificates with which nodes authenticate each other",
+		newCertAuthorityCommand(), newCertNodeCommand())
+	command.Example = "  bivane cert ca\n  bivane cert node --site paris --node paris-1"
 	return command
 }
 

@@ -34,10 +34,7 @@ type docCall struct {
 
 func newDocCommand() *cobra.Command {
 	flags := &docFlags{}
-	command := &cobra.Command{
-		Use: "doc", Short: "Create, edit, read and manage documents",
-		Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newCommandGroup("doc", "Create, edit, read and manage documents")
 	shared := command.PersistentFlags()
 	shared.StringVar(&flags.url, "url", "", "client URL of a node (default $BIVANE_URL or "+defaultClientURL+")")
 	shared.StringVar(&flags.token, "token", "", "access token (default $BIVANE_TOKEN)")

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -68,6 +69,16 @@ func TestDocCommands(t *testing.T) {
 	captureOutput(t, "", "doc", "delete", "a/b")
 	requireCommandError(t, "deleted", "", "doc", "tail", "a/b")
 	requireCommandError(t, "unknown command", "", "doc", "remove")
+}
+
+func TestDocAppendPrintsTheJSONOfTheHTTPAPI(t *testing.T) {
+	startGateway(t, nil)
+	response, err := http.Post(os.Getenv("BIVANE_URL")+"/v1/docs/first/edits", "", strings.NewReader("x"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	expected, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.JSONEq(t, string(expected), captureOutput(t, "", "doc", "append", "second", "x", "--json"))
 }
 
 func TestDocTailFollowsUntilInterrupted(t *testing.T) {

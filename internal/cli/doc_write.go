@@ -109,7 +109,10 @@ func (f *appendFlags) appendEdits(c *docCall) error {
 	if err != nil {
 		return err
 	}
-	result := map[string]any{"seq": ack.Seq, "epoch": ack.Epoch, "owner": ack.Owner, "stored_at": ack.StoredAt, "hops": ack.ForwardCount}
+	result := map[string]any{
+		"seq": ack.Seq, "epoch": ack.Epoch, "owner": ack.Owner, "stored_at": ack.StoredAt,
+		"hops": ack.ForwardCount, "lookup_hops": ack.LookupHops, "redirects": ack.RedirectCount,
+	}
 	return c.printResult(result, "seq %d, epoch %d, owner %s, stored at %s",
 		ack.Seq, ack.Epoch, ack.Owner, strings.Join(ack.StoredAt, " and "))
 }

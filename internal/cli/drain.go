@@ -1,26 +1,15 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/operations"
 	"github.com/bivane/fabric/internal/wire"
-)
-
-const (
-	// adminCallTimeout exceeds the time for which a node waits for the slowest other node.
-	adminCallTimeout     = time.Minute
-	progressPollInterval = time.Second
-	// progressRepeatInterval is the time after which an unchanged progress line is printed again.
-	progressRepeatInterval = 15 * time.Second
 )
 
 // targetKind is the command that a drain or remove command belongs to.
@@ -36,13 +25,6 @@ func (k targetKind) newTarget(name string) admin.Target {
 		return admin.Target{Site: name}
 	}
 	return admin.Target{Node: name}
-}
-
-func newSiteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "site", Short: "Drain or remove a site", Args: cobra.NoArgs}
-	command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
-	command.AddCommand(newDrainCommand(siteTarget), newRemoveCommand(siteTarget))
-	return command
 }
 
 func newDrainCommand(kind targetKind) *cobra.Command {
@@ -102,37 +84,4 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 		}
 		return fmt.Sprintf("Replicas left on %s: %d", operations.DescribeTarget(target), replicaCount), nil
 	})
-}
-
-// followProgress polls the status and prints the result of describe until that is empty.
-func followProgress(
-	command *cobra.Command, client admin.Client, query url.Values, describe func(*wire.ClusterStatus) (string, error),
-) error {
-	var lastLine string
-	var printedAt time.Time
-	for {
-		status := &wire.ClusterStatus{}
-		if err := callAdmin(command.Context(), client, http.MethodGet, admin.PathStatus+"?"+query.Encode(), nil, status); err != nil {
-			return fmt.Errorf("the operation continues, but its progress is unknown: %w", err)
-		}
-		line, err := describe(status)
-		if line == "" {
-			return err
-		}
-		if line != lastLine || time.Since(printedAt) >= progressRepeatInterval {
-			lastLine, printedAt = line, time.Now()
-			command.PrintErrln(line)
-		}
-		select {
-		case <-command.Context().Done():
-			return errors.New("stopped waiting; the replicas keep moving")
-		case <-time.After(progressPollInterval):
-		}
-	}
-}
-
-func callAdmin(ctx context.Context, client admin.Client, method, path string, body, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
-	defer cancel()
-	return client.Call(ctx, method, path, body, result)
 }

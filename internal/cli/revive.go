@@ -31,7 +31,7 @@ With --accept-data-loss, restart each from its most recent surviving replica. Ac
 				remainingCount++
 			}
 			if !flags.json {
-				fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", finding.Group, describeFinding(finding))
+				fmt.Fprintf(command.OutOrStdout(), "%s: %s: %s\n", finding.Group, finding.Condition, describeFinding(finding))
 			}
 		}
 		cluster, err := flags.runWithProgress(command,
@@ -61,7 +61,7 @@ func describeFinding(finding backup.Finding) string {
 	lost := "lost its replicas on " + strings.Join(finding.LostNodes, ", ")
 	switch {
 	case finding.Condition == backup.ConditionUndecided:
-		return "undecided: " + finding.Reason
+		return finding.Reason
 	case finding.Condition == backup.ConditionDestroyed:
 		return lost + "; none survives, so only a backup has its content"
 	case finding.Condition == backup.ConditionRevivable:

@@ -23,9 +23,19 @@ func NewRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newInitCommand(),
 		newStatusCommand(),
-		newSiteCommand(),
+		newCommandGroup("site", "Drain or remove a site", newDrainCommand(siteTarget), newRemoveCommand(siteTarget)),
 		newVersionCommand(),
 	)
+}
+
+// newCommandGroup returns a command that only has subcommands. Without RunE, cobra would accept an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
 }
 
 // printJSON writes the output of a command that was given --json.

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bivane/fabric/internal/node/admin"
+	"github.com/bivane/fabric/internal/wire"
+)
+
+const (
+	// adminCallTimeout exceeds the time for which a node waits for the slowest other node.
+	adminCallTimeout     = time.Minute
+	progressPollInterval = time.Second
+	// progressRepeatInterval is the time after which an unchanged progress line is printed again.
+	progressRepeatInterval = 15 * time.Second
+)
+
+func callAdmin(ctx context.Context, client admin.Client, method, path string, body, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
+	defer cancel()
+	return client.Call(ctx, method, path, body, result)
+}
+
+// followProgress polls the status and prints the result of describe until that is empty.
+func followProgress(
+	command *cobra.Command, client admin.Client, query url.Values, describe func(*wire.ClusterStatus) (string, error),
+) error {
+	var lastLine string
+	var printedAt time.Time
+	for {
+		status := &wire.ClusterStatus{}
+		if err := callAdmin(command.Context(), client, http.MethodGet, admin.PathStatus+"?"+query.Encode(), nil, status); err != nil {
+			return fmt.Errorf("the operation continues, but its progress is unknown: %w", err)
+		}
+		line, err := describe(status)
+		if line == "" {
+			return err
+		}
+		if line != lastLine || time.Since(printedAt) >= progressRepeatInterval {
+			lastLine, printedAt = line, time.Now()
+			command.PrintErrln(line)
+		}
+		select {
+		case <-command.Context().Done():
+			return errors.New("stopped waiting; the replicas keep moving")
+		case <-time.After(progressPollInterval):
+		}
+	}
+}
