@@ -32,6 +32,14 @@ const (
 	turnTimeout = 10 * time.Second
 )
 
+// Paths of the client port. A percent-encoded document ID follows each prefix.
+const (
+	documentsPrefix = "/v1/docs/"
+	yjsPrefix       = "/yjs/"
+	socketPath      = "/v1/ws"
+	sitesPath       = "/v1/sites"
+)
+
 // SiteInfo describes a site that clients may use.
 type SiteInfo struct {
 	Name, FailureDomain string
@@ -61,20 +69,16 @@ type Config struct {
 	Registerer     prometheus.Registerer
 }
 
-// DocumentHandler serves a request for a valid documentID. It checks the token itself.
-type DocumentHandler func(w http.ResponseWriter, r *http.Request, documentID string)
-
 // Gateway is the http.Handler of the client port.
 type Gateway struct {
 	http.Handler
 
-	config           Config
-	hub              *socket.Hub
-	documents        *httpapi.Handler
-	yjs              *yjsocket.Handler
-	documentHandlers map[string]DocumentHandler
-	mux              *http.ServeMux
-	shuttingDown     atomic.Bool
+	config       Config
+	hub          *socket.Hub
+	documents    *httpapi.Handler
+	yjs          *yjsocket.Handler
+	native       *native.Handler
+	shuttingDown atomic.Bool
 }
 
 // New returns a Gateway. It fails if config.AllowedOrigins is malformed.
@@ -85,44 +89,25 @@ func New(config Config) (*Gateway, error) {
 	}
 	config.Turn = cmp.Or(config.Turn, &socket.Turn{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	g := &Gateway{
-		config:           config,
-		hub:              socket.NewHub(config.Limits, config.Turn),
-		documentHandlers: map[string]DocumentHandler{},
-		mux:              http.NewServeMux(),
-	}
+	g := &Gateway{config: config, hub: socket.NewHub(config.Limits, config.Turn)}
 	g.Handler = policy.Wrap(http.HandlerFunc(g.routeRequest))
 	countError := registerMetrics(config.Registerer, g.hub)
 	g.yjs = yjsocket.New(yjsocket.Config{
 		Service: config.Service, Verifier: config.Verifier, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
 	})
-	g.HandleDocument("/yjs/", g.yjs.ServeDocument)
 	g.documents = httpapi.New(httpapi.Config{
 		CheckSnapshot: g.yjs.CheckSnapshot,
 		Service:       config.Service, Verifier: config.Verifier, Turn: config.Turn, CountError: countError,
 	})
-	sockets := native.New(native.Config{
+	g.native = native.New(native.Config{
 		Service: config.Service, Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Turn: config.Turn, ListSites: g.listSites, CheckHealth: g.checkHealth, CountError: countError,
 	})
-	g.Handle("/v1/ws", httpapi.RequireGet(sockets.ServeHTTP))
-	g.Handle("/v1/sites", httpapi.RequireGet(func(w http.ResponseWriter, _ *http.Request) {
-		httpapi.WriteSites(w, config.Site, config.Node, g.listSites())
-	}))
 	if config.HealthChanges != nil {
 		go g.watchIsolation()
 	}
 	return g, nil
-}
-
-// Handle serves an http.ServeMux pattern behind the origin check. Call it before the first request.
-func (g *Gateway) Handle(pattern string, handler http.Handler) { g.mux.Handle(pattern, handler) }
-
-// HandleDocument serves the paths that consist of prefix and a percent-encoded document ID, behind
-// the origin check. Call it before the first request.
-func (g *Gateway) HandleDocument(prefix string, handler DocumentHandler) {
-	g.documentHandlers[prefix] = handler
 }
 
 // Shutdown tells WebSocket clients to use another node, and closes their connections. HTTP requests
@@ -133,34 +118,38 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	return g.hub.Shutdown(ctx)
 }
 
-// routeRequest keeps paths with a document ID away from http.ServeMux, which would clean "." and
-// ".." segments and redirect to another document.
+// routeRequest does not use http.ServeMux, which would clean the "." and ".." segments of a
+// document ID and redirect to another document.
 func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	// EscapedPath alone turns %2F into a slash if the path also has an unescaped non-ASCII byte.
 	path := cmp.Or(r.URL.RawPath, r.URL.EscapedPath())
-	if rest, found := strings.CutPrefix(path, "/v1/docs/"); found {
-		g.documents.ServeDocument(w, r, rest)
-		return
-	}
-	for prefix, handler := range g.documentHandlers {
-		if rest, found := strings.CutPrefix(path, prefix); found {
-			if documentID, failure := httpapi.ParseDocumentID(rest); failure != nil {
-				problem.Write(w, failure)
-			} else {
-				handler(w, r, documentID)
-			}
-			return
-		}
-	}
-	if _, pattern := g.mux.Handler(r); pattern == "" {
+	switch {
+	case strings.HasPrefix(path, documentsPrefix):
+		g.documents.ServeDocument(w, r, path[len(documentsPrefix):])
+	case strings.HasPrefix(path, yjsPrefix):
+		g.serveYjsDocument(w, r, path[len(yjsPrefix):])
+	case path != socketPath && path != sitesPath:
 		problem.Write(w, protocol.NewError(protocol.CodeUnknownEndpoint, "no endpoint matches %.16s %.100q", r.Method, path))
+	case r.Method != http.MethodGet && r.Method != http.MethodHead:
+		problem.Write(w, problem.RefuseMethod(w, r, http.MethodGet, http.MethodHead))
+	case path == socketPath:
+		g.native.ServeHTTP(w, r)
+	default:
+		httpapi.WriteSites(w, g.config.Site, g.config.Node, g.listSites())
+	}
+}
+
+func (g *Gateway) serveYjsDocument(w http.ResponseWriter, r *http.Request, escapedID string) {
+	documentID, failure := httpapi.ParseDocumentID(escapedID)
+	if failure != nil {
+		problem.Write(w, failure)
 		return
 	}
-	g.mux.ServeHTTP(w, r)
+	g.yjs.ServeDocument(w, r, documentID)
 }
 
 // watchIsolation sends idle clients to another site, who would learn of the isolation only from their
-// next keepalive. It acts on the second check in a row, so that a brief false verdict moves no crowd.
+// next keepalive. It acts on the second check in a row, so that a brief false positive moves no client.
 func (g *Gateway) watchIsolation() {
 	for range g.config.HealthChanges {
 		for wasIsolated := false; g.isIsolated(); wasIsolated = true {

@@ -106,14 +106,3 @@ func ParseDocumentID(escaped string) (string, *protocol.Error) {
 	// The fabric keeps the ID, which must not keep the whole request line in memory.
 	return strings.Clone(documentID), protocol.ValidateDocumentID(documentID)
 }
-
-// RequireGet refuses methods other than GET and HEAD with a problem response.
-func RequireGet(next http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodGet && r.Method != http.MethodHead {
-			problem.Write(w, problem.RefuseMethod(w, r, http.MethodGet, http.MethodHead))
-			return
-		}
-		next(w, r)
-	}
-}

@@ -23,13 +23,13 @@ type Policy struct {
 
 // NewPolicy allows the node's own origin and allowedOrigins, in which "*" means any.
 //
-// A listener without authentication sets requireLoopbackHost. It then also allows loopback origins,
+// The policy of an unauthenticated listener allows loopback origins instead of its own,
 // and refuses public DNS names in the Host header, which is how DNS rebinding would reach it.
-func NewPolicy(allowedOrigins []string, requireLoopbackHost bool) (*Policy, error) {
-	policy := &Policy{origins: map[string]bool{}, hostnames: map[string]bool{}, unauthenticated: requireLoopbackHost}
+func NewPolicy(allowedOrigins []string, unauthenticated bool) (*Policy, error) {
+	policy := &Policy{origins: map[string]bool{}, hostnames: map[string]bool{}, unauthenticated: unauthenticated}
 	for _, origin := range allowedOrigins {
 		if origin == "*" {
-			if requireLoopbackHost {
+			if unauthenticated {
 				return nil, fmt.Errorf(`%q requires authentication, or every web page could read every document`, origin)
 			}
 			policy.origins[origin] = true

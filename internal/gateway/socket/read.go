@@ -19,8 +19,8 @@ const idleTimeout = time.Minute
 var (
 	// ErrMessageTooLarge reports a message above the reader's limit.
 	ErrMessageTooLarge = upload.ErrTooLarge
-	// ErrTextMessage reports a text message. Like every WebSocket violation, it is a ws.ProtocolError.
-	ErrTextMessage = ws.ProtocolError("text messages are not allowed")
+	// errTextMessage reports a text message. Like every WebSocket violation, it is a ws.ProtocolError.
+	errTextMessage = ws.ProtocolError("text messages are not allowed")
 )
 
 // Message is the unread part of one binary message.
@@ -131,7 +131,7 @@ func (c *Conn) readDataHeader() (header ws.Header, err error) {
 		case header.OpCode.IsControl():
 			err = c.handleControlFrame(header, &c.message)
 		case header.OpCode == ws.OpText:
-			err = ErrTextMessage
+			err = errTextMessage
 		default:
 			return header, nil
 		}
