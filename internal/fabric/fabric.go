@@ -28,7 +28,8 @@ import (
 
 const (
 	defaultReplicaCount = 3
-	defaultMaxReplicas  = 1_000_000
+	// DefaultMaxReplicas is the default of Config.MaxReplicas.
+	DefaultMaxReplicas = 1_000_000
 )
 
 // Config configures a node's fabric. Zero values are the defaults.
@@ -106,7 +107,7 @@ type wiring struct{ *Fabric }
 // New starts a node from the contents of its store.
 func New(env *host.Environment, config Config) *Fabric {
 	config.ReplicaCount = cmp.Or(config.ReplicaCount, defaultReplicaCount)
-	config.MaxReplicas = cmp.Or(config.MaxReplicas, defaultMaxReplicas)
+	config.MaxReplicas = cmp.Or(config.MaxReplicas, DefaultMaxReplicas)
 	f := &Fabric{env: env, config: config, health: map[*link.Peer]peerHealth{}}
 	handler := wiring{f}
 	f.links = link.NewManager(env, handler)

@@ -38,7 +38,7 @@ func TestAdmissionPacesRepairFirstAndThenBySaving(t *testing.T) {
 
 func TestCompanionDoesNotWaitForAStormOfOwners(t *testing.T) {
 	clock := host.NewClock(time.Time{})
-	queue := newAdmission(clock, defaultBytesPerSecond)
+	queue := newAdmission(clock, DefaultBytesPerSecond)
 	var order []bool
 	for _, isOwner := range []bool{true, true, false} {
 		queue.enqueueRequest(&admissionRequest{isOwner: isOwner, isCompanion: !isOwner, done: func(error) { order = append(order, isOwner) }})
@@ -58,7 +58,7 @@ func TestAdmissionQueueIsBounded(t *testing.T) {
 
 func TestNewOwnersArePacedWithinTheDrainPeriod(t *testing.T) {
 	clock := host.NewClock(time.Time{})
-	queue := newAdmission(clock, defaultBytesPerSecond)
+	queue := newAdmission(clock, DefaultBytesPerSecond)
 	measureDrainTime := func(requestCount int, isOwner bool) time.Duration {
 		startedAt := clock.Now()
 		for range requestCount {
@@ -74,7 +74,7 @@ func TestNewOwnersArePacedWithinTheDrainPeriod(t *testing.T) {
 
 func TestNoMoveStarvesInALongStorm(t *testing.T) {
 	clock := host.NewClock(time.Time{})
-	queue := newAdmission(clock, defaultBytesPerSecond)
+	queue := newAdmission(clock, DefaultBytesPerSecond)
 	var waits []time.Duration
 	for index := range 20_000 {
 		arrivedAt := time.Duration(index) * 6 * time.Millisecond

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	defaultBytesPerSecond = 16 << 20
+	// DefaultBytesPerSecond is the default of Config.BytesPerSecond.
+	DefaultBytesPerSecond = 16 << 20
 	// maxMoveCount bounds the moves that one node drives at a time.
 	maxMoveCount = 4096
 	// reviewInterval is how often a move that no event has advanced is looked at again.
@@ -97,7 +98,7 @@ type move struct {
 
 // New returns an idle migrator.
 func New(env *host.Environment, links *link.Manager, engine *replication.Engine, config Config, handler Handler) *Migrator {
-	bytesPerSecond := cmp.Or(config.BytesPerSecond, defaultBytesPerSecond)
+	bytesPerSecond := cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond)
 	offers, _ := simplelru.NewLRU[offerID, offer](maxOfferCount, nil) // It fails only for a size below 1.
 	return &Migrator{
 		offers: offers, env: env, links: links, engine: engine, handler: handler,

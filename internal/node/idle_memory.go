@@ -2,7 +2,6 @@ package node
 
 import (
 	"math/bits"
-	"os"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"sync/atomic"
@@ -11,21 +10,12 @@ import (
 )
 
 const (
-	// garbagePercent halves the collector's CPU time, for a heap of three times the live objects.
-	garbagePercent = 200
 	// An idle node stays within these in a periodicTaskInterval.
 	maxIdleAllocationBytes = 1 << 20
 	maxIdleSyncCount       = 5
 	// minReleaseBytes is the runtime's resident memory below which a release is not worth a collection.
 	minReleaseBytes = 24 << 20
 )
-
-// configureCollector leaves a value that the operator has set in GOGC.
-func configureCollector() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbagePercent)
-	}
-}
 
 // idleMemoryReleaser returns the memory of a past load to the operating system. An idle runtime
 // collects only every two minutes, and then keeps a multiple of its live heap.
@@ -48,7 +38,10 @@ func (r *idleMemoryReleaser) releaseIfIdle(store *storage.Store) {
 	r.allocatedBytes += intervalBytes
 	if r.syncCount.Swap(0) > maxIdleSyncCount || intervalBytes > maxIdleAllocationBytes {
 		r.idleIntervalCount = 0
-	} else if r.idleIntervalCount++; bits.OnesCount(r.idleIntervalCount) == 1 && residentBytes > minReleaseBytes {
+		return
+	}
+	r.idleIntervalCount++
+	if bits.OnesCount(r.idleIntervalCount) == 1 && residentBytes > minReleaseBytes {
 		store.ReleaseCache()
 		debug.FreeOSMemory()
 	}

@@ -9,7 +9,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/bivane/fabric/internal/emulation"
 	"github.com/bivane/fabric/internal/fabric"
@@ -26,8 +29,6 @@ import (
 	"github.com/bivane/fabric/internal/version"
 	"github.com/bivane/fabric/internal/wire"
 )
-
-const bytesPerMbit = 1_000_000 / 8
 
 // node holds the parts of a running node. Only the event loop uses env, fabric and ownership.
 type node struct {
@@ -84,6 +85,10 @@ func (n *node) reportFailure(err error) {
 }
 
 func (n *node) serveUntil(ctx context.Context) error {
+	// The handler is installed first and stays installed, because the default action of SIGHUP would end
+	// a node that is starting, waiting for disk space or stopping.
+	reloadRequests := make(chan os.Signal, 1)
+	signal.Notify(reloadRequests, syscall.SIGHUP)
 	for _, step := range []func(context.Context) error{
 		n.loadIdentity, n.bindPorts, n.loadEmulation, n.startAdminServer, n.openStore, n.startFabric, n.startGateway,
 	} {
@@ -95,7 +100,7 @@ func (n *node) serveUntil(ctx context.Context) error {
 	}
 	n.logger.Info("node started", "version", version.Get(), "failure_domain", n.self.FailureDomain,
 		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise)
-	n.runPeriodicTasks(ctx)
+	n.runPeriodicTasks(ctx, reloadRequests)
 	n.stopGracefully()
 	return nil
 }
@@ -181,7 +186,7 @@ func (n *node) buildFabricConfig() fabric.Config {
 		},
 		Placement:              placement.Config{Mode: placement.Mode(n.config.Placement), CentralSite: n.config.CentralSite},
 		ReplicaCount:           n.config.Replicas,
-		TransferBytesPerSecond: n.config.TransferMbit * bytesPerMbit,
+		TransferBytesPerSecond: n.config.GetTransferBytesPerSecond(),
 		MaxReplicas:            n.config.MaxReplicas,
 	}
 	if n.ownership != nil {

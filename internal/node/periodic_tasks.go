@@ -3,18 +3,13 @@ package node
 import (
 	"context"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 )
 
 const periodicTaskInterval = 5 * time.Second
 
 // runPeriodicTasks follows the disk's free space, the wall clock and the key files until ctx ends.
-func (n *node) runPeriodicTasks(ctx context.Context) {
-	// The handler stays installed, so that SIGHUP does not end a node that is stopping.
-	reloadRequests := make(chan os.Signal, 1)
-	signal.Notify(reloadRequests, syscall.SIGHUP)
+func (n *node) runPeriodicTasks(ctx context.Context, reloadRequests <-chan os.Signal) {
 	ticks := time.Tick(periodicTaskInterval)
 	for {
 		n.checkDiskSpace()

@@ -30,7 +30,7 @@ var (
 )
 
 // publishedState is the part of the fabric's state that other goroutines read without waiting for
-// the event loop. A nil refusal means that all is well.
+// the event loop. A refusal is nil while the node is ready.
 type publishedState struct {
 	clientRefusal, readinessRefusal atomic.Pointer[wire.Error]
 	sites                           atomic.Pointer[[]gateway.SiteInfo]

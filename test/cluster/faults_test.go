@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,6 +71,22 @@ func TestEditsSurviveEachFaultOfTheOwner(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReloadSignalDoesNotEndANodeThatWaitsForDiskSpace(t *testing.T) {
+	t.Parallel()
+	cluster, notes := launchertest.Start(t, launcher.Config{}), &document{id: "notes"}
+	full := cluster.Nodes()[0]
+	notes.appendEdit(t, full.ClientURL)
+	heal := emulateFault(emulation.Fault{DiskFull: true})(t, cluster, full)
+	notes.appendEdit(t, cluster.Nodes()[1].ClientURL)
+	waitUntil(t, func(c *assert.CollectT) {
+		assert.ErrorContains(c, sendRequest(t.Context(), http.MethodGet, full.AdminURL+"/readyz", "", nil), "is full")
+	})
+
+	require.NoError(t, syscall.Kill(full.PID(), syscall.SIGHUP))
+	require.NoError(t, heal())
+	notes.appendEdit(t, full.ClientURL)
 }
 
 func TestEditsSurvivePowerLossOfEveryNode(t *testing.T) {

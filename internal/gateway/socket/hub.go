@@ -29,14 +29,21 @@ const (
 	hubQueueBytes      = 1 << 30
 )
 
+// Defaults of Limits.
+const (
+	DefaultMaxConnections    = 100_000
+	DefaultMessagesPerSecond = 50_000
+	defaultWriteTimeout      = 10 * time.Second
+)
+
 // Limits bounds what clients may use. A zero field takes its default.
 type Limits struct {
-	// MaxConnections is per node. The default is 100,000.
+	// MaxConnections is per node.
 	MaxConnections int
 	// MessagesPerSecond is the rate above which a connection's messages are read with a delay. Each
-	// 4 KiB counts as a message, and each session adds a fiftieth. The default is 50,000.
+	// 4 KiB counts as a message, and each session adds a fiftieth.
 	MessagesPerSecond int
-	// WriteTimeout is how long a client may take to read 64 KiB. The default is 10 s.
+	// WriteTimeout is how long a client may take to read 64 KiB.
 	WriteTimeout time.Duration
 }
 
@@ -79,9 +86,9 @@ type Statistics struct {
 
 // NewHub returns a Hub whose writes wait for the end of turn, which may be nil.
 func NewHub(limits Limits, turn *Turn) *Hub {
-	limits.MaxConnections = cmp.Or(limits.MaxConnections, 100_000)
-	limits.MessagesPerSecond = cmp.Or(limits.MessagesPerSecond, 50_000)
-	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, 10*time.Second)
+	limits.MaxConnections = cmp.Or(limits.MaxConnections, DefaultMaxConnections)
+	limits.MessagesPerSecond = cmp.Or(limits.MessagesPerSecond, DefaultMessagesPerSecond)
+	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, defaultWriteTimeout)
 	return &Hub{
 		limits:      limits,
 		turn:        cmp.Or(turn, &Turn{}),

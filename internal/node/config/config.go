@@ -6,9 +6,14 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/bivane/fabric/internal/fabric"
+	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/migration"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/storage"
 )
+
+const bytesPerMbit = 1_000_000 / 8
 
 // Config is a node's configuration. The node's name and site come from its certificate. bindKeys
 // describes each field.
@@ -65,11 +70,13 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 	keys.StringVar(&c.TokenAudience, "token-audience", "", "required aud claim of tokens")
 	keys.StringSliceVar(&c.AllowedOrigins, "allowed-origins", nil, "origins of the web pages that may call the client port")
 	keys.IntVar(&c.Replicas, "replicas", 3, "replicas of each document, 3 or 5")
-	keys.IntVar(&c.MaxReplicas, "max-replicas", 0, "stored replicas at which the node is full (0: built-in default)")
-	keys.IntVar(&c.TransferMbit, "transfer-mbit", 0, "Mbit/s that moves and repairs may use in each direction (0: built-in default)")
-	keys.IntVar(&c.CacheMB, "cache-mb", storage.DefaultCacheBytes>>20, "MiB for the store's block cache; a busy node also fills memtables of twice this size")
-	keys.IntVar(&c.MaxConnections, "max-connections", 0, "limit on WebSocket connections (0: built-in default)")
-	keys.IntVar(&c.MessagesPerSecond, "messages-per-second", 0, "rate limit of a WebSocket connection (0: built-in default)")
+	keys.IntVar(&c.MaxReplicas, "max-replicas", fabric.DefaultMaxReplicas, "stored replicas at which the node is full")
+	keys.IntVar(&c.TransferMbit, "transfer-mbit", migration.DefaultBytesPerSecond/bytesPerMbit,
+		"Mbit/s that moves and repairs may use in each direction")
+	keys.IntVar(&c.CacheMB, "cache-mb", storage.DefaultCacheBytes>>20,
+		"MiB for the store's block cache; a busy node also fills memtables of twice this size")
+	keys.IntVar(&c.MaxConnections, "max-connections", socket.DefaultMaxConnections, "limit on WebSocket connections")
+	keys.IntVar(&c.MessagesPerSecond, "messages-per-second", socket.DefaultMessagesPerSecond, "rate limit of a WebSocket connection")
 	keys.StringVar(&c.Placement, "placement", string(placement.ModeFollow), "follow, or the benchmark baselines static and central")
 	keys.StringVar(&c.CentralSite, "central-site", "", "site that owns every document with central placement")
 	keys.DurationVar(&c.StopTimeout, "stop-timeout", 20*time.Second, "how long SIGTERM waits until stopping is safe")
@@ -81,6 +88,9 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 
 // AddFlags adds a flag for each key to flags.
 func AddFlags(flags *pflag.FlagSet) { flags.AddFlagSet(new(Config).bindKeys()) }
+
+// GetTransferBytesPerSecond converts TransferMbit.
+func (c *Config) GetTransferBytesPerSecond() int { return c.TransferMbit * bytesPerMbit }
 
 // listPaths returns the fields that name files.
 func (c *Config) listPaths() []*string {

@@ -33,13 +33,13 @@ func TestFlagsOverrideEnvironmentWhichOverridesFile(t *testing.T) {
 	t.Setenv("BIVANE_SEEDS", "b:1, c:2")
 	t.Setenv("BIVANE_TOKEN", "a variable of another command")
 	config, err := loadText(t, minimalFile+"cache_mb = 16\nstop_timeout = '1s'\nreplicas = 5\nseeds = ['a:1']\nallowed_origins = ['a']",
-		"--cache-mb=128", "--key-file=other.key", "--allowed-origins=b,c")
+		"--cache-mb=128", "--key-file=other.key", "--allowed-origins=http://b,http://c")
 	require.NoError(t, err)
 	require.Equal(t, 128, config.CacheMB)
 	require.Equal(t, 2*time.Second, config.StopTimeout)
 	require.Equal(t, 5, config.Replicas)
 	require.Equal(t, []string{"b:1", "c:2"}, config.Seeds)
-	require.Equal(t, []string{"b", "c"}, config.AllowedOrigins)
+	require.Equal(t, []string{"http://b", "http://c"}, config.AllowedOrigins)
 	require.FileExists(t, filepath.Join(filepath.Dir(config.DataDirectory), "node.toml"))
 	require.Equal(t, []string{"/etc/ca.crt", "other.key"}, []string{config.CAFile, config.KeyFile})
 }
@@ -72,6 +72,9 @@ func TestErrorsNameKeyAndCause(t *testing.T) {
 		`replicas = 4`:                  `replicas: expected one of [3 5], got 4`,
 		`replicas = "three"`:            `replicas: expected an integer, got "three"`,
 		`cache_mb = 0`:                  `cache_mb: expected 8 to`,
+		`max_replicas = 0`:              `max_replicas: expected 1 to`,
+		`allowed_origins = ["app"]`:     `allowed_origins: "app" must be`,
+		`allowed_origins = ["*"]`:       `allowed_origins: "*" requires authentication`,
 		`stop_timeout = 20`:             `stop_timeout: expected a duration`,
 		`seeds = "a:1"`:                 `seeds: expected an array of strings`,
 		`seeds = ["paris"]`:             `seeds: expected HOST:PORT`,

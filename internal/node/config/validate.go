@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bivane/fabric/internal/gateway/origin"
 	"github.com/bivane/fabric/internal/placement"
 )
 
@@ -42,12 +43,14 @@ func (c *Config) validateKeys() (err error) {
 	if len(c.TokenKeyFiles) == 0 && c.TokenIssuer+c.TokenAudience != "" {
 		check("token_key_files", errors.New("a value is required with token_issuer or token_audience"))
 	}
+	_, originError := origin.NewPolicy(c.AllowedOrigins, len(c.TokenKeyFiles) == 0)
+	check("allowed_origins", originError)
 	check("replicas", checkOneOf(c.Replicas, 3, 5))
-	check("max_replicas", checkCount(c.MaxReplicas, 0))
-	check("transfer_mbit", checkCount(c.TransferMbit, 0))
+	check("max_replicas", checkCount(c.MaxReplicas, 1))
+	check("transfer_mbit", checkCount(c.TransferMbit, 1))
 	check("cache_mb", checkCount(c.CacheMB, minCacheMB))
-	check("max_connections", checkCount(c.MaxConnections, 0))
-	check("messages_per_second", checkCount(c.MessagesPerSecond, 0))
+	check("max_connections", checkCount(c.MaxConnections, 1))
+	check("messages_per_second", checkCount(c.MessagesPerSecond, 1))
 	check("placement", checkOneOf(placement.Mode(c.Placement), placement.ModeFollow, placement.ModeStatic, placement.ModeCentral))
 	if placement.Mode(c.Placement) == placement.ModeCentral {
 		check("central_site", checkPresent(c.CentralSite))
