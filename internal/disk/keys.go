@@ -25,9 +25,9 @@ const (
 	TableDormant Table = 'd'
 	// TableForwarding maps a group key to its forwarding pointer, a wire.Record.
 	TableForwarding Table = 'f'
-	// TableFormerReplica maps a document's key to the 8-byte storage IDs of its replicas that have moved away.
-	TableFormerReplica Table = 'x'
-	// TableIncomplete holds the storage IDs of unfinished inbound transfers.
+	// TableReleasedStorage maps a document's key to the 8-byte storage IDs of its deleted, unerased copies.
+	TableReleasedStorage Table = 'x'
+	// TableIncomplete maps the storage ID of an unfinished inbound transfer to its group key.
 	TableIncomplete Table = 'i'
 	// TableReplicaState maps a group key to a ReplicaState.
 	TableReplicaState Table = 'm'

@@ -44,7 +44,7 @@ func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) er
 		if chunk.Header == nil && len(m.inbound) >= maxInboundCount {
 			return errors.New("too many inbound transfers")
 		}
-		transfer = &receiver{state: m.engine.NewImport()}
+		transfer = &receiver{state: m.engine.NewImport(key)}
 		transfer.expiry = m.env.Clock.NewTimer(func() {
 			delete(m.inbound, transferID)
 			transfer.state.Discard()
@@ -62,5 +62,5 @@ func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) er
 	}
 	transfer.expiry.Stop()
 	delete(m.inbound, transferID)
-	return transfer.state.Install(from, key, chunk.Header)
+	return transfer.state.Install(from, chunk.Header)
 }

@@ -73,6 +73,16 @@ func (e *Engine) createState(key string, state *wire.ReplicaState) {
 	e.countReplica(state, 1)
 }
 
+// deleteState unloads a replica and deletes its metadata.
+func (e *Engine) deleteState(key string, state *wire.ReplicaState) {
+	if replica := e.replicas[key]; replica != nil {
+		replica.unloadFromMemory()
+	}
+	e.states.Remove(key)
+	e.env.Disk.Delete(disk.TableReplicaState.Key(key))
+	e.countReplica(state, -1)
+}
+
 // countReplica adds a stored replica to the counts if delta is 1, and subtracts it if delta is -1.
 func (e *Engine) countReplica(state *wire.ReplicaState, delta int) {
 	e.statistics.StoredReplicas += delta

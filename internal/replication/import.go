@@ -15,14 +15,15 @@ import (
 // Import stores the state that a transfer brings. It ends with Install or Discard.
 type Import struct {
 	engine *Engine
+	key    string
 	id     storageID
 }
 
-// NewImport starts an empty import.
-func (e *Engine) NewImport() *Import {
+// NewImport starts an empty import for the group of key.
+func (e *Engine) NewImport(key string) *Import {
 	id := e.env.NewID()
-	e.env.Disk.Set(disk.TableIncomplete.NumericKey(id), nil)
-	return &Import{e, storageID(id)}
+	e.env.Disk.Set(disk.TableIncomplete.NumericKey(id), []byte(key))
+	return &Import{e, key, storageID(id)}
 }
 
 // WritePairs stores pairs.
@@ -34,15 +35,15 @@ func (i *Import) WritePairs(pairs []*wire.KeyValue) {
 
 // Discard deletes what the import has stored.
 func (i *Import) Discard() {
-	i.engine.env.Disk.DeleteRange(i.id.getBounds())
+	i.engine.releaseStorage(i.key, i.id)
 	i.engine.env.Disk.Delete(disk.TableIncomplete.NumericKey(uint64(i.id)))
 }
 
 func (e *Engine) discardIncompleteTransfers() {
 	var imports []Import
 	start, end := disk.TableIncomplete.Bounds()
-	e.env.Disk.Scan(start, end, func(key, _ []byte) bool {
-		imports = append(imports, Import{e, storageID(binary.BigEndian.Uint64(key[1:]))})
+	e.env.Disk.Scan(start, end, func(storeKey, groupKey []byte) bool {
+		imports = append(imports, Import{e, string(groupKey), storageID(binary.BigEndian.Uint64(storeKey[1:]))})
 		return true
 	})
 	for _, incomplete := range imports {
@@ -52,8 +53,9 @@ func (e *Engine) discardIncompleteTransfers() {
 
 // Install makes the import the state of the replica that header names, and acknowledges it to owner.
 // A replica whose log already holds that state keeps its log, which may hold acknowledged entries.
-func (i *Import) Install(owner *link.Peer, key string, header *wire.TransferHeader) error {
-	engine, applied := i.engine, Position{header.AppliedTerm, header.AppliedIndex}
+func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
+	engine, key := i.engine, i.key
+	applied := Position{header.AppliedTerm, header.AppliedIndex}
 	if !header.Record.Configuration.Deleted {
 		engine.HandleRemoval(key, header.Record)
 	}
@@ -65,7 +67,7 @@ func (i *Import) Install(owner *link.Peer, key string, header *wire.TransferHead
 	if replica != nil && (applied.Index <= replica.log.applied.Index || replica.log.hasUnapplied(applied)) {
 		i.Discard()
 	} else {
-		i.replaceState(key, replica, header)
+		i.replaceState(replica, header)
 	}
 	// The owner could have sent this append, and Raft answers it with the acknowledgement.
 	engine.HandleRaftMessage(owner, key, &wire.RaftMessage{
@@ -100,8 +102,8 @@ func (e *Engine) checkInstall(key string, replica *Replica, header *wire.Transfe
 	return nil
 }
 
-func (i *Import) replaceState(key string, replica *Replica, header *wire.TransferHeader) {
-	engine := i.engine
+func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
+	engine, key := i.engine, i.key
 	state := &wire.ReplicaState{
 		ReplicaId: header.ReplicaId, StorageId: uint64(i.id), Record: header.Record,
 		Term: header.Term, Vote: header.ReplicaId, Commit: header.AppliedIndex,
@@ -111,7 +113,8 @@ func (i *Import) replaceState(key string, replica *Replica, header *wire.Transfe
 	}
 	if replica != nil {
 		state.MinimumTerm, state.MinimumIndex = replica.state.MinimumTerm, replica.state.MinimumIndex
-		engine.deleteReplica(key, replica.state)
+		engine.deleteState(key, replica.state)
+		engine.releaseStorage(key, replica.log.id)
 	}
 	engine.env.Disk.Delete(disk.TableIncomplete.NumericKey(uint64(i.id)))
 	engine.env.Disk.Delete(disk.TableForwarding.Key(key))
