@@ -7,12 +7,8 @@ import (
 	"fmt"
 )
 
-const (
-	// FormatVersion is the version of the stored format. A node refuses a store with a higher one.
-	FormatVersion = 2
-	// MinFormatVersion is the oldest format that a node opens. No release has written an older one.
-	MinFormatVersion = 2
-)
+// FormatVersion is the version of the stored format. A node refuses a store with another one.
+const FormatVersion = 2
 
 // Table is the first byte of a key. Each table is one contiguous key range.
 type Table byte
@@ -35,12 +31,12 @@ const (
 	TableReplicaData Table = 'r'
 )
 
-// Key returns the key of name in the table.
+// Key returns the key of name in the table, with capacity for an 8-byte suffix.
 func (t Table) Key(name string) []byte {
 	return append(append(make([]byte, 0, 9+len(name)), byte(t)), name...)
 }
 
-// NumericKey returns the key of id in the table.
+// NumericKey returns the key of id in the table, with capacity for a short suffix.
 func (t Table) NumericKey(id uint64) []byte { return t.AppendNumericKey(make([]byte, 0, 24), id) }
 
 // AppendNumericKey appends the key of id in the table to buffer.

@@ -32,9 +32,10 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 	pending := &pendingReply{split: s, reply: reply}
 	response := &pending.response
 	for offset, data := range request.Edits {
-		var seq uint64
-		if seq, response.Error = s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, request.ExpectedSeq); response.Error != nil {
-			response.Error.Seq, response.Error.NextClientSeq = s.pipeline.state.Seq, author.getNextClientSeq()
+		seq, failure := s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, request.ExpectedSeq)
+		if failure != nil {
+			failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, author.getNextClientSeq()
+			response.Error = failure
 			break
 		}
 		pending.addAck(seq)

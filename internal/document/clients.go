@@ -1,6 +1,7 @@
 package document
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -89,7 +90,7 @@ func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
 func (t *clientTable) recordApplied(edit *wire.Edit) {
 	author := t.findClient(edit.ClientId)
 	if edit.ClientSeq != author.appliedClientSeq+1 {
-		panic("a log entry does not continue its client's edits")
+		panic(fmt.Sprintf("edit %d has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq))
 	}
 	if author.acceptedCount == 0 {
 		t.recordAccepted(author, edit)

@@ -7,6 +7,7 @@ package document
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"github.com/bivane/fabric/internal/disk"
@@ -100,7 +101,7 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 		s.applyRestore(entry, command)
 	}
 	if command.PreviousSeq != s.state.Seq {
-		panic("a log entry does not continue the document")
+		panic(fmt.Sprintf("log entry %d follows seq %d, but the last applied seq is %d", entry.Index, command.PreviousSeq, s.state.Seq))
 	}
 	if command.OwnerSite != "" {
 		s.recordEpochStart(entry.Term, command.OwnerSite)

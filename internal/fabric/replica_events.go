@@ -122,7 +122,7 @@ func (w wiring) HandleUnrepairedLoss(peer *link.Peer) { w.recovery.VerifyAgain(p
 func (w wiring) HandleUnrecovered() { w.recovery.RequestPass() }
 
 // HandleUnload implements replication.Handler.
-func (w wiring) HandleUnload(_ string, state *wire.ReplicaState) {
+func (w wiring) HandleUnload(state *wire.ReplicaState) {
 	w.recovery.HandleUnload(state)
 	w.repairer.HandleUnload(state)
 }

@@ -22,6 +22,8 @@ const (
 	maxRetryDelay           = 30 * time.Second
 	// demandRetryDelay separates the surveys of one replica that a request waits for.
 	demandRetryDelay = 100 * time.Millisecond
+	// learnerCheckDelay lets the learners that are unloaded together share a pass.
+	learnerCheckDelay = 5 * time.Second
 )
 
 // Handler connects recovery to the rest of the node.
@@ -121,11 +123,10 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 		done()
 		return
 	}
-	compared := peers
 	if isRecovering {
-		compared = nil
+		peers = nil // A recovery needs a full survey.
 	}
-	r.startSurvey(key, compared, func(isSettled bool) {
+	r.startSurvey(key, peers, func(isSettled bool) {
 		r.isRetryDue = r.isRetryDue || !isSettled
 		done()
 	})
@@ -149,7 +150,7 @@ func (r *Recovery) EndPass() {
 // HandleUnload checks later whether a closed learner has missed its removal.
 func (r *Recovery) HandleUnload(state *wire.ReplicaState) {
 	if !isVoter(state) {
-		r.sweep.RequestPass(5 * time.Second)
+		r.sweep.RequestPass(learnerCheckDelay)
 	}
 }
 

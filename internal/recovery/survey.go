@@ -163,37 +163,54 @@ func (s *survey) evaluateAnswers(answers []*answer) {
 		return
 	}
 	s.state = state
-	answered := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool {
-		if a.report == nil && a.peer.IsSuspected() {
-			s.getAbsence(a.peer).hasMissedQuery = true
-		} else if a.report == nil {
-			s.VerifyAgain(a.peer)
-		}
-		return a.report == nil
-	})
-	if s.isFull() {
-		if len(answered) < len(answers) {
-			s.finishSurvey(false)
-			return
-		}
-		if !s.confirmLosses(answers) {
-			return
-		}
-		s.completeRecovery(answers)
-	}
-	if !s.isFull() && s.newest.Configuration.Index > state.Record.Configuration.Index {
+	answered := s.collectAnswered(answers)
+	switch {
+	case s.isFull():
+		s.concludeFullSurvey(answers, answered)
+	case s.newest.Configuration.Index > state.Record.Configuration.Index:
 		// The compared peers may have left the group, and know no more than the next configuration.
-		s.startSurvey(s.key, nil, func(isSettled bool) {
-			for _, peer := range s.comparedPeers {
-				if !isSettled {
-					s.compareAgain(s.key, peer)
-				}
-			}
-			s.done(isSettled)
-		})
+		s.restartAsFullSurvey()
+	default:
+		s.reconcileReplicas(answered)
+	}
+}
+
+// collectAnswered returns the answers that have a report, and schedules a comparison with each other peer.
+func (s *survey) collectAnswered(answers []*answer) (answered []*answer) {
+	for _, answer := range answers {
+		switch {
+		case answer.report != nil:
+			answered = append(answered, answer)
+		case answer.peer.IsSuspected():
+			s.getAbsence(answer.peer).hasMissedQuery = true
+		default:
+			s.VerifyAgain(answer.peer)
+		}
+	}
+	return answered
+}
+
+// concludeFullSurvey completes the recovery only if every voter has answered (I8).
+func (s *survey) concludeFullSurvey(answers, answered []*answer) {
+	if len(answered) < len(answers) {
+		s.finishSurvey(false)
 		return
 	}
-	s.reconcileReplicas(answered)
+	if s.confirmLosses(answers) {
+		s.completeRecovery(answers)
+		s.reconcileReplicas(answers)
+	}
+}
+
+func (s *survey) restartAsFullSurvey() {
+	s.startSurvey(s.key, nil, func(isSettled bool) {
+		if !isSettled {
+			for _, peer := range s.comparedPeers {
+				s.compareAgain(s.key, peer)
+			}
+		}
+		s.done(isSettled)
+	})
 }
 
 // confirmLosses reports whether every "lost" answer counts. If not, it reads the home shard, which

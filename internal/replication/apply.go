@@ -1,13 +1,6 @@
 package replication
 
-import (
-	"fmt"
-	"slices"
-
-	"go.etcd.io/raft/v3"
-
-	"github.com/bivane/fabric/internal/wire"
-)
+import "github.com/bivane/fabric/internal/wire"
 
 // A checkpoint bounds how much of the log a load applies again.
 const (
@@ -17,41 +10,19 @@ const (
 
 // applyPendingChanges applies the committed entries and then runs the callbacks that are due.
 func (r *Replica) applyPendingChanges() {
-	if r.isProcessing {
+	if r.isApplying {
 		return
 	}
-	r.isProcessing = true
+	r.isApplying = true
 	previous, previousTerm := r.state.Record, r.log.applied.Term
 	for r.log.applied.Index < r.state.Commit {
 		r.applyEntries()
 	}
-	r.isProcessing = false
+	r.isApplying = false
 	if r.state.Record != previous || r.log.applied.Term != previousTerm {
 		r.reportProgress(previous)
 	}
 	r.completeReads()
-}
-
-// saveVote stores the term and the vote in it.
-func (r *Replica) saveVote(term, vote uint64) {
-	if term != r.state.Term {
-		r.election.leaderID = 0
-	}
-	mustSave := term != r.state.Term || vote != r.state.Vote
-	r.state.Term, r.state.Vote = term, vote
-	if mustSave {
-		r.saveState()
-	}
-}
-
-// writeEntries writes entries to the log, and the metadata only if a load needs it to read them.
-func (r *Replica) writeEntries(entries []*wire.Entry) {
-	r.log.appendEntries(entries, r.engine.encodeBuffer[:])
-	// A log with two configurations must be stored with the first one committed.
-	if !r.state.HasTail || slices.ContainsFunc(entries, (*wire.Entry).GetIsConfiguration) {
-		r.state.HasTail = true
-		r.saveState()
-	}
 }
 
 func (r *Replica) applyEntries() {
@@ -111,19 +82,4 @@ func (r *Replica) setRecord(record *wire.Record) {
 		r.state.PublishedIndex = 0
 	}
 	r.state.Record = record
-}
-
-// stepDown makes the replica a follower, and applies what state says is committed.
-func (r *Replica) stepDown() {
-	if r.isProcessing {
-		panic(fmt.Sprintf("replica %q: stepDown during applyPendingChanges", r.key))
-	}
-	r.becomeFollower()
-	r.applyPendingChanges()
-}
-
-// becomeFollower ends the replica's campaign or leadership, if it has one.
-func (r *Replica) becomeFollower() {
-	r.role = raft.StateFollower
-	r.stopLeading()
 }

@@ -40,6 +40,18 @@ func (r *Replica) requestVotes(role raft.StateType, requestType raftpb.MessageTy
 	})
 }
 
+// saveVote stores the term and the vote in it.
+func (r *Replica) saveVote(term, vote uint64) {
+	if term != r.state.Term {
+		r.election.leaderID = 0
+	}
+	mustSave := term != r.state.Term || vote != r.state.Vote
+	r.state.Term, r.state.Vote = term, vote
+	if mustSave {
+		r.saveState()
+	}
+}
+
 // answerVoteRequest answers a request for a vote or a pre-vote, once the vote is durable.
 func (r *Replica) answerVoteRequest(request *wire.RaftMessage) {
 	isNewTerm, vote := request.Term > r.state.Term, r.state.Vote

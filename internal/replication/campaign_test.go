@@ -19,6 +19,15 @@ type electionMessage struct {
 	isRejection bool
 }
 
+func isElectionMessage(messageType raftpb.MessageType) bool {
+	switch messageType {
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		return true
+	default:
+		return false
+	}
+}
+
 // drainReference steps the library's votes for itself, and returns its other election messages.
 func drainReference(t *testing.T, node *raft.RawNode) (sent []electionMessage) {
 	for node.HasReady() {

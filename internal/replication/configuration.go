@@ -22,7 +22,7 @@ func (r *Replica) ProposeConfiguration(edit func(*wire.Configuration), done func
 	edit(next)
 	next.Term, next.Index = r.state.Term, r.log.last.Index+1
 	assertSeparateDomains(r.key, next)
-	if !r.CanReconfigure() || r.isProcessing || !isSafeTransition(r.Configuration(), next) {
+	if !r.CanReconfigure() || r.isApplying || !isSafeTransition(r.Configuration(), next) {
 		panic(fmt.Sprintf("replica %q cannot propose configuration %d", r.key, next.Index))
 	}
 	if done == nil {

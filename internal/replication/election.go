@@ -102,17 +102,15 @@ func (r *Replica) continueAttempt() {
 func (r *Replica) mayBeHandingOver() bool {
 	owner := r.findContact(r.state.Record.OwnerId)
 	target := r.findContact(r.Configuration().TargetOwnerId)
-	return owner != nil && target != nil && owner != target && owner.canSucceed() && target.canSucceed()
+	return owner != nil && target != nil && owner != target && owner.canTakeOwnership() && target.canTakeOwnership()
 }
 
 func (r *Replica) startCampaign() {
 	r.extendAttempt(attemptMargin)
 	// The last owner skips the pre-vote. Any later leader already has the next term or a higher
 	// one, so this cannot depose it. A voter that recovered later would find its vote in that term spent (I8).
-	if r.state.Record.OwnerId == r.ID() && r.state.Record.Epoch == r.state.Term && r.role == raft.StateFollower &&
-		r.hasQuorum(func(voter *contact) bool {
-			return voter.peer.IsSelf() || voter.isReachable() && !voter.peer.IsRecovering()
-		}) {
+	isLastOwner := r.state.Record.OwnerId == r.ID() && r.state.Record.Epoch == r.state.Term
+	if isLastOwner && r.role == raft.StateFollower && r.hasQuorum((*contact).canAnswer) {
 		r.campaignWithoutPreVote()
 		return
 	}

@@ -57,7 +57,8 @@ type Handler interface {
 	HandleUnrecovered()
 	// HandleUnrepairedLoss reports that a leader has stopped before it replaced a lost member on peer.
 	HandleUnrepairedLoss(peer *link.Peer)
-	HandleUnload(key string, state *wire.ReplicaState)
+	// HandleUnload reports that an idle replica has left memory.
+	HandleUnload(state *wire.ReplicaState)
 }
 
 // Statistics counts a node's replicas and elections.

@@ -1,10 +1,28 @@
 package replication
 
 import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bivane/fabric/internal/wire"
 )
+
+// stepDown makes the replica a follower, and applies what state says is committed.
+func (r *Replica) stepDown() {
+	if r.isApplying {
+		panic(fmt.Sprintf("replica %q: stepDown during applyPendingChanges", r.key))
+	}
+	r.becomeFollower()
+	r.applyPendingChanges()
+}
+
+// becomeFollower ends the replica's campaign or leadership, if it has one.
+func (r *Replica) becomeFollower() {
+	r.role = raft.StateFollower
+	r.stopLeading()
+}
 
 // handleLeaderMessage processes an append or a heartbeat.
 func (r *Replica) handleLeaderMessage(leader *contact, message *wire.RaftMessage) {

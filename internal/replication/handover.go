@@ -33,7 +33,7 @@ func (r *Replica) offerOwnership(successorID uint64) {
 func (r *Replica) chooseSuccessor() uint64 {
 	var successorID uint64
 	for _, member := range r.Configuration().Members {
-		if location.IsVoter(member) && r.findContact(member.ReplicaId).canSucceed() &&
+		if location.IsVoter(member) && r.findContact(member.ReplicaId).canTakeOwnership() &&
 			(successorID == 0 || member.ReplicaId == r.Configuration().TargetOwnerId) {
 			successorID = member.ReplicaId
 		}
@@ -41,12 +41,15 @@ func (r *Replica) chooseSuccessor() uint64 {
 	return successorID
 }
 
-func (c *contact) canSucceed() bool { return !c.peer.IsSelf() && !c.isLost() && c.peer.IsAvailable() }
+// canTakeOwnership reports whether the member could take the ownership from this replica.
+func (c *contact) canTakeOwnership() bool {
+	return !c.peer.IsSelf() && !c.isLost() && c.peer.IsAvailable()
+}
 
 // shouldAvoidOwnership reports whether this node is stopping or has a stalled disk, and the other
 // voters can commit without it.
 func (r *Replica) shouldAvoidOwnership() bool {
-	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.hasQuorum((*contact).canSucceed)
+	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.hasQuorum((*contact).canTakeOwnership)
 }
 
 func (r *Replica) handleHealthChange(changed *contact) {
@@ -72,13 +75,13 @@ func (r *Replica) handleHealthChange(changed *contact) {
 
 // checkQuorum makes a leader step down if it has no reachable quorum now and after a grace period.
 func (r *Replica) checkQuorum() {
-	if leadership := r.leadership; !r.hasQuorum((*contact).isReachable) {
+	if leadership := r.leadership; !r.HasReachableQuorum() {
 		gracePeriod := quorumGracePeriod
 		if r.log.last != r.log.applied {
 			gracePeriod = busyGracePeriod
 		}
 		r.engine.env.Clock.AfterFunc(gracePeriod, func() {
-			if r.leadership == leadership && !r.hasQuorum((*contact).isReachable) {
+			if r.leadership == leadership && !r.HasReachableQuorum() {
 				r.stepDown()
 			}
 		})

@@ -122,7 +122,9 @@ func (r *Replica) handleAcknowledgement(sender *contact, index uint64) {
 	if hasState {
 		sender.needsState = false
 	}
-	if !progress.MaybeUpdate(index) && (progress.Match != index || progress.State != tracker.StateProbe) {
+	hasAdvanced := progress.MaybeUpdate(index)
+	endsProbe := progress.Match == index && progress.State == tracker.StateProbe
+	if !hasAdvanced && !endsProbe {
 		return
 	}
 	if progress.State == tracker.StateReplicate {
@@ -130,7 +132,8 @@ func (r *Replica) handleAcknowledgement(sender *contact, index uint64) {
 	} else if progress.State == tracker.StateProbe || hasState {
 		progress.BecomeReplicate()
 	}
-	if !r.commitAcknowledged() && progress.CanBumpCommit(r.state.Commit) && (index <= r.leadership.announcedIndex || r.announcesCommits()) {
+	hasCommitted := r.commitAcknowledged()
+	if !hasCommitted && progress.CanBumpCommit(r.state.Commit) && (index <= r.leadership.announcedIndex || r.announcesCommits()) {
 		r.sendAppend(sender, true)
 	}
 	for hasSent := true; hasSent; {

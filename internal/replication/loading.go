@@ -104,7 +104,7 @@ func (r *Replica) closeIdle() {
 	if r.state.HasTail {
 		r.writeCheckpoint()
 	}
-	r.engine.handler.HandleUnload(r.key, r.state)
+	r.engine.handler.HandleUnload(r.state)
 }
 
 // unloadFromMemory removes the replica from memory without writing to the store.

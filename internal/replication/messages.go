@@ -42,7 +42,7 @@ func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *R
 	return replica
 }
 
-// HandleRaftMessage steps a message from another replica.
+// HandleRaftMessage processes a message from another replica.
 func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.RaftMessage) {
 	isResponse := raft.IsResponseMsg(raftpb.MessageType(message.Type))
 	replica := e.replicas[key]
@@ -75,15 +75,13 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 }
 
 func (r *Replica) handleRaftMessage(message *wire.RaftMessage) {
-	switch messageType := raftpb.MessageType(message.Type); messageType {
+	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.handleLeaderMessage(r.findContact(message.From), message)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		r.handleFollowerMessage(r.findContact(message.From), message)
-	default:
-		if isElectionMessage(messageType) {
-			r.handleElectionMessage(message)
-		}
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		r.handleElectionMessage(message)
 	}
 }
 
@@ -128,7 +126,5 @@ func (r *Replica) sendRaftMessage(recipient *contact, message *outgoingMessage) 
 // isWaitingFor reports whether the leader has work that the other voters may be unable to finish.
 func (r *Replica) isWaitingFor(recipient *contact) bool {
 	return r.leadership != nil && (r.log.last != r.log.applied || len(r.leadership.sentReads) > 0) &&
-		!r.hasQuorum(func(voter *contact) bool {
-			return voter.peer.IsSelf() || voter != recipient && voter.isReachable() && !voter.peer.IsRecovering()
-		})
+		!r.hasQuorum(func(voter *contact) bool { return voter != recipient && voter.canAnswer() })
 }

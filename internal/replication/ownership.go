@@ -17,7 +17,8 @@ type leadership struct {
 	// earlyWaiterCount is the number of election waiters that arrived before the term's first entry
 	// was sent. Its commit confirms their reads.
 	earlyWaiterCount int
-	isConfirmed      bool
+	// isConfirmed is set while those waiters run.
+	isConfirmed bool
 
 	// queuedReads are sent as one batch at the end of the turn. A heartbeat carries the number of
 	// batches sent in the term, and its answer confirms them all.
@@ -30,7 +31,8 @@ type leadership struct {
 	announcedIndex uint64
 	// configurationDone is not nil while a configuration is proposed and not applied.
 	configurationDone func(isApplied bool)
-	hasChanged        bool
+	// hasChanged is set from markChanged until the end of the turn.
+	hasChanged bool
 
 	storedAt []string
 	// storedAtMask has a bit for each member in storedAt, by its index in the configuration.
@@ -99,7 +101,8 @@ func (r *Replica) flushBatches() {
 }
 
 func (r *Replica) startLeading() {
-	r.leadership = &leadership{firstIndex: r.log.last.Index + 1, earlyWaiterCount: len(r.election.waiters), announcedIndex: r.log.last.Index + 1}
+	firstIndex := r.log.last.Index + 1
+	r.leadership = &leadership{firstIndex: firstIndex, announcedIndex: firstIndex, earlyWaiterCount: len(r.election.waiters)}
 	r.election.leaderID, r.election.deferredPreVote = r.ID(), nil
 	r.engine.statistics.Elections++
 	for _, contact := range r.contacts {

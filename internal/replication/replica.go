@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,15 +33,17 @@ type Replica struct {
 
 	// responseIndex is the index of the replica's last response among those of its sync.
 	responseIndex int
-	loadedIndex   int
-	pinCount      int
-	configuredAt  time.Duration
-	lastUsedAt    time.Duration
-	hasServed     bool
-	isProcessing  bool
-	isFlushDue    bool
-	isMonitored   bool
-	isUnloaded    bool
+	// loadedIndex is the replica's index in Engine.loaded.
+	loadedIndex  int
+	pinCount     int
+	configuredAt time.Duration
+	lastUsedAt   time.Duration
+	hasServed    bool
+	// isApplying is set while applyPendingChanges applies entries, whose callbacks must not change the role.
+	isApplying bool
+	// These are set while the replica is in Engine.flushQueue and in Engine.monitored.
+	isFlushDue, isMonitored bool
+	isUnloaded              bool
 	// uncheckpointedBytes is the size of the commands applied since the last checkpoint.
 	uncheckpointedBytes int
 
@@ -150,6 +153,17 @@ func (r *Replica) isVoter() bool {
 
 func (r *Replica) saveState() { r.engine.writeState(r.key, r.state) }
 
+// writeEntries writes entries to the log, and the metadata only if a load needs it to read them.
+func (r *Replica) writeEntries(entries []*wire.Entry) {
+	r.log.appendEntries(entries, r.engine.encodeBuffer[:])
+	// A log with two configurations must be stored with the first one committed.
+	if !r.state.HasTail || slices.ContainsFunc(entries, (*wire.Entry).GetIsConfiguration) {
+		r.state.HasTail = true
+		r.saveState()
+	}
+}
+
+// writeCheckpoint stores the applied state, so that a load applies only later entries.
 func (r *Replica) writeCheckpoint() {
 	if r.machine != nil {
 		r.machine.Checkpoint()

@@ -50,7 +50,7 @@ func (e *Engine) InspectLog(key string, state *wire.ReplicaState) (Position, []*
 	tail, isCached := e.tails.Get(state.StorageId)
 	if !isCached {
 		log := openLog(e.env.Disk, state)
-		tail = (tailSummary{log.last, log.listPendingConfigurations()})
+		tail = tailSummary{log.last, log.listPendingConfigurations()}
 		if state.HasTail {
 			e.tails.Add(state.StorageId, tail)
 		}

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 
 	"github.com/bivane/fabric/internal/link"
@@ -72,9 +70,9 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 		r.sendHeartbeat()
 		r.sendSignal(sender, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
 	case r.leadership != nil:
-		r.assertLeadership(sender)
+		r.announceLeadership(sender)
 	case signal.Kind == wire.SignalKind_SIGNAL_KIND_CHECK_LEADER && r.role == raft.StateCandidate &&
-		r.election.timer.IsPending() && r.hasQuorum((*contact).isReachable):
+		r.election.timer.IsPending() && r.HasReachableQuorum():
 		// The vote request is the answer. A denial would start a rival campaign.
 	case signal.Kind == wire.SignalKind_SIGNAL_KIND_CHECK_LEADER:
 		// The asker's term dates the answer: a rolled-back replica's own term would be ignored.
@@ -88,7 +86,7 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 	}
 }
 
-func (r *Replica) assertLeadership(requester *contact) {
+func (r *Replica) announceLeadership(requester *contact) {
 	r.sendHeartbeatTo(requester)
 	r.sendSignal(requester, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
 }
@@ -124,34 +122,4 @@ func (r *Replica) handleAbsence(absent *contact) {
 		absent.needsState = true
 		r.markChanged()
 	}
-}
-
-// wakeInterval paces the signals that one slot of a sweep sends.
-const wakeInterval = time.Second
-
-// Wake asks the highest-ranked voter of record that is neither suspected nor skipped to find an
-// owner, so that background work does not take a group from a live owner. It then calls done.
-func (e *Engine) Wake(key string, state *wire.ReplicaState, record *wire.Record, skip func(*wire.Member) bool, done func()) {
-	for _, member := range location.RankMembers(record) {
-		isStoppingSelf := e.isStopping && member.ReplicaId == state.ReplicaId
-		if !location.IsVoter(member) || isStoppingSelf || skip(member) || e.links.GetPeer(member.Node).IsSuspected() {
-			continue
-		}
-		if member.ReplicaId != state.ReplicaId {
-			e.SendSignal(key, state, member, wire.SignalKind_SIGNAL_KIND_WAKE)
-		} else if replica := e.Load(key); replica != nil && !replica.IsOwner() {
-			replica.seekOwner()
-		}
-		break
-	}
-	e.env.Clock.AfterFunc(wakeInterval, done)
-}
-
-// Wake has the group find an owner, which brings this replica up to date or tells it of its removal.
-func (r *Replica) Wake() {
-	// A replica that has just left dormancy has not compared itself with the others, which may be lost.
-	if r.IsRecovering() || r.state.Term == 1 {
-		r.engine.handler.HandleRecoveryDemand(r.key)
-	}
-	r.engine.Wake(r.key, r.state, r.state.Record, func(*wire.Member) bool { return false }, func() {})
 }

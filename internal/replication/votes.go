@@ -35,6 +35,8 @@ func (r *Replica) handleElectionMessage(message *wire.RaftMessage) {
 
 // advanceCommit commits up to a position that another replica knows to be committed. Without it,
 // new voters that missed the end of a joint configuration would wait for the old ones for ever.
+//
+// Unlike in Raft, the commit may be of a term above the replica's own (journal/library-assumptions.md).
 func (r *Replica) advanceCommit(committed Position) bool {
 	if r.leadership != nil || !r.log.hasUnapplied(committed) {
 		return false
@@ -54,28 +56,13 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 		r.engine.handler.HandleRecoveryDemand(r.key)
 		return
 	}
-	isCurrent := request.Term > r.state.Term
-	if raftpb.MessageType(request.Type) == raftpb.MsgPreVote {
-		switch {
-		case r.leadership != nil:
-			r.assertLeadership(candidate)
-			return
-		case r.HasLiveLeader() && r.election.leaderID != request.From:
-			r.election.deferredPreVote = request
-			r.sendSignal(r.findContact(r.election.leaderID), wire.SignalKind_SIGNAL_KIND_CHECK_LEADER)
-			return
-		case isCurrent && r.role == raft.StatePreCandidate && !candidateLast.IsBefore(r.log.last):
-			if candidateLast == r.log.last && r.election.timer.IsPending() && r.outranksRival(request.From) {
-				// The rival may have missed this replica's request, for example while it recovered.
-				r.startPreVote()
-				return
-			}
-			r.stepDown()
-		}
+	isNewTerm := request.Term > r.state.Term
+	if raftpb.MessageType(request.Type) == raftpb.MsgPreVote && !r.admitPreVote(candidate, request) {
+		return
 	}
 	wasLeading := r.leadership != nil
 	r.answerVoteRequest(request)
-	if !isCurrent || !r.isLoaded() {
+	if !isNewTerm || !r.isLoaded() {
 		return
 	}
 	// A candidate that lacks only a new leader's first entry can still win. If that leader campaigned
@@ -88,19 +75,33 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 	}
 }
 
+// admitPreVote reports whether request is answered now. A live leader or this replica's own campaign
+// may take precedence.
+func (r *Replica) admitPreVote(candidate *contact, request *wire.RaftMessage) bool {
+	candidateLast := Position{request.LogTerm, request.Index}
+	switch {
+	case r.leadership != nil:
+		r.announceLeadership(candidate)
+		return false
+	case r.HasLiveLeader() && r.election.leaderID != request.From:
+		r.election.deferredPreVote = request
+		r.sendSignal(r.findContact(r.election.leaderID), wire.SignalKind_SIGNAL_KIND_CHECK_LEADER)
+		return false
+	case request.Term > r.state.Term && r.role == raft.StatePreCandidate && !candidateLast.IsBefore(r.log.last):
+		if candidateLast == r.log.last && r.election.timer.IsPending() && r.outranksRival(request.From) {
+			// The rival may have missed this replica's request, for example while it recovered.
+			r.startPreVote()
+			return false
+		}
+		r.stepDown()
+	}
+	return true
+}
+
 func (r *Replica) outranksRival(rivalID uint64) bool {
 	ranked := location.RankMembers(r.state.Record)
 	first := slices.IndexFunc(ranked, func(member *wire.Member) bool {
 		return member.ReplicaId == rivalID || member.ReplicaId == r.ID()
 	})
 	return first >= 0 && ranked[first].ReplicaId == r.ID()
-}
-
-func isElectionMessage(messageType raftpb.MessageType) bool {
-	switch messageType {
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
-		return true
-	default:
-		return false
-	}
 }

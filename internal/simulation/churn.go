@@ -145,7 +145,7 @@ func (r *churn) drawUserNode() (drawn *world.Node) {
 
 func (r *churn) startEditor(d *document, isOpen bool) {
 	editor := &roamingEditor{home: r.drawUserNode(), avoided: map[*world.Node]bool{}}
-	kind := posterClient
+	kind := httpClient
 	if isOpen {
 		kind, r.editors = editorClient, append(r.editors, editor)
 	}

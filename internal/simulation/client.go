@@ -23,9 +23,9 @@ const (
 	// An editor has a session and pipelines its appends.
 	editorClient clientKind = iota
 	viewerClient
-	// A poster has no session and sends one append at a time, as an HTTP client does.
-	posterClient
-	// A conditional client is a poster that uses expected_seq.
+	// An HTTP client has no session and sends one append at a time.
+	httpClient
+	// A conditional client is an HTTP client that uses expected_seq.
 	conditionalClient
 )
 

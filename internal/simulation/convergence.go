@@ -19,7 +19,7 @@ const convergenceTimeout = 2 * time.Minute
 func (c *cluster) checkWritable(documents ...*document) {
 	probes := &workload{cluster: c}
 	for _, d := range documents {
-		probe := d.addClient(posterClient, c.drawNode)
+		probe := d.addClient(httpClient, c.drawNode)
 		probe.onAck = func(elapsed time.Duration) {
 			c.counters[fmt.Sprintf("writable_within_%02ds", int(elapsed.Seconds())+1)]++
 		}

@@ -212,7 +212,7 @@ func (s *script) connectClient(kind clientKind, site string) *client {
 }
 
 func (s *script) startWrite(site string) (isAcknowledged func() bool) {
-	writer := s.connectClient(posterClient, site)
+	writer := s.connectClient(httpClient, site)
 	writer.submitEdits(1, 0)
 	return func() bool { return writer.ackedCount == 1 }
 }

@@ -72,7 +72,7 @@ func (w *workload) scheduleActions(documents []*document, duration time.Duration
 
 func (w *workload) startClient(d *document) {
 	if len(w.clients) < maxClientCount {
-		kind := drawOne(w.cluster, editorClient, editorClient, editorClient, viewerClient, posterClient, conditionalClient)
+		kind := drawOne(w.cluster, editorClient, editorClient, editorClient, viewerClient, httpClient, conditionalClient)
 		w.clients = append(w.clients, d.addClient(kind, w.drawNode))
 	}
 }

@@ -33,19 +33,23 @@ func prepareDirectory(fs vfs.FS, directory string) error {
 	if _, err := fs.Stat(fs.PathJoin(directory, corruptionFileName)); err == nil {
 		return fmt.Errorf("%w was found by an earlier run, as the file %s describes", ErrCorrupt, corruptionFileName)
 	}
-	path := fs.PathJoin(directory, formatFileName)
+	return checkFormatVersion(fs, fs.PathJoin(directory, formatFileName))
+}
+
+// checkFormatVersion refuses a store of another format, and writes the version of a new store to path.
+func checkFormatVersion(fs vfs.FS, path string) error {
 	version, err := readFormatVersion(fs, path)
 	switch {
-	case err != nil && !errors.Is(err, os.ErrNotExist):
+	case errors.Is(err, os.ErrNotExist):
+		return writeLine(fs, path, strconv.Itoa(disk.FormatVersion))
+	case err != nil:
 		return err
 	case version > disk.FormatVersion:
 		return fmt.Errorf("disk format %d is newer than format %d of this build: run a newer version of bivane",
 			version, disk.FormatVersion)
-	case err == nil && version < disk.MinFormatVersion:
-		return fmt.Errorf("disk format %d is older than format %d, the oldest that this build opens: "+
-			"make a backup with the older build, and restore it into an empty cluster", version, disk.MinFormatVersion)
 	case version < disk.FormatVersion:
-		return writeLine(fs, path, strconv.Itoa(disk.FormatVersion))
+		return fmt.Errorf("disk format %d is older than format %d of this build: "+
+			"make a backup with the older build, and restore it into an empty cluster", version, disk.FormatVersion)
 	default:
 		return nil
 	}

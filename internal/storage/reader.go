@@ -38,7 +38,8 @@ func (r *reader) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	iterator, err := r.base.acquireIterator(keyRange{start, end})
 	r.fail.check(err)
 	prefixLength := disk.GetPrefixLength(start)
-	stored := storedScan{r, iterator, end, prefixLength == disk.GetPrefixLength(end) && bytes.HasPrefix(end, start[:prefixLength]), false}
+	hasOnePrefix := prefixLength == disk.GetPrefixLength(end) && bytes.HasPrefix(end, start[:prefixLength])
+	stored := storedScan{reader: r, iterator: iterator, end: end, hasOnePrefix: hasOnePrefix}
 	stored.seekKey(start)
 	cursors := make([]cursor, 0, 2)
 	for _, table := range r.memtables {

@@ -16,6 +16,8 @@ import (
 	"github.com/bivane/fabric/internal/disk"
 )
 
+const firstReleasedFormatVersion = 2
+
 var shouldWriteFixture = flag.Bool("write-fixture", false, "write the stored cluster of the current disk format, if it is missing")
 
 // TestStoredClustersOpen starts this build on the data directories that each disk format wrote. The
@@ -24,7 +26,7 @@ func TestStoredClustersOpen(t *testing.T) {
 	if *shouldWriteFixture {
 		writeFixture(t, getFixturePath(disk.FormatVersion))
 	}
-	for version := disk.MinFormatVersion; version <= disk.FormatVersion; version++ {
+	for version := firstReleasedFormatVersion; version <= disk.FormatVersion; version++ {
 		t.Run(fmt.Sprint("format-", version), func(t *testing.T) {
 			archive, err := zip.OpenReader(getFixturePath(version))
 			require.NoError(t, err)

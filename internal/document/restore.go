@@ -1,0 +1,104 @@
+package document
+
+import (
+	"cmp"
+
+	"github.com/bivane/fabric/internal/wire"
+)
+
+// checkRestored returns an error from the first accepted part of a restore until the last is applied.
+func (s *Split) checkRestored() *wire.Error {
+	applied := s.state.Restore
+	if applied == nil && (s.pipeline == nil || s.pipeline.state.Restore == nil) ||
+		applied != nil && applied.PartIndex+1 == applied.PartCount {
+		return nil
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the document is being restored; if `bivane restore` was interrupted, run it again")
+}
+
+// Restore writes the next part of a backed-up document, and replies when it is committed.
+func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
+	s.stageSnapshot(stagingRequest{
+		snapshot: request.Part.GetSnapshot(), reply: reply,
+		isCurrent: func() bool { return s.pipeline.state.Seq == 0 },
+		finish: func(partIndexes []uint64) {
+			s.replyWhenApplied(reply, s.acceptPart(request, partIndexes))
+		},
+	})
+}
+
+func (s *Split) acceptPart(request *wire.Restore, snapshotPartIndexes []uint64) *wire.Error {
+	pipeline, part := s.getPipeline(), cmp.Or(request.Part, &wire.DocumentPart{})
+	state, nextIndex := pipeline.state, uint32(0)
+	if state.Restore != nil {
+		nextIndex = state.Restore.PartIndex + 1
+	}
+	switch {
+	case state.Restore == nil && state.Seq > 0, state.Restore != nil && state.Restore.RestoreId != request.RestoreId:
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH,
+			"the document already has other content, up to seq %d", state.Seq)
+	case request.PartIndex < nextIndex:
+		return nil
+	case request.PartIndex > nextIndex || request.PartIndex >= request.PartCount || !continuesState(part, state):
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST,
+			"part %d of %d does not continue the document at seq %d", request.PartIndex, request.PartCount, state.Seq)
+	case len(pipeline.batches) > 0:
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the previous part is not committed yet")
+	}
+	if snapshot := part.Snapshot; snapshot != nil {
+		state.Seq, state.SnapshotSeq = snapshot.Seq, snapshot.Seq
+		state.SnapshotBytes = uint64(len(snapshot.Data))
+	}
+	state.Restore = &wire.Restore{RestoreId: request.RestoreId, PartIndex: request.PartIndex, PartCount: request.PartCount}
+	command := s.reserveBatch(maxBatchBytes + part.SizeVT())
+	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
+	setSnapshot(command, part.Snapshot, snapshotPartIndexes)
+	command.Restore.Part, command.OwnerSite = &wire.DocumentPart{Clients: part.Clients}, s.site
+	for _, edit := range part.Edits {
+		state.Seq++
+		state.EditBytes += uint64(len(edit.Data))
+	}
+	return nil
+}
+
+func continuesState(part *wire.DocumentPart, state *wire.DocumentState) bool {
+	if part.Snapshot != nil && (state.Seq > 0 || part.Snapshot.Seq == 0) || len(part.Clients) > 0 && state.Seq > 0 {
+		return false
+	}
+	for _, history := range part.Clients {
+		if len(history.Seqs) != len(history.Hashes) || uint64(len(history.Seqs)) > history.LastClientSeq {
+			return false
+		}
+	}
+	for offset, edit := range part.Edits {
+		if edit.Seq != state.Seq+part.Snapshot.GetSeq()+uint64(offset)+1 {
+			return false
+		}
+	}
+	return true
+}
+
+// applyRestore applies what a part has beyond an ordinary command, which then follows.
+func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
+	for _, history := range command.Restore.Part.GetClients() {
+		if author := s.clients.findClient(history.ClientId); history.LastClientSeq > author.appliedClientSeq {
+			author.setWindow(&wire.ClientWindow{LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes})
+			s.clients.activateClient(author)
+		}
+	}
+	if command.Snapshot != nil {
+		s.recordEpochStart(entry.Term, command.OwnerSite)
+		s.state.Seq = command.Snapshot.Seq
+	}
+	s.state.Restore = &wire.Restore{
+		RestoreId: command.Restore.RestoreId, PartIndex: command.Restore.PartIndex, PartCount: command.Restore.PartCount,
+	}
+}
+
+// isNextEdit reports whether edit continues its client's window.
+func (t *clientTable) isNextEdit(edit *wire.Edit) bool {
+	author := t.findClient(edit.ClientId)
+	t.activateClient(author) // Its later edits then need no read of the store.
+	return edit.ClientSeq == author.appliedClientSeq+1
+}
