@@ -35,6 +35,7 @@ alternates the builds before and after one change. The rows ran at different tim
 | A busy client's window stays in memory after a checkpoint (fbb9db4) | 35.6, 36.7, 36.8 | 37.7, 35.6, 35.2 | kept for the saved read; no gain shown |
 | Pooled Raft messages, for sending and decoding | 35.7, 37.2, 35.7 | 33.9, 35.1, 36.5 | dropped |
 | One entry in flight for each document | 33.9, 35.1, 36.5 | 35.2, 36.0, 34.9 | dropped |
+| Profile-guided optimization, with a profile of this benchmark | 30.1, 29.7, 30.0 | 27.6, 28.7, 25.6 | dropped |
 
 The step from about 58 to 35 µs is the store's own log and memtable ([storage.md](storage.md)).
 
@@ -49,6 +50,10 @@ check both ([simulator.md](simulator.md)). Four of those eight survive 1,000 ran
 wrong replica through a pointer into a released message. That risk is not worth the gain.
 
 **One entry in flight** gained nothing, because a saturated node's turns already merge the edits of its busy documents.
+
+**Profile-guided optimization** saved 3 to 15% on the workload that it was trained on. A `default.pgo` makes every clean build of
+the node compile all of its dependencies again, which took 5 minutes of CPU. A node at the target load spends its time in the
+kernel, where the profile does not help, so the gain did not pay for that.
 
 ## Why 100,000 documents cost more
 
