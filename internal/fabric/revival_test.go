@@ -11,13 +11,17 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
-// inspectGroup runs at the last node, which holds no replica of the test's document.
-func (c *cluster) inspectGroup(key string, revive bool) (diagnosis *wire.Diagnosis) {
+// startInspection runs at the last node, which holds no replica of the test's document.
+func (c *cluster) startInspection(key string, revive bool, done func(*wire.Diagnosis)) {
 	node := c.Nodes()[len(c.Nodes())-1]
 	call := &wire.MaintenanceCall{Key: key, Operation: &wire.MaintenanceCall_Inspection{Inspection: &wire.Inspection{Revive: revive}}}
 	node.Do(func() {
-		getFabric(node).Maintenance().Execute(call, func(result *wire.MaintenanceResult) { diagnosis = result.Diagnosis })
+		getFabric(node).Maintenance().Execute(call, func(result *wire.MaintenanceResult) { done(result.Diagnosis) })
 	})
+}
+
+func (c *cluster) inspectGroup(key string, revive bool) (diagnosis *wire.Diagnosis) {
+	c.startInspection(key, revive, func(result *wire.Diagnosis) { diagnosis = result })
 	require.True(c.t, c.RunUntil(time.Minute, func() bool { return diagnosis != nil }))
 	return diagnosis
 }
@@ -92,4 +96,29 @@ func TestHomeShardIsRevivedAfterMostOfItsDisksAreWiped(t *testing.T) {
 		}
 	}
 	require.Equal(t, 5, holderCount)
+}
+
+// The survivor commits the joint configuration alone, so that does not prove a second copy.
+func TestRevivedSplitAcknowledgesRetryOnlyWithSecondCopy(t *testing.T) {
+	c, key := newCluster(t), location.DocumentKey(documentID)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Second)
+	lost, survivor := c.listHolders()[:2], c.listHolders()[2]
+	for _, node := range lost {
+		node.Crash()
+	}
+	c.declareNodesLost(lost)
+	c.inspectGroup(location.HomeShardKey(key), true)
+	c.startInspection(key, true, func(*wire.Diagnosis) {})
+	require.True(t, c.RunUntil(time.Minute, func() bool {
+		return location.IsJoint(getFabric(survivor).Engine().FindRecord(key).Configuration)
+	}))
+	var response *wire.Response
+	retry := &wire.Request{Operation: &wire.Request_Append{Append: newAppend(1, "a")}}
+	survivor.Do(func() {
+		getFabric(survivor).Service().Submit(documentID, retry, func(result *wire.Response) { response = result })
+	})
+	require.True(t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	require.Nil(t, response.Error)
+	require.GreaterOrEqual(t, len(response.Acks[0].StoredAt), 2)
 }

@@ -84,7 +84,17 @@ func (r *Replica) updateContacts() {
 	}
 	r.contacts = append(r.inlineContactPointers[:0], contacts...)
 	r.groupID, r.isMoving = configuration.GroupId, location.IsMoving(configuration)
-	r.isInService = !configuration.Deleted && !location.HasSingleVoter(configuration)
+	r.isInService = !configuration.Deleted && r.countOldVoters() > 1
+}
+
+// countOldVoters counts the voters that are not incoming.
+func (r *Replica) countOldVoters() (count int) {
+	for _, member := range r.contacts {
+		if member.isVoter && member.role != wire.Role_ROLE_INCOMING {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *Replica) hasQuorum(counts func(*contact) bool) bool {

@@ -71,8 +71,8 @@ func (r *Replica) Configuration() *wire.Configuration { return r.state.Record.Co
 // ConfigurationAge returns the time since the replica applied its configuration, or loaded it.
 func (r *Replica) ConfigurationAge() time.Duration { return r.engine.getTime() - r.configuredAt }
 
-// IsInService reports whether the group is not deleted and has several voters. A revived group would
-// commit in one failure domain until repair has added voters (I2).
+// IsInService reports whether the group serves requests. A deleted one does not. Nor does a revived one
+// until its repair has left the joint configuration, which is its first commit in two failure domains (I2).
 func (r *Replica) IsInService() bool { return r.isInService }
 
 // StateMachine returns the replicated state, which it loads on first use: a vote does not need it.
