@@ -111,7 +111,7 @@ func Parse(content []byte) (*Scenario, error) {
 	if err := errors.Join(toml.Unmarshal(content, &values), toml.Unmarshal([]byte(defaultValues), &defaults)); err != nil {
 		return nil, err
 	}
-	if err := checkExplicitKeys(values); err != nil {
+	if err := errors.Join(checkKeyCase(values, ""), checkExplicitKeys(values)); err != nil {
 		return nil, err
 	}
 	applyDefaults(values, defaults)
@@ -143,8 +143,11 @@ func describeDecodeError(err error, content []byte) error {
 	return err
 }
 
-// getTables returns the elements of an array of tables.
+// getTables returns value if it is a table, or its elements if it is an array of tables.
 func getTables(value any) []table {
+	if single, isTable := value.(table); isTable {
+		return []table{single}
+	}
 	elements, _ := value.([]any)
 	var tables []table
 	for _, element := range elements {
@@ -153,6 +156,22 @@ func getTables(value any) []table {
 		}
 	}
 	return tables
+}
+
+// checkKeyCase refuses keys with an upper-case letter. The decoder ignores case, but applyDefaults does
+// not, so the default would replace such a key's value.
+func checkKeyCase(values table, prefix string) error {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if key != strings.ToLower(key) {
+			return fmt.Errorf("unknown key %q; keys are in lower case", prefix+key)
+		}
+		for _, nested := range getTables(values[key]) {
+			if err := checkKeyCase(nested, prefix+key+"."); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // checkExplicitKeys checks what depends on which keys the file itself has.
@@ -180,15 +199,14 @@ func checkExplicitKeys(values table) error {
 
 func applyDefaults(values, defaults table) {
 	for key, defaultValue := range defaults {
-		if elementDefaults := getTables(defaultValue); elementDefaults != nil {
-			for _, element := range getTables(values[key]) {
-				applyDefaults(element, elementDefaults[0])
-			}
-		} else if values[key] == nil {
+		nestedDefaults := getTables(defaultValue)
+		_, isSingleTable := defaultValue.(table)
+		if values[key] == nil && (nestedDefaults == nil || isSingleTable) {
 			values[key] = defaultValue
-		} else if nested, isTable := values[key].(table); isTable {
-			nestedDefaults, _ := defaultValue.(table)
-			applyDefaults(nested, nestedDefaults)
+		} else if nestedDefaults != nil {
+			for _, nested := range getTables(values[key]) {
+				applyDefaults(nested, nestedDefaults[0])
+			}
 		}
 	}
 }

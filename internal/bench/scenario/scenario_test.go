@@ -26,6 +26,8 @@ func TestErrorsNameTheKey(t *testing.T) {
 	for addition, expected := range map[string]string{
 		"editers = [1, 2]":                              `line 5: unknown key "documents.editers"`,
 		"[topology]\nsites = 3":                         `unknown key "topology.sites"`,
+		"Zipf = 0":                                      `unknown key "documents.Zipf"`,
+		"[Topology]\nedge_sites = 5":                    `unknown key "Topology"`,
 		"editors = [5, 2]":                              "documents[0].editors is [5 2]",
 		"editors = 3":                                   `line 5, "editors = 3"`,
 		"turn = '5 minutes'":                            `line 5, "turn = '5 minutes'"`,
