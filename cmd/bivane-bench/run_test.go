@@ -58,7 +58,7 @@ func TestBadInputExitsWithStatus2(t *testing.T) {
 }
 
 func TestEveryKindOfMoveAndFault(t *testing.T) {
-	for _, path := range []string{"testdata/every-kind.toml", "testdata/destroy.toml"} {
+	for _, path := range []string{"testdata/every-kind.toml", "testdata/destroy.toml", "testdata/destroy-in-outage.toml"} {
 		directory := t.TempDir()
 		runBench(t, 0, "run", path, "--out", directory, "--disk=emulated", "--node-binary", launchertest.GetBinary(t))
 		require.FileExists(t, filepath.Join(directory, "report.html"))

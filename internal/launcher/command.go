@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,11 +29,11 @@ func BuildBinary(ctx context.Context, directory string) (string, error) {
 	return path, nil
 }
 
-// RunCommand runs the bivane command against a local node that is ready, and returns its output.
+// RunCommand runs the bivane command against a node that is ready, if possible a local one, and returns its output.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	node := c.findReadyNode(ctx)
 	if node == nil {
-		return nil, errors.New("no node of this host is ready")
+		return nil, errors.New("no node is ready")
 	}
 	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
 	command.Env = append(c.buildEnvironment(), "BIVANE_URL="+node.ClientURL, "BIVANE_ADMIN_URL="+node.AdminURL, "BIVANE_TOKEN="+c.token)
@@ -46,10 +47,9 @@ func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, 
 }
 
 func (c *Cluster) findReadyNode(ctx context.Context) *Node {
-	for _, node := range c.nodes {
-		if p := node.getProcess(); !p.isRunning() || p.isPaused.Load() {
-			continue
-		}
+	localNodes := c.filterNodes((*Node).isActive)
+	remoteNodes := c.filterNodes(func(node *Node) bool { return !node.IsLocal })
+	for _, node := range slices.Concat(localNodes, remoteNodes) {
 		ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 		err := node.Admin().Call(ctx, http.MethodGet, admin.PathReady, nil, nil)
 		cancel()

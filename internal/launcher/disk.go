@@ -53,7 +53,8 @@ func (n *Node) CopyDisk(name string) (err error) {
 	return os.CopyFS(n.getCopyDirectory(name), os.DirFS(n.DataDirectory))
 }
 
-// RestoreDisk replaces the data of a node that is down with the copy that CopyDisk saved under name.
+// RestoreDisk replaces the data of a node that is down with the copy that CopyDisk saved under name,
+// and deletes that copy.
 func (n *Node) RestoreDisk(name string) error {
 	if _, err := os.Stat(n.getCopyDirectory(name)); err != nil {
 		return err
@@ -61,7 +62,7 @@ func (n *Node) RestoreDisk(name string) error {
 	if err := n.WipeDisk(); err != nil {
 		return err
 	}
-	return os.CopyFS(n.DataDirectory, os.DirFS(n.getCopyDirectory(name)))
+	return errors.Join(os.CopyFS(n.DataDirectory, os.DirFS(n.getCopyDirectory(name))), os.RemoveAll(n.getCopyDirectory(name)))
 }
 
 func (n *Node) getCopyDirectory(name string) string { return n.DataDirectory + ".copy-" + name }

@@ -46,7 +46,7 @@ func (c *Cluster) announceFault(ctx context.Context, fault emulation.Fault) erro
 // reloadFaults makes the node read the faults file. A failed connection is no error: a node that is
 // down reads the file as it starts, and a stalled one finds the request in its socket.
 func (n *Node) reloadFaults(ctx context.Context) error {
-	if p := n.getProcess(); !p.isRunning() || p.isPaused.Load() {
+	if !n.isActive() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, faultReloadTimeout)

@@ -55,6 +55,12 @@ func (n *Node) getProcess() *process {
 // IsRunning reports whether the node has a process, which may be paused.
 func (n *Node) IsRunning() bool { return n.getProcess().isRunning() }
 
+// isActive reports whether the node has a process that is not paused.
+func (n *Node) isActive() bool {
+	p := n.getProcess()
+	return p.isRunning() && !p.isPaused.Load()
+}
+
 // PID returns the ID of the node's last process, or 0 before the first.
 func (n *Node) PID() int {
 	if p := n.getProcess(); p != nil {

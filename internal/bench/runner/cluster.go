@@ -106,7 +106,3 @@ func (r *runner) saveLogs() error {
 	}
 	return errors.Join(compressor.Close(), os.WriteFile(filepath.Join(r.OutputDirectory, LogFileName), buffer.Bytes(), 0o644))
 }
-
-func (r *runner) hasRunningNode() bool {
-	return slices.ContainsFunc(r.nodes, func(n *node) bool { return n.IsRunning() })
-}

@@ -1,9 +1,11 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -12,8 +14,11 @@ import (
 	"github.com/bivane/fabric/internal/bench/faults"
 	"github.com/bivane/fabric/internal/bench/generator"
 	"github.com/bivane/fabric/internal/bench/scenario"
+	"github.com/bivane/fabric/internal/checker"
 	"github.com/bivane/fabric/internal/emulation"
 )
+
+const declarationRetryInterval = time.Second
 
 // activeFault applies one injection to the nodes of this host.
 type activeFault struct {
@@ -52,7 +57,7 @@ func (r *runner) injectFaults(ctx context.Context) {
 func (f *activeFault) runFault(ctx context.Context) (time.Duration, error) {
 	r := f.runner
 	if f.Kind == scenario.Rollback && r.sleepUntil(ctx, f.Start-f.Age.Duration) {
-		if err := forEachNode(f.localNodes, func(n *node) error { return n.CopyDisk(f.id) }); err != nil {
+		if err := forEachNode(f.localNodes, func(n *node) error { return n.copyDisk(f.id) }); err != nil {
 			return f.End, err
 		}
 	}
@@ -70,6 +75,10 @@ func (f *activeFault) runFault(ctx context.Context) (time.Duration, error) {
 	err := f.startFault(ctx)
 	if !r.sleepUntil(ctx, f.GetHealTime()) {
 		return f.End, ctx.Err()
+	}
+	if f.DeclareLost {
+		healedAt, declarationErr := f.declareLost(ctx)
+		return healedAt, errors.Join(err, declarationErr)
 	}
 	healedAt := r.getTime()
 	return healedAt, errors.Join(err, f.healFault(ctx))
@@ -100,9 +109,6 @@ func (f *activeFault) startFault(ctx context.Context) error {
 }
 
 func (f *activeFault) healFault(ctx context.Context) (err error) {
-	if f.DeclareLost {
-		return f.declareLost(ctx)
-	}
 	if _, isEmulated := f.buildEmulatedFault(); isEmulated {
 		err = f.runner.cluster.RemoveFault(ctx, f.id)
 	}
@@ -160,14 +166,29 @@ func (f *activeFault) restartNodes(ctx context.Context) (err error) {
 	return err
 }
 
-// declareLost runs on every host with a running node, because the targets' own host may have none.
-func (f *activeFault) declareLost(ctx context.Context) error {
-	r, noun := f.runner, "site"
+// declareLost returns the start of the attempt that succeeded. Other faults may stop every node that
+// could take the command, so it tries until the cluster must have recovered from the last of them.
+func (f *activeFault) declareLost(ctx context.Context) (time.Duration, error) {
+	r := f.runner
+	lastEnd := slices.MaxFunc(r.injections, func(a, b faults.Injection) int { return cmp.Compare(a.End, b.End) }).End
+	for {
+		startedAt := r.getTime()
+		err := f.removeTargets(ctx)
+		if err == nil || startedAt > lastEnd+checker.MaxRecoveryTime || !r.sleepUntil(ctx, startedAt+declarationRetryInterval) {
+			return startedAt, err
+		}
+		r.printf("warning: declare the targets lost: %v", err)
+	}
+}
+
+// removeTargets runs on every host, because no host knows whether another has succeeded.
+func (f *activeFault) removeTargets(ctx context.Context) error {
+	noun := "site"
 	if f.Scope == scenario.ScopeNode {
 		noun = "node"
 	}
 	for _, target := range f.Targets {
-		if _, err := r.cluster.RunCommand(ctx, noun, "remove", "--lost", target); err != nil && r.hasRunningNode() {
+		if _, err := f.runner.cluster.RunCommand(ctx, noun, "remove", "--lost", target); err != nil {
 			return err
 		}
 	}

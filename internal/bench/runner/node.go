@@ -46,6 +46,13 @@ func (n *node) beginOutage(steps ...func() error) error {
 	return nil
 }
 
+// copyDisk saves the node's disk under name, but not while another fault changes that disk.
+func (n *node) copyDisk(name string) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.CopyDisk(name)
+}
+
 func (n *node) endOutage() error { return n.changeState(-1, 0) }
 
 // changeState adds to the counts of the faults that hold the node, and applies the outcome.
