@@ -115,7 +115,7 @@ func (c *delayedConn) restoreReadDeadline() error {
 	if c.isClosed {
 		return net.ErrClosed
 	}
-	if !c.readDeadline.IsZero() && time.Until(c.readDeadline) <= 0 {
+	if hasPassed(c.readDeadline) {
 		return os.ErrDeadlineExceeded
 	}
 	return c.Conn.SetReadDeadline(c.readDeadline)

@@ -104,7 +104,7 @@ func (q *delayQueue) consumeBytes(byteCount int) {
 	if len(head.data) > 0 {
 		return
 	}
-	*head = (segment{})
+	*head = segment{}
 	if len(q.segments) == 1 {
 		q.segments = q.segments[:0]
 	} else {

@@ -54,7 +54,7 @@ func (c *cluster) getPath(name string) string {
 // startServer runs the next server on its core.
 func (c *cluster) startServer(arguments ...string) error {
 	process := exec.Command("taskset", append([]string{"--cpu-list", strconv.Itoa(c.cores[len(c.processes)])}, arguments...)...)
-	process.Stderr = os.Stderr
+	process.Stderr, process.SysProcAttr = os.Stderr, launcher.BuildProcessAttributes()
 	if err := process.Start(); err != nil {
 		return err
 	}

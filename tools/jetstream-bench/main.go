@@ -73,7 +73,7 @@ func main() {
 	}
 }
 
-func (o options) validate() error {
+func (o options) validateFlags() error {
 	for _, name := range o.systemNames {
 		if starters[name] == nil {
 			return fmt.Errorf("--systems has the unknown name %q", name)
@@ -86,7 +86,7 @@ func (o options) validate() error {
 }
 
 func runBenchmark(ctx context.Context, o options) error {
-	if err := o.validate(); err != nil {
+	if err := o.validateFlags(); err != nil {
 		return err
 	}
 	binaryDirectory, err := os.MkdirTemp("", "jetstream-bench-")

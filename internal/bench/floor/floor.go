@@ -8,6 +8,9 @@ import (
 	"github.com/bivane/fabric/internal/emulation/geography"
 )
 
+// followTolerance is how far above the floor an owner's path may be once a document has followed.
+const followTolerance = 10 * time.Millisecond
+
 // Model holds the RTTs of a map, without jitter or faults. Sites are indexes into the map.
 type Model struct {
 	rtts [][]time.Duration
@@ -42,9 +45,9 @@ func (m *Model) GetHandoverPath(previousOwner, owner int) time.Duration {
 	return 3 * m.rtts[previousOwner][owner]
 }
 
-// GetMeanPath returns the mean of GetPath over entrySites, which has one element per editor. The
+// getMeanPath returns the mean of GetPath over entrySites, which has one element per editor. The
 // editors of a document have equal long-run rates.
-func (m *Model) GetMeanPath(entrySites []int, owner int) time.Duration {
+func (m *Model) getMeanPath(entrySites []int, owner int) time.Duration {
 	return m.sumPaths(entrySites, owner) / time.Duration(max(len(entrySites), 1))
 }
 
@@ -56,7 +59,7 @@ func (m *Model) sumPaths(entrySites []int, owner int) time.Duration {
 	return sum
 }
 
-// FindBestOwner returns the site that minimises GetMeanPath.
+// FindBestOwner returns the site that minimises the mean of GetPath over entrySites.
 func (m *Model) FindBestOwner(entrySites []int) int {
 	best, bestSum := 0, time.Duration(math.MaxInt64)
 	for owner := range m.rtts {
@@ -65,4 +68,9 @@ func (m *Model) FindBestOwner(entrySites []int) int {
 		}
 	}
 	return best
+}
+
+// IsDistant reports whether a document at owner has yet to follow the editors at entrySites.
+func (m *Model) IsDistant(entrySites []int, owner, bestOwner int) bool {
+	return m.getMeanPath(entrySites, owner)-m.getMeanPath(entrySites, bestOwner) > followTolerance
 }

@@ -3,9 +3,7 @@ package generator
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -82,6 +80,14 @@ func (d *document) scheduleLocked(at time.Duration, action action) {
 	})
 }
 
+// scheduleOnce is scheduleLocked for an action that does not repeat.
+func (d *document) scheduleOnce(at time.Duration, action func(scheduled time.Duration)) {
+	d.scheduleLocked(at, func(scheduled time.Duration) time.Duration {
+		action(scheduled)
+		return workload.Never
+	})
+}
+
 // addMembers creates the members of the current phase that do not exist yet, and returns them.
 func (d *document) addMembers() []*member {
 	existingCount := len(d.members)
@@ -97,7 +103,7 @@ func (d *document) openSessions(requested time.Duration) {
 		return
 	}
 	for _, member := range d.members {
-		if member.session == nil && (member.plan.IsEditor || d.doesExist) {
+		if member.session == nil && member.plan.OpenTime <= requested && (member.plan.IsEditor || d.doesExist) {
 			member.openSession(requested)
 		}
 	}
@@ -153,14 +159,18 @@ func (d *document) scheduleWorkload() {
 	if d.plan.OpenTime == workload.BeforeWarmup {
 		d.withLock(func() { d.startTyping(start) })
 	} else {
-		d.scheduleLocked(d.plan.OpenTime, func(scheduled time.Duration) time.Duration {
+		d.scheduleOnce(d.plan.OpenTime, func(scheduled time.Duration) {
 			d.isOpen = true
 			d.addMembers()
 			d.openSessions(scheduled)
 			d.startTyping(scheduled)
 			d.refreshLocationLater()
-			return workload.Never
 		})
+	}
+	for _, member := range d.phase.Members {
+		if member.OpenTime > d.plan.OpenTime {
+			d.scheduleOnce(member.OpenTime, d.openSessions)
+		}
 	}
 	if len(d.plan.Phases) > 1 {
 		d.scheduleLocked(d.plan.Phases[1].Start, d.startNextPhase)
@@ -172,12 +182,9 @@ func (d *document) scheduleWorkload() {
 
 // startTyping gives each editor the rate and the turns of the current phase.
 func (d *document) startTyping(start time.Duration) {
-	group, rate := d.plan.Group, d.plan.GetTypingRate(d.phase.Phase)
+	typings := d.plan.ListTypings(d.phase.Phase, d.generator.job.Scenario.Warmup.Duration)
 	for _, member := range d.members {
-		typing := workload.Typing{
-			Rate: rate, MaxRate: group.MaxEditorRate, Turn: group.Turn.Duration,
-			Origin: -d.generator.job.Scenario.Warmup.Duration, TurnIndex: member.plan.TurnIndex, TurnCount: d.phase.TurnCount,
-		}
+		typing := typings[member.plan.TurnIndex]
 		if member.plan.IsEditor && (member.typing == nil || *member.typing != typing) {
 			member.startTyping(&typing, start)
 		}
@@ -196,10 +203,10 @@ func (d *document) finishEdits() {
 		}
 		d.history.RecordUnavailable(fmt.Errorf("%d edits of %s, from %.3f s on, were never acknowledged; %s",
 			len(member.pending), member.describeClient(), member.pending[0].scheduled.Seconds(), &d.location))
-		for edit := range slices.Values(member.pending) {
+		for _, edit := range member.pending {
 			d.faultState.observeWait(edit.start, workload.Never)
 			if edit.scheduled >= 0 {
-				d.updateGroup(func(group *result.Group) { recordLatency(group, &edit, math.Inf(1), 0) })
+				d.updateGroup(func(group *result.Group) { recordEdit(group, &edit, workload.Never, 0) })
 			}
 		}
 	}

@@ -136,7 +136,7 @@ func (e *editor) removeFirstPending() {
 
 func (m *member) measureAck(edit *pendingEdit, ack *client.Ack, now time.Duration) {
 	d, g := m.document, m.document.generator
-	entrySite, owner := g.siteIndexes[ack.EntrySite], g.siteIndexes[ack.Owner]
+	entrySite, owner := g.world.SiteIndexes[ack.EntrySite], g.world.SiteIndexes[ack.Owner]
 	g.recorder.recordAck(d.plan.GroupIndex, edit, ack, m.getUserRTT(entrySite)+g.world.Floor.GetPath(entrySite, owner), now)
 	d.faultState.observeWait(edit.start, now)
 	if edit.scheduled >= d.phase.Start {
@@ -147,17 +147,14 @@ func (m *member) measureAck(edit *pendingEdit, ack *client.Ack, now time.Duratio
 	}
 	latency := now - edit.start
 	if d.location.wasInHandover(ack.Epoch, edit.start) {
-		path := m.getUserRTT(entrySite) + g.world.Floor.GetHandoverPath(g.siteIndexes[d.location.previousOwner], owner)
-		d.updateGroup(func(group *result.Group) {
-			group.HandoverAck.Record(toMilliseconds(latency))
-			group.HandoverExcess.Record(toMilliseconds(latency - path))
-		})
+		path := m.getUserRTT(entrySite) + g.world.Floor.GetHandoverPath(g.world.SiteIndexes[d.location.previousOwner], owner)
+		d.updateGroup(func(group *result.Group) { group.RecordHandoverEdit(latency, path) })
 	}
 	excess := latency - edit.floor
-	if excess > slowEditExcess && (d.slowestEdit == nil || toMilliseconds(excess) > d.slowestEdit.AckMs-d.slowestEdit.FloorMs) {
+	if excess > slowEditExcess && (d.slowestEdit == nil || result.ToMilliseconds(excess) > d.slowestEdit.AckMs-d.slowestEdit.FloorMs) {
 		d.slowestEdit = &result.SlowEdit{
 			Document: d.plan.ID, Client: m.clientID, AtSeconds: edit.start.Seconds(),
-			AckMs: toMilliseconds(latency), FloorMs: toMilliseconds(edit.floor), LagMs: toMilliseconds(edit.lag),
+			AckMs: result.ToMilliseconds(latency), FloorMs: result.ToMilliseconds(edit.floor), LagMs: result.ToMilliseconds(edit.lag),
 			UserSite: g.world.Sites[m.plan.Site].Name, EntrySite: ack.EntrySite, Owner: ack.Owner,
 			PreviousOwner: d.location.previousOwner, BestOwner: g.world.Sites[d.phase.bestOwner].Name,
 			Seq: ack.Seq, Epoch: ack.Epoch, StoredAt: ack.StoredAt,

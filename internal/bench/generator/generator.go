@@ -14,15 +14,17 @@ import (
 	"github.com/bivane/fabric/internal/checker"
 )
 
-// ballastBytes of untouched memory count as live heap, which makes collections rare. Each one delays
-// all of the generator's clients.
-const ballastBytes = 384 << 20
+// A ballast of untouched memory counts as live heap, so that at least as much is allocated between
+// garbage collections. Each of those delays all of the generator's clients.
+const (
+	ballastBytesPerProcessor = 768 << 20
+	maxBallastProcessors     = 8
+)
 
 // generator is the state of one generator process. Times count from the end of warmup.
 type generator struct {
 	job         *Job
 	world       *workload.World
-	siteIndexes map[string]int
 	documents   []*document
 	recorder    *recorder
 	connections *connectionPool
@@ -43,20 +45,17 @@ func newGenerator(ctx context.Context, job *Job) (*generator, error) {
 		return nil, err
 	}
 	g := &generator{
-		job: job, world: plan.World, siteIndexes: map[string]int{}, recorder: newRecorder(job),
+		job: job, world: plan.World, recorder: newRecorder(job),
 		commands: make(chan Command, 2), ctx: ctx, requests: newTaskGroup(ctx), repairs: newTaskGroup(ctx),
 	}
 	g.faults, g.connections = newFaultTracker(g), newConnectionPool(g)
 	historyChecker := &checker.Checker{
-		FailureDomains: map[string]string{},
+		FailureDomains: plan.FailureDomains,
 		Report: func(violation checker.Violation) {
 			if ctx.Err() == nil { // An interrupt fails every request.
 				g.recorder.recordViolation(violation, g.getTime())
 			}
 		},
-	}
-	for index, site := range plan.Sites {
-		g.siteIndexes[site.Name], historyChecker.FailureDomains[site.Name] = index, site.FailureDomain
 	}
 	isOwn := func(number int, documentID string, centre int) bool {
 		return job.NodeHosts.FindDocumentHost(documentID, centre) == job.HostIndex && number%job.Count == job.Index
@@ -77,6 +76,8 @@ func (g *generator) getTime() time.Duration {
 }
 
 func (g *generator) runStages(ctx context.Context, setStage func(Stage)) error {
+	ballast := make([]byte, ballastBytesPerProcessor*min(g.job.Processors, maxBallastProcessors))
+	defer runtime.KeepAlive(ballast)
 	if err := g.forEachDocument(ctx, (*document).preloadContent); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
@@ -88,8 +89,6 @@ func (g *generator) runStages(ctx context.Context, setStage func(Stage)) error {
 	for _, document := range g.documents {
 		document.scheduleWorkload()
 	}
-	ballast := make([]byte, ballastBytes)
-	defer runtime.KeepAlive(ballast)
 	runtime.GC() // The garbage of the preload must not cause a collection in the run.
 	setStage(Ready)
 	start, err := g.waitForCommand(ctx)
@@ -136,7 +135,6 @@ func (g *generator) assignConnections() {
 
 // runLoad offers the load, and returns when every fault has healed and every request has ended.
 func (g *generator) runLoad(ctx context.Context) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.job.Processors))
 	var group sync.WaitGroup
 	group.Go(func() { g.faults.trackFaults(ctx) })
 	group.Go(func() { g.measureOwnCPU(ctx) })

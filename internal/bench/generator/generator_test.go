@@ -126,6 +126,35 @@ func TestFollowTimeIsInfiniteIfTheDocumentStays(t *testing.T) {
 	require.EqualValues(t, 2, measured.Groups[0].Follow.InfiniteCount)
 }
 
+func TestFollowTimeOmitsADestinationThatTravellersNeverReached(t *testing.T) {
+	measured := runGenerator(t, `[[moves]]
+documents = "teams"
+count = 3
+over = "0s"
+to = "site:osaka"
+offline = "900ms"
+[[moves]]
+documents = "teams"
+count = 3
+at = "400ms"
+over = "0s"
+to = "site:paris"`, nil)
+	follow := measured.Groups[0].Follow
+	require.Empty(t, measured.Violations)
+	require.Equal(t, []uint64{3, 0}, []uint64{follow.FiniteCount, follow.InfiniteCount})
+}
+
+func TestViewersOpenOverTheWindow(t *testing.T) {
+	measured := runGenerator(t, `[[documents]]
+name = "lecture"
+count = 1
+editors = [1, 1]
+viewers = [10, 10]
+open_over = "3s"`, nil)
+	require.Empty(t, measured.Violations)
+	require.EqualValues(t, 1+4, measured.Groups[1].Open.Count(), "the editor, and the viewers at 0, 300, 600 and 900 ms")
+}
+
 func TestWrongResponsesAreViolations(t *testing.T) {
 	for expected, corruptResponse := range map[checker.Kind]func(*wire.Response){
 		checker.HopLimit: func(response *wire.Response) { response.ForwardCount = 4 },

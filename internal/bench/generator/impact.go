@@ -30,7 +30,7 @@ type impact struct {
 
 func (d *document) handleFaultStart(fault *trackedFault) {
 	g, state := d.generator, &d.faultState
-	owner, hasOwner := g.siteIndexes[d.location.owner]
+	owner, hasOwner := g.world.SiteIndexes[d.location.owner]
 	// The owner's site may be known before the replicas of a recent move are.
 	wasOwnerHit := hasOwner && fault.Scope != scenario.ScopeNode && g.faults.siteFaultCounts[owner].Load() > 0 && fault.HitsSite(owner)
 	var hitReplicas []replica
@@ -58,7 +58,7 @@ func (d *document) handleFaultStart(fault *trackedFault) {
 			if d.waitUntilRepaired(ctx, site, hitReplicas, replicaCount) {
 				repairTime = g.getTime() - fault.Start
 			}
-			g.recorder.updateMeasurements(func(m *result.Measurements) { m.Faults[fault.index].Repair.Record(toMilliseconds(repairTime)) })
+			g.recorder.updateMeasurements(func(m *result.Measurements) { m.Faults[fault.index].Repair.Record(result.ToMilliseconds(repairTime)) })
 		})
 	}
 }
@@ -173,7 +173,7 @@ func (d *document) recordRecovery(lastHeal time.Duration, isWritable bool) {
 		for index := range d.faultState.impacts {
 			if impact := &d.faultState.impacts[index]; !impact.isRecovered {
 				impact.isRecovered = true
-				m.Faults[impact.fault.index].Recovery.Record(toMilliseconds(recoveryTime))
+				m.Faults[impact.fault.index].Recovery.Record(result.ToMilliseconds(recoveryTime))
 			}
 		}
 	})
@@ -185,7 +185,7 @@ func (s *faultState) recordImpacts(m *result.Measurements) {
 		if impact.isQuorumLost {
 			measured.QuorumLostDocuments++
 		} else if impact.wasOwnerHit && impact.longestWait > 0 {
-			measured.Failover.Record(toMilliseconds(impact.longestWait))
+			measured.Failover.Record(result.ToMilliseconds(impact.longestWait))
 		}
 	}
 	if slices.ContainsFunc(s.impacts, func(i impact) bool { return i.isQuorumLost }) {

@@ -129,7 +129,7 @@ func (d *document) queryLocation(ctx context.Context, site int) (*client.Locatio
 func (g *generator) convertReplicas(answer *client.Location) []replica {
 	replicas := make([]replica, len(answer.Replicas))
 	for index, r := range answer.Replicas {
-		replicas[index] = replica{faults.Node{Site: g.siteIndexes[r.Site], Name: r.Node}, r.Id}
+		replicas[index] = replica{faults.Node{Site: g.world.SiteIndexes[r.Site], Name: r.Node}, r.Id}
 	}
 	return replicas
 }

@@ -116,8 +116,8 @@ func (m *member) startTravel(destination workload.Member) {
 	m.plan = destination
 }
 
-// retireEditor stops the member's typing, and closes its session once its edits are acknowledged.
-func (m *member) retireEditor() {
+// retireClient stops the member's typing, and closes its session once its edits are acknowledged.
+func (m *member) retireClient() {
 	m.isRetired, m.typing = true, nil
 	if len(m.pending) == 0 {
 		m.closeSession()
@@ -142,7 +142,7 @@ func (m *member) handleSynced(_ uint64, now time.Duration) {
 
 func (m *member) finishOpening(latency time.Duration, err error) {
 	if m.isOpening && m.openTime >= 0 {
-		m.document.updateGroup(func(group *result.Group) { group.Open.Record(toMilliseconds(latency)) })
+		m.document.updateGroup(func(group *result.Group) { group.Open.Record(result.ToMilliseconds(latency)) })
 	}
 	if m.openResult != nil {
 		m.openResult <- err

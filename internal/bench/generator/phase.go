@@ -47,11 +47,10 @@ func (d *document) startNextPhase(scheduled time.Duration) time.Duration {
 	if len(d.members) > 0 {
 		d.moveMembers(scheduled)
 	}
-	d.scheduleLocked(next.Arrival, func(arrival time.Duration) time.Duration {
+	d.scheduleOnce(next.Arrival, func(arrival time.Duration) {
 		next.hasArrived = true
 		d.openSessions(arrival)
 		d.refreshLocationLater()
-		return workload.Never
 	})
 	if next.index+1 == len(d.plan.Phases) {
 		return workload.Never
@@ -67,7 +66,7 @@ func (d *document) moveMembers(scheduled time.Duration) {
 		}
 	case scenario.Handoff:
 		for _, member := range d.members {
-			member.retireEditor()
+			member.retireClient()
 		}
 		d.members = nil
 	}
@@ -77,7 +76,9 @@ func (d *document) moveMembers(scheduled time.Duration) {
 }
 
 // isFollowMeasured reports whether users arrived after warmup, and edited.
-func (p *phase) isFollowMeasured() bool { return p.Arrival >= 0 && p.firstEdit != workload.Never }
+func (p *phase) isFollowMeasured() bool {
+	return p.hasArrived && p.Arrival >= 0 && p.firstEdit != workload.Never
+}
 
 func (p *phase) isDistant(world *workload.World, owner int) bool {
 	return world.Floor.IsDistant(p.editorSites, owner, p.bestOwner)
@@ -110,9 +111,9 @@ func (d *document) finishPhase(ctx context.Context, finished *phase) {
 	followTime := max(0, p.lastDistantAck-p.firstEdit)
 	if p.isOwnerDistant {
 		location, err := d.queryLocation(ctx, p.Centre)
-		if err != nil || p.isDistant(d.generator.world, d.generator.siteIndexes[location.Owner]) {
+		if err != nil || p.isDistant(d.generator.world, d.generator.world.SiteIndexes[location.Owner]) {
 			followTime = workload.Never
 		}
 	}
-	d.updateGroup(func(group *result.Group) { group.Follow.Record(toMilliseconds(followTime)) })
+	d.updateGroup(func(group *result.Group) { group.Follow.Record(result.ToMilliseconds(followTime)) })
 }

@@ -38,7 +38,7 @@ type Job struct {
 	Index, Count int
 	// Concurrency is how many documents are preloaded, opened or verified at once.
 	Concurrency int
-	// Processors is GOMAXPROCS while the load runs. With only one, a garbage collection would stall the clients.
+	// Processors is the GOMAXPROCS of the process. With only one, a garbage collection would stall the clients.
 	Processors int
 }
 
@@ -128,19 +128,23 @@ type reporter struct {
 func (r *reporter) setStage(stage Stage) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.stage == Finished {
-		return
-	}
-	r.stage = max(r.stage, stage)
-	update := Update{Stage: r.stage, Progress: r.recorder.getProgress()}
+	r.stage = stage
+	var measurements *result.Measurements
 	if stage == Drained || stage == Finished {
-		update.Measurements = r.recorder.copyMeasurements()
+		measurements = r.recorder.copyMeasurements()
 	}
-	_ = r.encoder.Encode(update) // If the bench has exited, the end of the input stops the generator.
+	r.sendUpdate(measurements)
 }
 
 func (r *reporter) sendPeriodically(ctx context.Context) {
 	for sleepFor(ctx, progressInterval) {
-		r.setStage(Preloading) // The stage never falls, so this repeats the current one.
+		r.mutex.Lock()
+		r.sendUpdate(nil)
+		r.mutex.Unlock()
 	}
+}
+
+// sendUpdate requires the mutex. If the bench has exited, the end of the input stops the generator.
+func (r *reporter) sendUpdate(measurements *result.Measurements) {
+	_ = r.encoder.Encode(Update{Stage: r.stage, Progress: r.recorder.getProgress(), Measurements: measurements})
 }

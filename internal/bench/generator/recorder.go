@@ -3,7 +3,6 @@ package generator
 import (
 	"context"
 	"log"
-	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/internal/bench/result"
-	"github.com/bivane/fabric/internal/bench/workload"
 	"github.com/bivane/fabric/internal/checker"
 )
 
@@ -40,7 +38,7 @@ func newRecorder(job *Job) *recorder {
 	r := &recorder{measurements: result.Measurements{
 		Groups:   make([]result.Group, len(job.Scenario.Documents)),
 		Faults:   make([]result.Fault, len(job.Injections)),
-		Timeline: make([]result.Second, int(math.Ceil(job.Scenario.Duration.Seconds()))),
+		Timeline: result.NewTimeline(job.Scenario.Duration.Duration),
 	}}
 	for index := range r.shards {
 		r.shards[index].groups = make([]result.Group, len(job.Scenario.Documents))
@@ -55,16 +53,8 @@ func (r *recorder) recordDelivery(groupIndex int, latency, path time.Duration) {
 	defer r.shardPool.Put(shard)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	shard.groups[groupIndex].Delivery.Record(toMilliseconds(latency))
-	shard.groups[groupIndex].DeliveryExcess.Record(toMilliseconds(latency - path))
-}
-
-// toMilliseconds converts a latency, of which workload.Never is infinite.
-func toMilliseconds(latency time.Duration) float64 {
-	if latency == workload.Never {
-		return math.Inf(1)
-	}
-	return float64(latency) / float64(time.Millisecond)
+	shard.groups[groupIndex].Delivery.Record(result.ToMilliseconds(latency))
+	shard.groups[groupIndex].DeliveryExcess.Record(result.ToMilliseconds(latency - path))
 }
 
 func (r *recorder) updateMeasurements(change func(*result.Measurements)) {
@@ -113,12 +103,9 @@ func (r *recorder) addConnections(count int) {
 func (r *recorder) recordViolation(violation checker.Violation, now time.Duration) {
 	r.updateMeasurements(func(m *result.Measurements) {
 		r.progress.Violations++
-		result.AddCount(&m.ViolationCounts, violation.Kind, 1)
+		m.RecordViolation(violation, now)
 		if m.ViolationCounts[violation.Kind] == 1 {
 			log.Printf("violation at %.3f s: %v", now.Seconds(), violation)
-		}
-		if m.ViolationCounts[violation.Kind] <= result.MaxSampleCount {
-			m.Violations = append(m.Violations, result.Violation{Violation: violation, AtSeconds: now.Seconds()})
 		}
 	})
 }
@@ -129,40 +116,30 @@ func (r *recorder) recordOffer(group int, scheduled, now time.Duration) {
 		r.progress.OfferedEdits++
 		if scheduled >= 0 {
 			m.Groups[group].Offered++
-			m.GeneratorLag.Record(toMilliseconds(now - scheduled))
+			m.GeneratorLag.Record(result.ToMilliseconds(now - scheduled))
 		}
 	})
 }
 
 // recordAck measures an acknowledged edit. path is the least latency through its actual owner.
 func (r *recorder) recordAck(groupIndex int, edit *pendingEdit, ack *client.Ack, path, now time.Duration) {
-	const interactiveLatency = 50 * time.Millisecond
 	r.updateMeasurements(func(m *result.Measurements) {
 		r.progress.AcknowledgedEdits++
 		if edit.scheduled < 0 {
 			return
 		}
-		group, latency := &m.Groups[groupIndex], now-edit.start
-		group.Acknowledged++
-		if latency < interactiveLatency {
-			group.Under50ms++
-		}
-		recordLatency(group, edit, toMilliseconds(latency), path)
+		latency := now - edit.start
+		recordEdit(&m.Groups[groupIndex], edit, latency, path)
 		recordRoute(m, ack.Route, false)
-		if second := int(now / time.Second); second < len(m.Timeline) {
-			m.Timeline[second].Ack.RecordCoarse(toMilliseconds(latency))
-		}
+		m.RecordTimelineAck(latency, now)
 	})
 }
 
-func recordLatency(group *result.Group, edit *pendingEdit, latencyMs float64, path time.Duration) {
+func recordEdit(group *result.Group, edit *pendingEdit, latency, path time.Duration) {
 	if edit.wasResent {
 		group.Retried++
 	}
-	group.Ack.Record(latencyMs)
-	group.Floor.Record(toMilliseconds(edit.floor))
-	group.Excess.Record(latencyMs - toMilliseconds(edit.floor))
-	group.Overhead.Record(latencyMs - toMilliseconds(path))
+	group.RecordEdit(latency, edit.floor, path)
 }
 
 // recordRoute measures a request's hops. Requests in an open session rarely need a lookup, and would

@@ -183,7 +183,7 @@ func (d *document) startRead(scheduled time.Duration) time.Duration {
 			d.reportFailure(name, err)
 		}
 		if scheduled >= 0 {
-			d.updateGroup(func(group *result.Group) { group.Read.Record(toMilliseconds(latency)) })
+			d.updateGroup(func(group *result.Group) { group.Read.Record(result.ToMilliseconds(latency)) })
 		}
 	})
 	return workload.DrawNextArrival(d.random, scheduled, d.plan.ReadsPerSecond)

@@ -87,15 +87,20 @@ func (d *document) startPhase(next *workload.Phase) {
 	if next.Mode == scenario.Handoff {
 		d.members = nil
 	}
+	typings := d.plan.ListTypings(next, d.run.plan.Scenario.Warmup.Duration)
 	for index, plan := range next.Members {
 		if index == len(d.members) {
 			d.members = append(d.members, d.newMember())
 		}
 		m := d.members[index]
 		m.plan = plan
-		d.run.scheduleAt(next.Arrival, m.openSession)
+		d.run.scheduleAt(max(next.Arrival, plan.OpenTime), func() {
+			if d.phase.Phase == next { // The users may have moved on while they were offline.
+				m.openSession()
+			}
+		})
 		if plan.IsEditor {
-			m.startTyping()
+			m.startTyping(typings[plan.TurnIndex])
 		}
 	}
 }
@@ -110,7 +115,7 @@ func (d *document) finishPhase() {
 	case d.isDistant(d.owner):
 		d.group.Follow.Record(math.Inf(1))
 	default:
-		d.group.Follow.Record(toMilliseconds(max(0, p.lastDistantAck-p.firstEdit)))
+		d.group.Follow.Record(result.ToMilliseconds(max(0, p.lastDistantAck-p.firstEdit)))
 	}
 }
 
@@ -120,5 +125,3 @@ func (d *document) finishWorkload() {
 		d.history.RecordUnavailable(fmt.Errorf("%d edits were never acknowledged", d.pendingCount))
 	}
 }
-
-func toMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bivane/fabric/internal/bench/result"
 	"github.com/bivane/fabric/internal/bench/workload"
 	"github.com/bivane/fabric/internal/checker"
 	"github.com/bivane/fabric/internal/service"
@@ -11,10 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
-const (
-	retryDelay         = 100 * time.Millisecond
-	interactiveLatency = 50 * time.Millisecond
-)
+const retryDelay = 100 * time.Millisecond
 
 // member is one client. It calls its node directly; its own RTT is added to each latency.
 type member struct {
@@ -65,12 +63,8 @@ func (m *member) closeSession() {
 	}
 }
 
-func (m *member) startTyping() {
+func (m *member) startTyping(typing workload.Typing) {
 	d, typedPhase := m.document, m.document.phase
-	typing := workload.Typing{
-		Rate: d.plan.GetTypingRate(d.phase.Phase), MaxRate: d.plan.Group.MaxEditorRate, Turn: d.plan.Group.Turn.Duration,
-		Origin: -d.run.plan.Scenario.Warmup.Duration, TurnIndex: m.plan.TurnIndex, TurnCount: d.phase.TurnCount,
-	}
 	var typeEdit func()
 	typeEdit = func() {
 		if d.phase == typedPhase {
@@ -132,7 +126,7 @@ func (m *member) offerEdit() {
 		d.group.Offered++
 	}
 	m.submitEdit(m.newAppend(workload.DrawByteCount(d.random, d.plan.Group.EditBytes)), func(response *wire.Response) {
-		owner := r.siteIndexes[response.Acks[0].Owner]
+		owner := r.plan.SiteIndexes[response.Acks[0].Owner]
 		if d.phase == editPhase && d.isDistant(owner) {
 			editPhase.lastDistantAck = r.getTime() + userRTT
 		}
@@ -144,28 +138,18 @@ func (m *member) offerEdit() {
 }
 
 func (d *document) recordLatency(start, userRTT, bestPath, actualPath time.Duration) {
-	elapsed, group := d.run.getTime()-start, d.group
-	latencyMs := toMilliseconds(userRTT + elapsed)
-	group.Acknowledged++
-	group.Ack.Record(latencyMs)
-	group.Floor.Record(toMilliseconds(userRTT + bestPath))
-	group.Excess.Record(toMilliseconds(elapsed - bestPath))
-	group.Overhead.Record(toMilliseconds(elapsed - actualPath))
-	if userRTT+elapsed < interactiveLatency {
-		group.Under50ms++
-	}
+	now := d.run.getTime()
+	latency := userRTT + now - start
+	d.group.RecordEdit(latency, userRTT+bestPath, userRTT+actualPath)
 	if start <= d.movedAt {
-		group.HandoverAck.Record(latencyMs)
-		group.HandoverExcess.Record(toMilliseconds(elapsed - d.handoverPath))
+		d.group.RecordHandoverEdit(latency, userRTT+d.handoverPath)
 	}
-	if second := d.run.findSecond(); second != nil {
-		second.Ack.RecordCoarse(latencyMs)
-	}
+	d.run.measurements.RecordTimelineAck(latency, now)
 }
 
 func (m *member) HandleOpened(uint64, uint64, string, service.RouteStatistics) {
 	if d := m.document; m.openedAt >= 0 {
-		d.group.Open.Record(toMilliseconds(d.run.getTime() - m.openedAt + m.getUserRTT()))
+		d.group.Open.Record(result.ToMilliseconds(d.run.getTime() - m.openedAt + m.getUserRTT()))
 	}
 }
 

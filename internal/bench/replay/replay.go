@@ -2,7 +2,7 @@
 // does over hours, or on hundreds of sites, without the noise of a shared machine.
 //
 // It models distance, syncs and handshakes, but not CPU time, and it limits bandwidth for each
-// connection and not for each node. It has no faults and no reads.
+// connection and not for each node. It has no faults, no reads and no initial_edits.
 package replay
 
 import (
@@ -36,7 +36,6 @@ type run struct {
 	*world.World
 	plan         *workload.Plan
 	siteNodes    [][]*world.Node
-	siteIndexes  map[string]int
 	documents    map[string]*document
 	checker      *checker.Checker
 	measurements result.Measurements
@@ -80,16 +79,13 @@ func Run(ctx context.Context, s *scenario.Scenario, policy placement.Config) (*r
 
 func newRun(plan *workload.Plan, policy placement.Config) *run {
 	s := plan.Scenario
-	r := &run{plan: plan, siteIndexes: map[string]int{}, documents: map[string]*document{}, origin: workload.Never}
+	r := &run{plan: plan, documents: map[string]*document{}, origin: workload.Never}
 	r.measurements.Groups = make([]result.Group, len(s.Documents))
 	if s.Duration.Duration <= maxTimelineDuration {
-		r.measurements.Timeline = make([]result.Second, s.Duration.Duration/time.Second)
+		r.measurements.Timeline = result.NewTimeline(s.Duration.Duration)
 	}
-	r.checker = &checker.Checker{FailureDomains: map[string]string{}, Report: func(violation checker.Violation) {
-		r.measurements.Merge(&result.Measurements{
-			ViolationCounts: map[checker.Kind]int{violation.Kind: 1},
-			Violations:      []result.Violation{{Violation: violation, AtSeconds: r.getTime().Seconds()}},
-		})
+	r.checker = &checker.Checker{FailureDomains: plan.FailureDomains, Report: func(violation checker.Violation) {
+		r.measurements.RecordViolation(violation, r.getTime())
 	}}
 	var nodeSites []int
 	r.World = world.New(world.Config{
@@ -103,7 +99,6 @@ func newRun(plan *workload.Plan, policy placement.Config) *run {
 	config.Overlay.Seeds = []string{plan.Sites[0].FormatNodeName(0)}
 	r.siteNodes = make([][]*world.Node, len(plan.Sites))
 	for index, site := range plan.Sites {
-		r.siteIndexes[site.Name], r.checker.FailureDomains[site.Name] = index, site.FailureDomain
 		for number := range plan.NodeCounts[index] {
 			nodeSites = append(nodeSites, index)
 			node := &wire.Node{Name: site.FormatNodeName(number), Site: site.Name, FailureDomain: site.FailureDomain}
@@ -172,24 +167,13 @@ func (r *run) observeOwnership(key string, record *wire.Record, cause, previousS
 	if d == nil {
 		return
 	}
-	d.owner = r.siteIndexes[site]
+	d.owner = r.plan.SiteIndexes[site]
 	if cause != fabric.CauseMove || r.getTime() < 0 {
 		return
 	}
 	d.movedAt = r.getTime()
-	d.handoverPath = r.plan.Floor.GetHandoverPath(r.siteIndexes[previousSite], d.owner)
-	result.AddCount(&d.group.MoveCounts, d.plan.ID, 1)
-	r.measurements.AddMoves(previousSite, site, 1)
-	if second := r.findSecond(); second != nil {
-		second.Moves++
-	}
-}
-
-func (r *run) findSecond() *result.Second {
-	if index := int(r.getTime() / time.Second); index < len(r.measurements.Timeline) {
-		return &r.measurements.Timeline[index]
-	}
-	return nil
+	d.handoverPath = r.plan.Floor.GetHandoverPath(r.plan.SiteIndexes[previousSite], d.owner)
+	r.measurements.RecordMove(d.plan.GroupIndex, d.plan.ID, previousSite, site, r.getTime())
 }
 
 // measureTraffic leaves, after its second call, the bytes that were sent since the first.

@@ -4,6 +4,7 @@ package result
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/bench/histogram"
 	"github.com/bivane/fabric/internal/checker"
@@ -110,23 +111,47 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.FalseFailovers += other.FalseFailovers
 	for from, counts := range other.MoveCounts {
 		for to, count := range counts {
-			m.AddMoves(from, to, count)
+			m.addMoves(from, to, count)
 		}
 	}
 	m.Cost.merge(&other.Cost)
 	for kind, count := range other.ViolationCounts {
-		AddCount(&m.ViolationCounts, kind, count)
+		addCount(&m.ViolationCounts, kind, count)
 	}
 	m.mergeSamples(other)
 }
 
-// AddMoves counts moves between two sites.
-func (m *Measurements) AddMoves(from, to string, count int) {
+// RecordViolation counts a violation, and keeps it as a sample if it is among the first of its kind.
+func (m *Measurements) RecordViolation(violation checker.Violation, at time.Duration) {
+	addCount(&m.ViolationCounts, violation.Kind, 1)
+	if m.ViolationCounts[violation.Kind] <= MaxSampleCount {
+		m.Violations = append(m.Violations, Violation{Violation: violation, AtSeconds: at.Seconds()})
+	}
+}
+
+// RecordMove counts a document's move between two sites, at a time after warmup.
+func (m *Measurements) RecordMove(groupIndex int, documentID, from, to string, at time.Duration) {
+	addCount(&m.Groups[groupIndex].MoveCounts, documentID, 1)
+	m.addMoves(from, to, 1)
+	if second := int(at / time.Second); second < len(m.Timeline) {
+		m.Timeline[second].Moves++
+	}
+}
+
+// RecordTimelineAck adds an ack that arrived at a time after warmup to the timeline.
+func (m *Measurements) RecordTimelineAck(latency, at time.Duration) {
+	if second := int(at / time.Second); second < len(m.Timeline) {
+		m.Timeline[second].Ack.RecordCoarse(ToMilliseconds(latency))
+	}
+}
+
+// addMoves counts moves between two sites.
+func (m *Measurements) addMoves(from, to string, count int) {
 	if m.MoveCounts == nil {
 		m.MoveCounts = map[string]map[string]int{}
 	}
 	counts := m.MoveCounts[from]
-	AddCount(&counts, to, count)
+	addCount(&counts, to, count)
 	m.MoveCounts[from] = counts
 }
 
@@ -164,7 +189,7 @@ func (g *Group) Merge(other *Group) {
 	g.HandoverAck.Merge(&other.HandoverAck)
 	g.HandoverExcess.Merge(&other.HandoverExcess)
 	for document, count := range other.MoveCounts {
-		AddCount(&g.MoveCounts, document, count)
+		addCount(&g.MoveCounts, document, count)
 	}
 }
 
@@ -201,8 +226,8 @@ func mergeElements[T any](target *[]T, source []T, merge func(target, source *T)
 	}
 }
 
-// AddCount adds count to the element key of a map, which it creates if it is nil.
-func AddCount[K comparable](counts *map[K]int, key K, count int) {
+// addCount adds count to the element key of a map, which it creates if it is nil.
+func addCount[K comparable](counts *map[K]int, key K, count int) {
 	if *counts == nil {
 		*counts = map[K]int{}
 	}

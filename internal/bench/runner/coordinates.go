@@ -11,7 +11,7 @@ import (
 
 // measureCoordinates records the relative error of the RTT that coordinates predict, from each site
 // of this host to every other site. A site is represented by its first node, if that answers.
-func (r *runner) measureCoordinates(ctx context.Context, errors *histogram.Histogram) {
+func (r *runner) measureCoordinates(ctx context.Context, relativeErrors *histogram.Histogram) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	coordinates := make([]*coordinate.Coordinate, len(r.plan.Sites))
@@ -32,7 +32,7 @@ func (r *runner) measureCoordinates(ctx context.Context, errors *histogram.Histo
 		}
 		for to, target := range coordinates {
 			if actual := r.plan.RTT(from, to); target != nil && actual > 0 {
-				errors.Record(math.Abs(float64(origin.EstimateRTT(*target))/float64(actual) - 1))
+				relativeErrors.Record(math.Abs(float64(origin.EstimateRTT(*target))/float64(actual) - 1))
 			}
 		}
 	}

@@ -30,12 +30,6 @@ const (
 	maxClusterConcurrency = 16384
 )
 
-// getGeneratorEnvironment trades memory for fewer collections, each of which stalls all of a generator's
-// clients, and keeps idle threads from spinning.
-func getGeneratorEnvironment(processorCount int) []string {
-	return []string{fmt.Sprint("GOMAXPROCS=", processorCount), fmt.Sprint("GOGC=", 100*min(max(4, processorCount), 16))}
-}
-
 // generatorSet is the generator processes of one host.
 type generatorSet struct {
 	documentCount int
@@ -68,10 +62,11 @@ func (r *runner) startGenerators() error {
 		job.ClientURLs[node.SiteIndex] = append(job.ClientURLs[node.SiteIndex], node.ClientURL)
 	}
 	job.Count, job.Processors, r.generators.documentCount = r.countGenerators()
-	job.Concurrency = 1 + min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, maxClusterConcurrency/max(1, len(r.Hosts)))/job.Count
+	hostConcurrency := min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, maxClusterConcurrency/r.countHosts())
+	job.Concurrency = 1 + hostConcurrency/job.Count
 	for job.Index = range job.Count {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
-		command.Env = append(getGeneratorEnvironment(job.Processors), os.Environ()...)
+		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", job.Processors))
 		command.Stderr = os.Stderr
 		if err := r.generators.startProcess(command, job); err != nil {
 			return fmt.Errorf("start a generator: %w", err)
@@ -117,8 +112,9 @@ func (s *generatorSet) startProcess(command *exec.Cmd, job generator.Job) error 
 	s.processes = append(s.processes, process)
 	s.exits.Go(func() {
 		stage := s.readUpdates(process, json.NewDecoder(output))
-		if err := command.Wait(); stage != generator.Finished {
-			s.cancelRun(fmt.Errorf("generator %d failed: %w", job.Index, err))
+		_ = command.Wait() // ProcessState has the outcome, which is a success after SIGTERM.
+		if stage != generator.Finished {
+			s.cancelRun(fmt.Errorf("generator %d ended before the run did: %s", job.Index, command.ProcessState))
 		}
 	})
 	return process.encoder.Encode(job)

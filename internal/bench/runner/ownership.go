@@ -14,6 +14,8 @@ import (
 	"github.com/bivane/fabric/internal/node/admin"
 )
 
+const maxPrintedFailovers = 5
+
 // countOwnerChanges counts the moves and the false failovers that ended on this host's nodes.
 // Clients alone would miss those that happen between two edits.
 func (r *runner) countOwnerChanges(measured *result.Measurements) {
@@ -31,9 +33,7 @@ func (r *runner) countOwnerChanges(measured *result.Measurements) {
 			case event.Cause == fabric.CauseFailover:
 				r.countFalseFailover(measured, event, at)
 			case event.Cause == fabric.CauseMove && event.Site != event.PreviousSite:
-				result.AddCount(&measured.Groups[group].MoveCounts, event.DocumentID, 1)
-				measured.AddMoves(event.PreviousSite, event.Site, 1)
-				measured.Timeline[at/time.Second].Moves++
+				measured.RecordMove(group, event.DocumentID, event.PreviousSite, event.Site, at)
 			}
 		}
 	}
@@ -63,8 +63,6 @@ func (r *runner) countFalseFailover(measured *result.Measurements, event admin.O
 		}
 	}
 }
-
-const maxPrintedFailovers = 5
 
 func losesDisk(injection faults.Injection) bool {
 	return slices.Contains([]scenario.FaultKind{scenario.Destroy, scenario.Wipe, scenario.Rollback}, injection.Kind)

@@ -57,6 +57,8 @@ type Options struct {
 	Progress io.Writer
 }
 
+func (o *Options) countHosts() int { return max(1, len(o.Hosts)) }
+
 // runner is the state of one run.
 type runner struct {
 	Options
@@ -109,7 +111,7 @@ func newRunner(s *scenario.Scenario, options Options) (*runner, error) {
 	if err != nil {
 		return nil, err
 	}
-	hostCount := max(1, len(options.Hosts))
+	hostCount := options.countHosts()
 	if hostCount > len(plan.Sites) {
 		return nil, fmt.Errorf("--hosts names %d hosts, but the scenario has only %d sites", hostCount, len(plan.Sites))
 	}
@@ -146,17 +148,22 @@ func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
 	r.origin = start.Add(r.plan.Scenario.Warmup.Duration)
 	r.generators.sendToAll(generator.Command{Origin: r.origin})
 
-	var cost result.Cost
+	s := r.plan.Scenario
+	nodeMeasurements := &result.Measurements{
+		Nodes: len(r.nodes), Groups: make([]result.Group, len(s.Documents)), Faults: make([]result.Fault, len(r.injections)),
+		Timeline: result.NewTimeline(s.Duration.Duration),
+	}
 	var group sync.WaitGroup
 	group.Go(func() { r.injectFaults(ctx) })
-	group.Go(func() { cost = r.measureCost(ctx) })
+	group.Go(func() { nodeMeasurements.Cost = r.measureCost(ctx) })
 	err = r.waitForStage(ctx, generator.Drained)
 	group.Wait()
 	if err != nil {
 		return nil, err
 	}
+	r.countOwnerChanges(nodeMeasurements)
 	// Verifying a large run takes minutes, and an interruption must not discard what it has measured.
-	if err := r.buildResult(cost, "the final verification did not finish").Write(r.OutputDirectory); err != nil {
+	if err := r.buildResult(nodeMeasurements, "the final verification did not finish").Write(r.OutputDirectory); err != nil {
 		return nil, err
 	}
 	r.generators.sendToAll(generator.Command{Verify: true})
@@ -164,23 +171,23 @@ func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
 		return nil, err
 	}
 	r.waitForOtherHosts(ctx)
-	return r.buildResult(cost), context.Cause(ctx)
+	return r.buildResult(nodeMeasurements), context.Cause(ctx)
 }
 
-func (r *runner) buildResult(cost result.Cost, otherFailures ...string) *result.Result {
-	measured := &result.Measurements{Nodes: len(r.nodes)}
-	measured.Merge(&result.Measurements{Cost: cost})
+// buildResult combines the measurements of the nodes with the latest ones of the generators.
+func (r *runner) buildResult(nodeMeasurements *result.Measurements, otherFailures ...string) *result.Result {
+	measured := &result.Measurements{}
+	measured.Merge(nodeMeasurements)
 	r.generators.mergeMeasurements(measured)
-	r.countOwnerChanges(measured)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	measured.Failures = slices.Concat(r.failures, otherFailures)
 	return &result.Result{
 		Setup: result.Setup{
 			Scenario: *r.plan.Scenario, Disk: r.Disk, Placement: r.Placement, Sites: r.plan.Sites,
-			HostCount: max(1, len(r.Hosts)), HostLayout: r.HostLayout, Injections: r.injections,
+			HostCount: r.countHosts(), HostLayout: r.HostLayout, Injections: r.injections,
 		},
-		Origin: r.origin, HostIndexes: []int{r.HostIndex}, HostRTTsMs: []float64{r.hostRTT.Seconds() * 1000}, Measurements: *measured,
+		Origin: r.origin, HostIndexes: []int{r.HostIndex}, HostRTTsMs: []float64{result.ToMilliseconds(r.hostRTT)}, Measurements: *measured,
 	}
 }
 

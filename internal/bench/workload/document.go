@@ -28,7 +28,7 @@ type Document struct {
 	InitialBytes   int
 	// CreationSite is where the document is preloaded, unless it is created by its first edit.
 	CreationSite int
-	// OpenTime is when the sessions open.
+	// OpenTime is when the editors and the first viewer open their sessions.
 	OpenTime time.Duration
 	// Phases holds the initial users and then the users after each move.
 	Phases []Phase
@@ -54,6 +54,17 @@ type Member struct {
 	IsEditor bool
 	// TurnIndex is the position of the member's centre in the rotation of turns.
 	TurnIndex int
+	// OpenTime is the earliest time at which the member has a session.
+	OpenTime time.Duration
+}
+
+func (p *Phase) countEditors() (count int) {
+	for _, member := range p.Members {
+		if member.IsEditor {
+			count++
+		}
+	}
+	return count
 }
 
 // ListEditorSites returns the site of each editor.
@@ -76,12 +87,9 @@ func (p *Plan) buildDocument(group *groupPlan, index, centre int, random *rand.R
 		ReadsPerSecond: group.ReadsPerSecond * group.shares[index],
 		InitialBytes:   DrawByteCount(random, group.InitialBytes),
 		CreationSite:   centre,
-		OpenTime:       BeforeWarmup,
 		Phases:         []Phase{p.drawFirstPhase(group, index, centre, random)},
 	}
-	if group.OpenAt.Duration != 0 || group.OpenOver.Duration != 0 {
-		document.OpenTime = group.OpenAt.Duration + spreadEvenly(group.OpenOver.Duration, group.openRanks[index], group.Count)
-	}
+	document.scheduleOpens(group.openRanks[index])
 	moves := slices.SortedStableFunc(slices.Values(group.moves[index]), func(a, b scheduledMove) int {
 		return cmp.Compare(a.start, b.start)
 	})
@@ -94,6 +102,23 @@ func (p *Plan) buildDocument(group *groupPlan, index, centre int, random *rand.R
 		document.CreationSite = members[0].Site
 	}
 	return document
+}
+
+// scheduleOpens gives the document the part of its group's open window that has the given rank. The
+// viewers open evenly in that part. The editors open at its start, so that they can race to create it.
+func (d *Document) scheduleOpens(rank int) {
+	group, members := d.Group, d.Phases[0].Members
+	d.OpenTime = BeforeWarmup
+	if group.OpenAt.Duration != 0 || group.OpenOver.Duration != 0 {
+		d.OpenTime = group.OpenAt.Duration + spreadEvenly(group.OpenOver.Duration, rank, group.Count)
+	}
+	editorCount, part := d.Phases[0].countEditors(), group.OpenOver.Duration/time.Duration(group.Count)
+	for index := range members {
+		members[index].OpenTime = d.OpenTime
+		if index > editorCount {
+			members[index].OpenTime += spreadEvenly(part, index-editorCount, len(members)-editorCount)
+		}
+	}
 }
 
 func (p *Plan) drawFirstPhase(group *groupPlan, index, centre int, random *rand.Rand) Phase {
@@ -152,7 +177,7 @@ func (d *Document) addSiteRates(rates []float64, at, warmup time.Duration) {
 	if phase.TurnCount > 1 {
 		turnIndex = int((at+warmup)/d.Group.Turn.Duration) % phase.TurnCount
 	}
-	rate := d.GetTypingRate(phase)
+	rate := d.getTypingRate(phase)
 	for _, member := range phase.Members {
 		if member.IsEditor && member.TurnIndex == turnIndex {
 			rates[member.Site] += rate
@@ -160,13 +185,19 @@ func (d *Document) addSiteRates(rates []float64, at, warmup time.Duration) {
 	}
 }
 
-// GetTypingRate returns the mean edit rate of one editor of phase, during the editor's turns.
-func (d *Document) GetTypingRate(phase *Phase) float64 {
-	editorCount := 0
-	for _, member := range phase.Members {
-		if member.IsEditor {
-			editorCount++
-		}
+// getTypingRate returns the mean edit rate of one editor of phase, during the editor's turns.
+func (d *Document) getTypingRate(phase *Phase) float64 {
+	return min(d.Group.MaxEditorRate, d.EditsPerSecond*float64(phase.TurnCount)/float64(max(phase.countEditors(), 1)))
+}
+
+// ListTypings returns the arrival process of the editors of phase, by their Member.TurnIndex.
+func (d *Document) ListTypings(phase *Phase, warmup time.Duration) []Typing {
+	typing := Typing{
+		Rate: d.getTypingRate(phase), MaxRate: d.Group.MaxEditorRate, Turn: d.Group.Turn.Duration, Origin: -warmup, TurnCount: phase.TurnCount,
 	}
-	return min(d.Group.MaxEditorRate, d.EditsPerSecond*float64(phase.TurnCount)/float64(max(editorCount, 1)))
+	var typings []Typing
+	for typing.TurnIndex = range phase.TurnCount {
+		typings = append(typings, typing)
+	}
+	return typings
 }

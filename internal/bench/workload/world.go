@@ -24,6 +24,9 @@ type World struct {
 	*geography.Map
 	Scenario *scenario.Scenario
 	Floor    *floor.Model
+	// SiteIndexes and FailureDomains have each site's name as their key.
+	SiteIndexes    map[string]int
+	FailureDomains map[string]string
 	// NodeCounts holds the number of nodes of each site.
 	NodeCounts []int
 	// Neighbours[s] lists every site by its distance from s, starting with s.
@@ -57,11 +60,16 @@ func NewWorld(s *scenario.Scenario) (*World, error) {
 	if count := sample.CountFailureDomains(); count < minimumFailureDomains {
 		return nil, fmt.Errorf("the topology has %d failure domains, expected at least %d", count, minimumFailureDomains)
 	}
-	world := &World{Map: sample, Scenario: s, Floor: floor.NewModel(sample), selections: map[scenario.Selector]*selection{}}
+	world := &World{
+		Map: sample, Scenario: s, Floor: floor.NewModel(sample),
+		SiteIndexes: map[string]int{}, FailureDomains: map[string]string{}, selections: map[scenario.Selector]*selection{},
+	}
 	random := world.NewRandom("nodes", 0)
-	for site := range sample.Sites {
+	for index, site := range sample.Sites {
+		world.SiteIndexes[site.Name] = index
+		world.FailureDomains[site.Name] = site.FailureDomain
 		world.NodeCounts = append(world.NodeCounts, drawUniform(random, topology.NodesPerSite))
-		world.addNeighbours(site)
+		world.addNeighbours(index)
 	}
 	for _, selector := range s.ListSelectors() {
 		sites, err := selector.Resolve(sample)
