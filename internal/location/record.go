@@ -48,6 +48,17 @@ func Owner(record *wire.Record) *wire.Node {
 	return FindMember(record.GetConfiguration(), record.GetOwnerId()).GetNode()
 }
 
+// FindExpectedOwner returns the node that requests should go to. That is the record's owner, unless
+// a move has retired it: it has then stepped down and asked the move's target to campaign.
+func FindExpectedOwner(record *wire.Record) *wire.Node {
+	configuration := record.GetConfiguration()
+	owner := FindMember(configuration, record.GetOwnerId())
+	if owner.GetRole() == wire.Role_ROLE_RETIRED {
+		owner = FindMember(configuration, configuration.TargetOwnerId)
+	}
+	return owner.GetNode()
+}
+
 // FindMember returns the member with replicaID, or nil.
 func FindMember(configuration *wire.Configuration, replicaID uint64) *wire.Member {
 	for _, member := range configuration.GetMembers() {

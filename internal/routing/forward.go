@@ -93,7 +93,8 @@ func (a *arrival) mayForward(replica *replication.Replica, record *wire.Record) 
 	if record == nil || a.hasForwarded || a.forwardCount >= MaxForwardCount {
 		return false
 	}
-	if owner := a.router.links.GetPeer(location.Owner(record)); owner.IsSelf() || owner.IsSuspected() {
+	owner := a.router.links.GetPeer(location.Owner(record))
+	if owner.IsSelf() || owner.IsSuspected() || location.FindExpectedOwner(record).Name == a.router.env.Self.Name {
 		return false
 	}
 	version, followed := location.VersionOf(record), a.getFollowedVersion()

@@ -82,13 +82,13 @@ func (t *route) followToken(site *overlay.Site) {
 	}
 }
 
-// chooseTarget returns the owner, and after repeated failures each reachable voter in rank order.
+// chooseTarget returns the expected owner, and after repeated failures each reachable voter in rank order.
 func (t *route) chooseTarget() *link.Peer {
 	if t.record == nil || t.record.Configuration.Deleted {
 		return nil
 	}
 	links := t.router.links
-	if owner := links.GetPeer(location.Owner(t.record)); t.failureCount <= 1 && !owner.IsSuspected() && t.avoided == nil {
+	if owner := links.GetPeer(location.FindExpectedOwner(t.record)); t.failureCount <= 1 && !owner.IsSuspected() && t.avoided == nil {
 		return owner
 	}
 	reachable := slices.DeleteFunc(location.RankMembers(t.record), func(member *wire.Member) bool {

@@ -115,7 +115,7 @@ func (t *route) reportOwner() {
 	if t.record == nil || t.record.Configuration.Deleted {
 		return
 	}
-	node := location.Owner(t.record)
+	node := location.FindExpectedOwner(t.record)
 	if node.Site == t.suspectedSite {
 		t.reportSilence(t.router.links.GetPeer(node), suspicionSilence)
 	} else if node.Name != t.target.Node().Name {
