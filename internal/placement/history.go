@@ -70,7 +70,7 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 	next := &wire.PlacementHistory{
 		Reason: reason, SourceSite: p.env.Self.Site, TargetSite: target.Name(),
 		UnixSeconds: wallTime.Unix(), ReversalCount: float32(countReversals(previous, wallTime)),
-		EntryDigest: computeEntryDigest(t.weighEntries()),
+		EntryDigest: computeEntryDigest(t.weighEntries()), Entries: t.describeEntries(target, reason),
 	}
 	// Closed sessions and commands are facts. The other reasons are predictions, which can be wrong.
 	isPrediction := reason == wire.MoveReason_MOVE_REASON_SAVING || reason == wire.MoveReason_MOVE_REASON_EDITORS_LEFT && !t.hasSessions()
@@ -79,21 +79,28 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 		next.ReversalCount = min(next.ReversalCount+1, maxReversalCount)
 		p.reversalCount++
 	}
+	return disk.Encode(next)
+}
+
+// describeEntries returns what the next owner must know of the entry sites. After an operator's move
+// that is every editor, because one that it took for new would end the operatorHold.
+func (t *tracker) describeEntries(target *overlay.Site, reason wire.MoveReason) (entries []*wire.EntryHistory) {
+	isComplete := reason == wire.MoveReason_MOVE_REASON_OPERATOR
 	for _, e := range t.entries {
 		switch {
-		case len(next.Entries) == maxEntryHistoryCount:
-		case e.editorCount > 0 && e.site != target.Name():
-			next.Entries = append(next.Entries, &wire.EntryHistory{
+		case len(entries) == maxEntryHistoryCount && !isComplete:
+		case e.editorCount > 0 && (e.site != target.Name() || isComplete):
+			entries = append(entries, &wire.EntryHistory{
 				Site: e.site, EditorCount: uint32(e.editorCount), Activity: float32(t.sumActivity(e, maxActivity)),
 			})
 		case e.editorCount == 0 && e.requestCount >= minRequestCount:
-			next.Entries = append(next.Entries, &wire.EntryHistory{
-				Site: e.site, SilenceMilliseconds: uint32((p.env.Clock.Now() - e.requestedAt).Milliseconds()),
-				GapMilliseconds: uint32(e.requestGap.Milliseconds()),
+			silence := t.placer.env.Clock.Now() - e.requestedAt
+			entries = append(entries, &wire.EntryHistory{
+				Site: e.site, SilenceMilliseconds: uint32(silence.Milliseconds()), GapMilliseconds: uint32(e.requestGap.Milliseconds()),
 			})
 		}
 	}
-	return disk.Encode(next)
+	return entries
 }
 
 func computeEntryDigest(entries []weightedSite) (digest uint32) {

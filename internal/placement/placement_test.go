@@ -254,6 +254,25 @@ func TestOperatorMoveHoldsForAMinute(t *testing.T) {
 	c.waitForOwner(west, 10*time.Second)
 }
 
+func TestOnlyANewEditorEndsTheHoldOfAnOperatorMove(t *testing.T) {
+	for name, idleSites := range map[string][]int{"an editor at the target": {east}, "editors at many sites": {1, 2, 3, 4, 5, 6, 7}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, placement.Config{})
+			editor := c.openSession(west, true)
+			editor.typeFor(time.Second)
+			for _, site := range idleSites {
+				c.openSession(site, true)
+			}
+			c.RunFor(time.Second)
+			c.submitRequest(west, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(east)}}})
+			editor.typeFor(30 * time.Second)
+			require.Equal(t, east, c.owner)
+			c.openSession(west, true).typeFor(10 * time.Second)
+			require.NotEqual(t, east, c.owner)
+		})
+	}
+}
+
 func TestBaselinesIgnoreEditors(t *testing.T) {
 	for mode, expected := range map[placement.Mode]int{placement.ModeStatic: west, placement.ModeCentral: middle} {
 		t.Run(string(mode), func(t *testing.T) {
