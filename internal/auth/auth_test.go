@@ -123,6 +123,8 @@ func TestKeyRotation(t *testing.T) {
 	require.NoError(t, reloadKeys(readFile(t, old.PublicKeyFile)+readFile(t, next.PublicKeyFile)))
 	require.ErrorContains(t, reloadKeys(readFile(t, next.PrivateKeyFile)), "only public keys")
 	require.ErrorContains(t, reloadKeys(""), "no PEM block")
+	nextKey := readFile(t, next.PublicKeyFile)
+	require.ErrorContains(t, reloadKeys(nextKey+nextKey[:len(nextKey)/2]), "1 of 2 PEM blocks")
 	require.Empty(t, getRefusal(verifier, oldToken)+getRefusal(verifier, nextToken))
 	require.Empty(t, ended)
 

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -11,7 +10,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -58,25 +56,9 @@ func GenerateKeyPair(privateKeyFile, publicKeyFile string) error {
 	return pemfile.CreatePair(privateKeyFile, private, publicKeyFile, &pem.Block{Type: "PUBLIC KEY", Bytes: encoded})
 }
 
-// readPEMFile returns the blocks of a file, at least one.
-func readPEMFile(path string) (blocks []*pem.Block, err error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		blocks = append(blocks, block)
-	}
-	if len(blocks) == 0 {
-		return nil, fmt.Errorf("%s: no PEM block found", path)
-	}
-	return blocks, nil
-}
-
 // LoadPrivateKey reads a PKCS #8 PEM file.
 func LoadPrivateKey(path string) (crypto.Signer, error) {
-	blocks, err := readPEMFile(path)
+	blocks, err := pemfile.ReadBlocks(path)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +78,7 @@ func LoadPrivateKey(path string) (crypto.Signer, error) {
 
 func loadPublicKeys(paths []string) (keys []publicKey, err error) {
 	for _, path := range paths {
-		blocks, err := readPEMFile(path)
+		blocks, err := pemfile.ReadBlocks(path)
 		if err != nil {
 			return nil, err
 		}

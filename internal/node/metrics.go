@@ -58,7 +58,7 @@ func (n *node) newMetricsHandler() http.Handler {
 		Name: "bivane_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version.Get()},
 	}).Set(1)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "bivane_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.",
+		Name: "bivane_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate or its authority expires.",
 	}, func() float64 { return float64(n.secrets.credentials.ExpiresAt().Unix()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bivane_ready", Help: "1 while /readyz succeeds."}, func() float64 {
 		if n.checkReadiness() != nil {

@@ -1,14 +1,40 @@
-// Package pemfile writes the key files of nodes, certificate authorities and token issuers.
+// Package pemfile reads and writes the key files of nodes, certificate authorities and token issuers.
 package pemfile
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
 )
+
+// blockStart matches the first line of a block, unless it is commented out.
+var blockStart = regexp.MustCompile(`(?m)^[^#\n]*-----BEGIN`)
+
+// ReadBlocks returns the blocks of a file, at least one. It refuses a file with a malformed block,
+// which pem.Decode would skip.
+func ReadBlocks(path string) (blocks []*pem.Block, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block)
+	}
+	if startCount := len(blockStart.FindAll(content, -1)); startCount > len(blocks) {
+		return nil, fmt.Errorf("%s: %d of %d PEM blocks are truncated or malformed", path, startCount-len(blocks), startCount)
+	}
+	if len(blocks) == 0 {
+		return nil, fmt.Errorf("%s: no PEM block found", path)
+	}
+	return blocks, nil
+}
 
 // CreatePair writes key to privatePath as PKCS #8, and its certificate or public key to publicPath.
 // If either file exists, it changes nothing and returns an error that wraps fs.ErrExist.

@@ -4,10 +4,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/bivane/fabric/internal/pemfile"
 )
 
 // Identity is what a node certificate names.
@@ -31,8 +32,9 @@ type Credentials struct {
 }
 
 type loadedCredentials struct {
-	identity Identity
-	config   *tls.Config
+	identity  Identity
+	expiresAt time.Time
+	config    *tls.Config
 }
 
 // LoadCredentials reads PEM files. caFile may hold several authorities, for a rotation.
@@ -46,13 +48,9 @@ func LoadCredentials(caFile, certFile, keyFile string) (*Credentials, error) {
 
 // Reload reads the files again for new connections. After an error the old credentials stay in use.
 func (c *Credentials) Reload() error {
-	authorities, err := os.ReadFile(c.caFile)
+	roots, err := loadAuthorities(c.caFile)
 	if err != nil {
 		return fmt.Errorf("read the certificate authority: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorities) {
-		return fmt.Errorf("certificate authority file %s holds no PEM certificate", c.caFile)
 	}
 	certificate, err := tls.LoadX509KeyPair(c.certFile, c.keyFile)
 	if err != nil {
@@ -62,7 +60,7 @@ func (c *Credentials) Reload() error {
 	if err != nil {
 		return fmt.Errorf("parse certificate %s: %w", c.certFile, err)
 	}
-	identity, err := verifyChain(chain, roots)
+	identity, expiresAt, err := verifyChain(chain, roots)
 	if err != nil {
 		return fmt.Errorf("verify certificate %s against %s: %w", c.certFile, c.caFile, err)
 	}
@@ -70,8 +68,25 @@ func (c *Credentials) Reload() error {
 		return fmt.Errorf("certificate %s names node %q of site %q, but this is node %q of site %q",
 			c.certFile, identity.Node, identity.Site, c.Node(), c.Site())
 	}
-	c.current.Store(&loadedCredentials{identity, buildPeerConfig(certificate, roots)})
+	c.current.Store(&loadedCredentials{identity, expiresAt, buildPeerConfig(certificate, roots)})
 	return nil
+}
+
+// loadAuthorities refuses a malformed certificate, which x509.CertPool.AppendCertsFromPEM would skip.
+func loadAuthorities(path string) (*x509.CertPool, error) {
+	blocks, err := pemfile.ReadBlocks(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	for index, block := range blocks {
+		authority, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: PEM block %d, of type %q, is not a valid certificate: %w", path, index+1, block.Type, err)
+		}
+		roots.AddCert(authority)
+	}
+	return roots, nil
 }
 
 // Site returns the site that the certificate names.
@@ -80,8 +95,8 @@ func (c *Credentials) Site() string { return c.current.Load().identity.Site }
 // Node returns the node that the certificate names.
 func (c *Credentials) Node() string { return c.current.Load().identity.Node }
 
-// ExpiresAt returns the end of the node certificate's validity.
-func (c *Credentials) ExpiresAt() time.Time { return c.PeerConfig().Certificates[0].Leaf.NotAfter }
+// ExpiresAt returns when the node certificate or an authority above it expires, whichever is first.
+func (c *Credentials) ExpiresAt() time.Time { return c.current.Load().expiresAt }
 
 // PeerConfig returns the read-only TLS configuration for both ends of a connection between nodes.
 func (c *Credentials) PeerConfig() *tls.Config { return c.current.Load().config }
@@ -96,7 +111,7 @@ func buildPeerConfig(certificate tls.Certificate, roots *x509.CertPool) *tls.Con
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			_, err := verifyChain(state.PeerCertificates, roots)
+			_, _, err := verifyChain(state.PeerCertificates, roots)
 			return err
 		},
 		SessionTicketsDisabled: true,
@@ -105,15 +120,25 @@ func buildPeerConfig(certificate tls.Certificate, roots *x509.CertPool) *tls.Con
 	}
 }
 
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) (Identity, error) {
+// verifyChain checks chain, which is not empty, against roots. expiresAt is when its longest-lived
+// path to a root becomes invalid.
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) (identity Identity, expiresAt time.Time, err error) {
 	options := x509.VerifyOptions{
 		Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return Identity{}, &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
+	paths, err := chain[0].Verify(options)
+	if err != nil {
+		return Identity{}, time.Time{}, &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
 	}
-	return ReadIdentity(chain[0])
+	for _, path := range paths {
+		earliest := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if earliest.NotAfter.After(expiresAt) {
+			expiresAt = earliest.NotAfter
+		}
+	}
+	identity, err = ReadIdentity(chain[0])
+	return identity, expiresAt, err
 }

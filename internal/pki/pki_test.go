@@ -1,13 +1,21 @@
 package pki_test
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/pemfile"
 	"github.com/bivane/fabric/internal/pki"
 )
 
@@ -66,4 +74,37 @@ func TestReloadAcceptsOnlyTheSameIdentity(t *testing.T) {
 	reissueCertificate("são paulo")
 	require.NoError(t, credentials.Reload())
 	require.NotSame(t, original, credentials.PeerConfig())
+}
+
+func TestEveryAuthorityInTheFileIsLoadedOrRefused(t *testing.T) {
+	directory := createCertificates(t)
+	caFile := filepath.Join(directory, "ca.crt")
+	content, err := os.ReadFile(caFile)
+	require.NoError(t, err)
+	authority := string(content)
+	loadAuthorities := func(content string) error {
+		require.NoError(t, os.WriteFile(caFile, []byte(content), 0o600))
+		_, err := loadCredentials(directory, directory)
+		return err
+	}
+	require.ErrorContains(t, loadAuthorities(authority+authority[:len(authority)/2]), "1 of 2 PEM blocks")
+	lines := strings.SplitAfter(authority, "\n")
+	require.ErrorContains(t, loadAuthorities(authority+strings.Join(slices.Delete(lines, 2, 3), "")), "block 2")
+	require.NoError(t, loadAuthorities("\ufeff"+authority))
+}
+
+func TestCredentialsExpireWithTheirAuthority(t *testing.T) {
+	directory := t.TempDir()
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	expected := time.Now().Add(time.Hour).Truncate(time.Second)
+	template := &x509.Certificate{NotAfter: expected, KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true}
+	authority, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
+	require.NoError(t, err)
+	prefix := filepath.Join(directory, "ca")
+	require.NoError(t, pemfile.CreatePair(prefix+".key", key, prefix+".crt", &pem.Block{Type: "CERTIFICATE", Bytes: authority}))
+	require.NoError(t, pki.IssueNodeCertificate(directory, directory, "site", "node", nil))
+	credentials, err := loadCredentials(directory, directory)
+	require.NoError(t, err)
+	require.Equal(t, expected.UTC(), credentials.ExpiresAt())
 }
