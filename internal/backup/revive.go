@@ -2,12 +2,14 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -50,6 +52,12 @@ func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) er
 		result, err := c.Call(ctx, &wire.MaintenanceCall{
 			Key: group.Key, Operation: &wire.MaintenanceCall_Inspection{Inspection: inspection},
 		})
+		if err != nil {
+			return err
+		}
+		if failure := result.Response.GetError(); failure != nil {
+			return fmt.Errorf("%s: %w", describeKey(group.Key), problem.FromWire(failure))
+		}
 		if !location.IsShardKey(group.Key) {
 			c.Progress.DocumentCount.Add(1)
 		}
@@ -58,7 +66,7 @@ func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) er
 			defer reportMutex.Unlock()
 			options.OnFinding(newFinding(group.Key, result.Diagnosis))
 		}
-		return err
+		return nil
 	}
 	inspectKeys := func(keys []string) error {
 		var inspections errgroup.Group

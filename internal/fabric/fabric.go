@@ -125,7 +125,8 @@ func New(env *host.Environment, config Config) *Fabric {
 		Engine: f.engine, Recovery: f.recovery, Router: f.router, Migrator: f.migrator, Placer: f.placer, ReplicaCount: config.ReplicaCount,
 	})
 	f.maintenance = &maintenance.Executor{
-		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine, Router: f.router,
+		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership,
+		Engine: f.engine, Router: f.router, Directory: f.directory,
 	}
 	f.operations = operations.NewManager(operations.Dependencies{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine,

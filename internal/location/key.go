@@ -3,6 +3,7 @@ package location
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -27,6 +28,12 @@ func ShardKey(index int) string { return shardPrefix + strconv.Itoa(index) }
 
 // IsShardKey reports whether key names a home shard.
 func IsShardKey(key string) bool { return key != "" && key[0] == shardPrefix[0] }
+
+// IsValidKey reports whether key is that of a document or of one of the ShardCount home shards.
+func IsValidKey(key string) bool {
+	documentID, isDocument := strings.CutPrefix(key, documentPrefix)
+	return isDocument && documentID != "" || key == HomeShardKey(key)
+}
 
 // HomeShardKey returns the key of the home shard that covers key. A shard covers its own key.
 func HomeShardKey(key string) string { return ShardKey(HomeShardIndex(key)) }

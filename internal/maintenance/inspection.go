@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/replication"
 	"github.com/bivane/fabric/internal/wire"
@@ -43,16 +42,17 @@ func newUndecided(format string, arguments ...any) *wire.Diagnosis {
 }
 
 func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(*wire.Diagnosis)) {
-	start := func(record *wire.Record, cause any) {
-		if record.GetConfiguration() == nil {
-			done(newUndecided("no location record was found: %v", cause))
+	start := func(record *wire.Record, lookupFailure string) {
+		if record == nil {
+			done(newUndecided("no location record was found: %s", lookupFailure))
 			return
 		}
-		(&inspection{Executor: e, key: key, shouldRevive: request.Revive, done: done, newest: record}).queryMembers()
+		started := &inspection{Executor: e, key: key, shouldRevive: request.Revive, done: done, newest: record}
+		started.queryMembers()
 	}
 	switch {
 	case request.Record != nil:
-		start(request.Record, "the given one is empty")
+		start(request.Record, "")
 	case location.IsShardKey(key):
 		lookup := wire.NewLookupMessage(key, true)
 		e.Overlay.Route(location.Position(key), lookup, callTimeout, func(reply *wire.Message, _ int, _ error) {
@@ -60,9 +60,8 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 			start(location.Newest(result.GetRecord(), result.GetShardRecord()), "the sites at the home shard's position have none")
 		})
 	default:
-		read := &wire.Request{Operation: &wire.Request_ShardRead{ShardRead: &wire.ShardRead{Key: key}}}
-		e.Router.Submit(location.HomeShardKey(key), read, func(response *wire.Response, _ *link.Peer) {
-			start(response.Registered, cmp.Or(response.Error.GetMessage(), "the document does not exist"))
+		e.Directory.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
+			start(registered, cmp.Or(failure.GetMessage(), "the document does not exist"))
 		})
 	}
 }

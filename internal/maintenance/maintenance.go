@@ -2,8 +2,12 @@
 package maintenance
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
@@ -24,25 +28,48 @@ type Executor struct {
 	Membership *membership.Membership
 	Engine     *replication.Engine
 	Router     *routing.Router
+	Directory  *directory.Directory
 }
 
 // Execute runs call, and calls done exactly once.
 func (e *Executor) Execute(call *wire.MaintenanceCall, done func(*wire.MaintenanceResult)) {
 	respond := func(response *wire.Response) { done(&wire.MaintenanceResult{Response: response}) }
-	switch request := call.GetRequest(); {
+	if err := validateCall(call); err != nil {
+		respond(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "%v", err))
+		return
+	}
+	switch {
 	case call.GetListSites():
 		e.listSites(done)
-	case call.Key != "" && call.GetInspection() != nil:
+	case call.GetInspection() != nil:
 		e.inspectGroup(call.Key, call.GetInspection(), func(diagnosis *wire.Diagnosis) {
 			done(&wire.MaintenanceResult{Diagnosis: diagnosis})
 		})
-	case call.Key == "" || !isAllowed(request):
-		respond(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the call is not a maintenance operation"))
 	case call.EntrySite == "":
-		e.Router.Submit(call.Key, request, func(response *wire.Response, _ *link.Peer) { respond(response) })
+		e.Router.Submit(call.Key, call.GetRequest(), func(response *wire.Response, _ *link.Peer) { respond(response) })
 	default:
 		e.submitAtSite(call, respond)
 	}
+}
+
+func validateCall(call *wire.MaintenanceCall) error {
+	switch inspection := call.GetInspection(); {
+	case call.GetListSites():
+		return nil
+	case !location.IsValidKey(call.Key):
+		return fmt.Errorf("key %.64q names no document and no home shard", call.Key)
+	case inspection == nil && !isAllowed(call.GetRequest()):
+		return errors.New("the call is not a maintenance operation")
+	case inspection.GetRecord() != nil && !hasMemberNodes(inspection.Record):
+		return errors.New("the inspection's record has no members, or a member without a node")
+	default:
+		return nil
+	}
+}
+
+func hasMemberNodes(record *wire.Record) bool {
+	members := record.Configuration.GetMembers()
+	return len(members) > 0 && !slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Node.GetName() == "" })
 }
 
 func isAllowed(request *wire.Request) bool {
