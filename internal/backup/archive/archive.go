@@ -2,7 +2,7 @@
 //
 // A file is the line "bivane backup 1", and then records. Each record is its length, an encoded
 // Record, and a CRC-32C of all records so far, so that a missing or moved record is detected too.
-// Numbers have 4 bytes, big-endian. The last record is a Summary.
+// The length has 8 bytes and the checksum 4, both big-endian. The last record is a Summary.
 package archive
 
 import (
@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 	"strings"
 )
 
@@ -49,11 +48,11 @@ func (w *Writer) Finish(summary *Summary) error {
 
 func (w *Writer) writeRecord(record *Record) error {
 	encoded, err := record.MarshalVT()
-	if err != nil || len(encoded) > math.MaxInt32 {
-		return errors.Join(err, fmt.Errorf("a record of %d bytes cannot be encoded", len(encoded)))
+	if err != nil {
+		return err
 	}
 	w.checksum = crc32.Update(w.checksum, crcTable, encoded)
-	_ = binary.Write(w.output, binary.BigEndian, uint32(len(encoded)))
+	_ = binary.Write(w.output, binary.BigEndian, uint64(len(encoded)))
 	_, _ = w.output.Write(encoded)
 	return binary.Write(w.output, binary.BigEndian, w.checksum)
 }
@@ -90,7 +89,8 @@ func Scan(file io.Reader, visit func(*Document) error) (*Summary, error) {
 }
 
 func readRecord(input io.Reader, checksum *uint32) (*Record, error) {
-	var size, expectedChecksum uint32
+	var size uint64
+	var expectedChecksum uint32
 	if err := binary.Read(input, binary.BigEndian, &size); err != nil {
 		return nil, err
 	}
