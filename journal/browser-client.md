@@ -42,6 +42,23 @@ and its echo at 500 KB/s, with a final read, took 3.1 s against 2.7 s in Go (one
 The timeout counts 100 ms timer intervals instead of reading the clock. A tab whose main thread was
 blocked thus reads the waiting Pong before it decides.
 
+## Differences from the Go library
+
+The conformance tests cover what both libraries must do. Reading the two side by side found what they had missed:
+
+| Case | The TypeScript library before | Now |
+|---|---|---|
+| The handshake took 2 s, as in a reconnect storm | Kept an RTT of 1 s, because a connection with prompt answers never pings. By its formula, silence took 1.3 s to detect | Pings at once and 1 to 2 s later. With simulated timers and a 10 ms RTT, detection takes 310 ms |
+| A request meets `go_away` | Waited for that node's `retry_after_ms`, 1 to 2 s, although it had another connection | Waits only for its own backoff |
+| The document becomes shorter during `readAll` | Repeated an empty read without end | Ends at the new last seq |
+| A token or site name above 64 KiB | Sent it, and a node discards that without an answer if the connection has no session | Refuses it |
+
+These differences remain:
+
+- An expired token is retried without limit, and five times in Go. A user can sign in again while the page keeps its edits.
+- A request does not retry `token_invalid`, since it has just called `getToken`.
+- A snapshot upload learns of a silent node only from the keepalive, after about 12 s. Pings would queue behind the upload.
+
 ## What the demo's latency includes
 
 The demo showed 25 to 35 ms where Node measured 11, on a machine with a load average of 140. The first
