@@ -17,9 +17,9 @@ const (
 	dormantReviewLimit = 1024
 )
 
-// CreateDocument prepares a new group for key and asks the home shard to register it. done receives
-// the record of whichever group is registered.
-func (d *Directory) CreateDocument(key string, done func(record *wire.Record, isCreated bool, failure *wire.Error)) {
+// CreateDocument prepares a new group for key and asks the home shard to register it. creator is the
+// request that needs the document. done receives the record of whichever group is registered.
+func (d *Directory) CreateDocument(key string, creator *wire.Request, done func(record *wire.Record, isCreated bool, failure *wire.Error)) {
 	fail := func(cause any) {
 		// The document may exist: a lookup is only a hint, and its replicas refuse a second group.
 		d.ReadHomeShard(key, func(registered *wire.Record, _ *wire.Error) {
@@ -36,6 +36,7 @@ func (d *Directory) CreateDocument(key string, done func(record *wire.Record, is
 			return
 		}
 		group := &wire.KeyedRecord{Key: key, Record: location.NewRecord(d.env.NewID(), members)}
+		group.Record.Configuration.CreatedByRestore = creator.GetRestore() != nil
 		// The next attempt chooses another node in place of one whose disk has stalled.
 		d.callMembers([]*wire.KeyedRecord{group}, (*link.Peer).CallDurable, newPrepare, func(err error) {
 			if err != nil {

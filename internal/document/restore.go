@@ -6,11 +6,13 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
-// checkRestored returns an error from the first accepted part of a restore until the last is applied.
+// checkRestored returns an error until the last part of a restore is applied: from the document's
+// creation by that restore, or else from its first accepted part.
 func (s *Split) checkRestored() *wire.Error {
 	applied := s.state.Restore
-	if applied == nil && (s.pipeline == nil || s.pipeline.state.Restore == nil) ||
-		applied != nil && applied.PartIndex+1 == applied.PartCount {
+	hasStarted := applied != nil || s.pipeline != nil && s.pipeline.state.Restore != nil || s.log.Configuration().CreatedByRestore
+	hasFinished := applied != nil && applied.PartIndex+1 == applied.PartCount
+	if !hasStarted || hasFinished {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,

@@ -26,6 +26,7 @@ const (
 // Log is the replicated log that a split runs on. *replication.Replica implements it.
 type Log interface {
 	Term() uint64
+	Configuration() *wire.Configuration
 	Values() replication.Values
 	Propose(command []byte) (index uint64)
 	ScheduleFlush()

@@ -37,3 +37,21 @@ func TestMalformedMaintenanceCallsAreRefused(t *testing.T) {
 		require.Equal(t, wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, result.Response.GetError().GetCode(), "call %v", call)
 	}
 }
+
+func TestDocumentThatARestoreCreatesServesNoClientBeforeItsFirstPart(t *testing.T) {
+	c := newCluster(t)
+	part := &wire.DocumentPart{Edits: []*wire.Edit{{Seq: 1, ClientId: "other", ClientSeq: 1, Data: []byte("a")}}}
+	restorePart := func(partIndex uint32) *wire.Error {
+		restore := &wire.Restore{RestoreId: 1, PartIndex: partIndex, PartCount: 1, Part: part}
+		return c.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: restore}}).Error
+	}
+	// A refused part leaves what an interruption after the creation does.
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, restorePart(1).GetCode())
+	require.Contains(t, c.submitRead(4, 0).Error.GetMessage(), "being restored")
+	c.moveDocument(4)
+	require.Contains(t, c.submitAppend(4, newAppend(1, "b")).Error.GetMessage(), "being restored")
+
+	require.Nil(t, restorePart(0))
+	c.appendEdits(4, 1, "b")
+	require.Equal(t, []string{"a", "b"}, c.readEdits(0, 0))
+}

@@ -122,8 +122,8 @@ func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) 
 }
 
 // CreateDocument implements routing.Handler.
-func (w wiring) CreateDocument(key string, done func(*wire.Record, bool, *wire.Error)) {
-	w.directory.CreateDocument(key, done)
+func (w wiring) CreateDocument(key string, creator *wire.Request, done func(*wire.Record, bool, *wire.Error)) {
+	w.directory.CreateDocument(key, creator, done)
 }
 
 // HandleEditorOpen implements routing.Handler.

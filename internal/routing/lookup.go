@@ -176,7 +176,7 @@ func (t *route) consultHomeShard() {
 		t.router.learnRecord(t.key, record)
 	}
 	if creatorIndex >= 0 && t.record == nil {
-		t.router.handler.CreateDocument(t.key, done)
+		t.router.handler.CreateDocument(t.key, requests[creatorIndex].request, done)
 	} else {
 		t.router.handler.ReadHomeShard(t.key, func(record *wire.Record, failure *wire.Error) { done(record, false, failure) })
 	}

@@ -40,7 +40,7 @@ type Handler interface {
 	// ReadHomeShard reads the record of a document from its home shard, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 	// CreateDocument creates the document unless it exists, and returns its record.
-	CreateDocument(key string, done func(record *wire.Record, isCreated bool, failure *wire.Error))
+	CreateDocument(key string, creator *wire.Request, done func(record *wire.Record, isCreated bool, failure *wire.Error))
 	// HandleRoute reports a newer record of a key that this node routes to.
 	HandleRoute(key string, record *wire.Record)
 }

@@ -249,9 +249,11 @@ type Configuration struct {
 	// Recent former owners, newest first. A new owner refreshes their forwarding pointers.
 	FormerOwners []*Node `protobuf:"bytes,8,rep,name=former_owners,json=formerOwners,proto3" json:"former_owners,omitempty"`
 	// Term of the entry that holds this configuration.
-	Term          uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Term uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	// A restore created the document, which serves no client until that has finished.
+	CreatedByRestore bool `protobuf:"varint,10,opt,name=created_by_restore,json=createdByRestore,proto3" json:"created_by_restore,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -345,6 +347,13 @@ func (x *Configuration) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Configuration) GetCreatedByRestore() bool {
+	if x != nil {
+		return x.CreatedByRestore
+	}
+	return false
 }
 
 // Record is a location record. Its version is (epoch, configuration.index). It is immutable.
@@ -639,7 +648,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xd8\x02\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\"\x86\x03\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -649,7 +658,9 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12+\n" +
 	"\x11placement_history\x18\a \x01(\fR\x10placementHistory\x129\n" +
 	"\rformer_owners\x18\b \x03(\v2\x14.bivane.wire.v1.NodeR\fformerOwners\x12\x12\n" +
-	"\x04term\x18\t \x01(\x04R\x04term\"~\n" +
+	"\x04term\x18\t \x01(\x04R\x04term\x12,\n" +
+	"\x12created_by_restore\x18\n" +
+	" \x01(\bR\x10createdByRestore\"~\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +
