@@ -121,7 +121,6 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 }
 
 func (s *Split) recordEpochStart(epoch uint64, ownerSite string) {
-	s.state.Epoch = epoch
 	s.log.Values().Set(makeEpochName(s.state.Seq+1), disk.Encode(&wire.EpochStart{Epoch: epoch, OwnerSite: ownerSite}))
 }
 

@@ -311,8 +311,6 @@ type DocumentState struct {
 	// Log index of the entry that holds the snapshot.
 	SnapshotIndex uint64 `protobuf:"varint,4,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	SnapshotBytes uint64 `protobuf:"varint,5,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
-	// Epoch of the last edit.
-	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Bytes of all edits up to snapshot_seq.
 	CompactedBytes   uint64 `protobuf:"varint,7,opt,name=compacted_bytes,json=compactedBytes,proto3" json:"compacted_bytes,omitempty"`
 	IsSnapshotOpaque bool   `protobuf:"varint,14,opt,name=is_snapshot_opaque,json=isSnapshotOpaque,proto3" json:"is_snapshot_opaque,omitempty"`
@@ -385,13 +383,6 @@ func (x *DocumentState) GetSnapshotIndex() uint64 {
 func (x *DocumentState) GetSnapshotBytes() uint64 {
 	if x != nil {
 		return x.SnapshotBytes
-	}
-	return 0
-}
-
-func (x *DocumentState) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
 	}
 	return 0
 }
@@ -618,19 +609,18 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\fpart_indexes\x18\r \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18\x0e \x01(\x04R\tpartBytes\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xff\x02\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xef\x02\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
 	"edit_bytes\x18\x02 \x01(\x04R\teditBytes\x12!\n" +
 	"\fsnapshot_seq\x18\x03 \x01(\x04R\vsnapshotSeq\x12%\n" +
 	"\x0esnapshot_index\x18\x04 \x01(\x04R\rsnapshotIndex\x12%\n" +
-	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytes\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
+	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytes\x12'\n" +
 	"\x0fcompacted_bytes\x18\a \x01(\x04R\x0ecompactedBytes\x12,\n" +
 	"\x12is_snapshot_opaque\x18\x0e \x01(\bR\x10isSnapshotOpaque\x12,\n" +
 	"\x12absent_client_mask\x18\b \x01(\x06R\x10absentClientMask\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"A\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestoreJ\x04\b\x06\x10\a\"A\n" +
 	"\n" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +

@@ -123,7 +123,6 @@ func (m *DocumentState) CloneVT() *DocumentState {
 	r.SnapshotSeq = m.SnapshotSeq
 	r.SnapshotIndex = m.SnapshotIndex
 	r.SnapshotBytes = m.SnapshotBytes
-	r.Epoch = m.Epoch
 	r.CompactedBytes = m.CompactedBytes
 	r.IsSnapshotOpaque = m.IsSnapshotOpaque
 	r.AbsentClientMask = m.AbsentClientMask
@@ -572,11 +571,6 @@ func (m *DocumentState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.SnapshotBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBytes))
 		i--
@@ -951,9 +945,6 @@ func (m *DocumentState) SizeVT() (n int) {
 	}
 	if m.SnapshotBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotBytes))
-	}
-	if m.Epoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	if m.CompactedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompactedBytes))
@@ -1891,25 +1882,6 @@ func (m *DocumentState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SnapshotBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			m.Epoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
