@@ -90,6 +90,9 @@ func Run(config Config, schedule Schedule) ([]*history.Event, error) {
 		newestAcks: map[string]history.Response{},
 	}
 	defer w.httpClient.CloseIdleConnections()
+	if refusal := w.callUntilDefinite(newOperation(history.Create, w.prefix+"first")).Error; refusal != nil {
+		return w.recorder.GetEvents(), fmt.Errorf("the cluster did not create a document: %s: %s", refusal.Code, refusal.Detail)
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	for _, node := range w.Nodes {
 		w.recorder.RecordEvent(history.Event{Kind: history.Member, Site: node.Site, FailureDomain: node.FailureDomain, ReplicaCount: w.ReplicaCount})
