@@ -119,3 +119,6 @@ Sweeps of 35,000 seeds during the work on speed found nothing. The full sweep at
 | 9006082 | A request joined the route of a deleted document from the callback of one that was being failed, and no timer ran. | The route starts another attempt. |
 
 The same 100,000 seeds pass with the fixes. Faults at this rate are too rare for CI's seeds, so a change to elections needs the full sweep.
+
+Each case also has a scripted test, which fails with only its own fix reverted. The first drafts of three of them passed
+without the fix, so a script proves nothing until that is tried.
