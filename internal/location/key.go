@@ -12,6 +12,10 @@ const (
 	shardBits = 10
 	// ShardCount is the number of home shards.
 	ShardCount = 1 << shardBits
+	// ShardVoterCount is the number of voters of a home shard.
+	ShardVoterCount = 5
+	// MinShardVoterCount replaces it in a cluster with fewer failure domains.
+	MinShardVoterCount = 3
 
 	documentPrefix = "d"
 	shardPrefix    = "s"

@@ -82,7 +82,7 @@ func isAllowed(request *wire.Request) bool {
 }
 
 func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
-	e.Overlay.ListSites(func(sites []*overlay.Site, _ []string) {
+	e.Overlay.CrawlSites(func(sites, _ []*overlay.Site) {
 		result := &wire.MaintenanceResult{}
 		for _, site := range sites {
 			if site.CanHost() {

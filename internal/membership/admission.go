@@ -23,12 +23,12 @@ func (m *Membership) checkFailureDomain(node *wire.Node) error {
 		return nil
 	}
 	for _, other := range site.Nodes() {
-		if other.Node.Name == node.Name && m.ClusterID() != 0 {
+		if other.Node.Name == node.Name {
+			if m.ClusterID() == 0 {
+				continue
+			}
 			return fmt.Errorf("node %q changed its failure_domain from %q to %q; restore the old value, or add the site under a new name",
 				node.Name, site.FailureDomain(), node.FailureDomain)
-		}
-		if other.Node.Name == node.Name {
-			continue
 		}
 		if peer := m.links.GetPeer(other.Node); !peer.IsSuspected() {
 			m.env.Clock.AfterFunc(0, peer.Probe)

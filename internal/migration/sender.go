@@ -32,8 +32,9 @@ type sender struct {
 	export                *replication.Export
 	remainingBytes        int
 	sentCount, ackedCount uint32
-	isQueued, isSent      bool
-	isStopped             bool
+	// isQueued is set while a chunk waits for admission, and isSent once the last chunk has left.
+	isQueued, isSent bool
+	isStopped        bool
 }
 
 // UpdateTransfers starts the transfers that the members of a led group need, and stops needless ones.
@@ -69,6 +70,7 @@ func (s *sender) queueChunk() {
 	s.isQueued = true
 	costBytes := min(s.remainingBytes, chunkBytes)
 	if s.remainingBytes <= 0 {
+		// The size was an estimate, and the state is larger.
 		costBytes = chunkBytes
 	}
 	s.migrator.egress.admitBytes(costBytes, s.priority, func(err error) {

@@ -44,12 +44,12 @@ func awaitsJointConfiguration(member *wire.Member) bool {
 func (m *Migrator) promoteLearners(replica *replication.Replica, own *move) {
 	isReady := true
 	for _, member := range replica.Configuration().Members {
-		status := replica.MemberStatus(member.ReplicaId)
 		if member.Role != wire.Role_ROLE_LEARNER {
 			continue
 		}
+		status := replica.MemberStatus(member.ReplicaId)
 		if status.IsLost || !status.Peer.IsAvailable() || isNodeOccupied(replica, member) || own.isObsolete() {
-			replica.ProposeConfiguration(removeLearners, nil)
+			replica.ProposeConfiguration(removeNonVoters, nil)
 			return
 		}
 		isReady = isReady && status.IsCurrent
@@ -88,7 +88,7 @@ func (m *Migrator) completeMove(replica *replication.Replica, own *move) {
 			return
 		}
 	}
-	replica.ProposeConfiguration(removeLearners, nil)
+	replica.ProposeConfiguration(removeNonVoters, nil)
 }
 
 // addLearners starts a move to voters. A node keeps the replica that it has unless that is lost.
@@ -143,8 +143,8 @@ func leaveJoint(next *wire.Configuration) {
 	}
 }
 
-// removeLearners ends a move: it abandons one before the joint configuration and finishes one after it.
-func removeLearners(next *wire.Configuration) {
+// removeNonVoters ends a move: it abandons one before the joint configuration and finishes one after it.
+func removeNonVoters(next *wire.Configuration) {
 	next.Members = slices.DeleteFunc(next.Members, func(member *wire.Member) bool { return !location.IsVoter(member) })
 	for _, member := range next.Members {
 		member.Leaving = false

@@ -35,11 +35,7 @@ func (m *Manager) notifyStatusWaiters(status *wire.ClusterStatus) {
 
 // CollectSiteStatus is CollectStatus for one site.
 func (m *Manager) CollectSiteStatus(name string, isFresh bool, done func(*wire.ClusterStatus, error)) {
-	if site := m.Overlay.PeekSite(name); site != nil {
-		m.collectSites([]*overlay.Site{site}, isFresh, func(status *wire.ClusterStatus) { done(status, nil) })
-		return
-	}
-	m.Overlay.ResolveSite(name, func(site *overlay.Site, err error) {
+	m.Overlay.PeekOrResolveSite(name, func(site *overlay.Site, err error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -23,19 +23,8 @@ type crawl struct {
 	done          func(reached, unreachable []*Site)
 }
 
-// ListSites crawls the whole ring. It returns the sites that answered, the local one included, and
-// the names of the sites that some node remembers but that did not answer, both by ring ID.
-func (o *Overlay) ListSites(done func(sites []*Site, unreachable []string)) {
-	o.CrawlSites(func(reached, unreachable []*Site) {
-		var names []string
-		for _, site := range unreachable {
-			names = append(names, site.name)
-		}
-		done(reached, names)
-	})
-}
-
-// CrawlSites is ListSites with the descriptors of the unreachable sites.
+// CrawlSites crawls the whole ring. It returns the sites that answered, the local one included, and
+// those that some node remembers but that did not answer, both sorted by ring ID.
 func (o *Overlay) CrawlSites(done func(reached, unreachable []*Site)) {
 	current := &crawl{overlay: o, seen: map[string]bool{o.local.name: true}, reached: []*Site{o.local}, done: done}
 	o.env.Clock.AfterFunc(0, current.visitSites)

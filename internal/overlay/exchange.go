@@ -45,11 +45,12 @@ func (o *Overlay) buildQuery(kind queryKind) *wire.SiteQuery {
 	if kind&queryLongLinks != 0 {
 		query.LongLinkIds = o.listIdealIDs()
 	}
-	if kind&queryStaleSites != 0 {
+	switch {
+	case kind&queryStaleSites != 0:
 		query.StaleDigests = listDigests(takeFirst(sortSites(o.listCachedSites(), getAnnouncementTime), 2*staleReportCount))
-	} else if kind == queryRing {
+	case kind == queryRing:
 		query.KnownDigests = listDigests(o.ring.listAround(o.local.ringID, true))
-	} else if kind != 0 {
+	case kind != 0:
 		query.KnownDigests = listDigests(o.ring)
 	}
 	return query
@@ -72,7 +73,7 @@ func (o *Overlay) exchangeWithSite(site *Site, kind queryKind) {
 	o.exchangeWithPeer(peer, &wire.OverlayMessage{Query: o.buildQuery(kind)}, func(reply *wire.OverlayMessage, err error) {
 		o.recordSuggestions(site, reply.GetSites())
 		site.isExchanging = false
-		if err != nil || site.filter == nil {
+		if err != nil || site.isUnmeasured() {
 			site.nextExchangeAt = o.env.Clock.Now() + exchangeRetryDelay
 		}
 		if err != nil || site.answered&kind != kind {
@@ -85,7 +86,7 @@ func (o *Overlay) exchangeWithSite(site *Site, kind queryKind) {
 }
 
 // recordSuggestions marks the sites that are near a near sender. Measuring them needs no coordinate,
-// so it joins a region whose sites have settled in two places.
+// so it joins a region whose coordinates have converged in two separate clusters.
 func (o *Overlay) recordSuggestions(sender *Site, reports []*wire.SiteReport) {
 	for _, report := range reports {
 		if site := o.sites[report.Name]; report.NearSender && site != nil && slices.Contains(o.table.shortlist, sender) {

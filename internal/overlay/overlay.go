@@ -70,7 +70,7 @@ type Overlay struct {
 	seeds     seedState
 	announcer announcer
 	saveTimer *host.Timer
-	// nextRefutationAt limits the rate at which two processes with one name outbid each other.
+	// nextRefutationAt limits the rate at which two processes with one name refute each other.
 	nextRefutationAt time.Duration
 	statistics       Statistics
 }

@@ -75,7 +75,7 @@ func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) {
 
 // observeSite feeds the site's coordinate and measured RTT to the estimator.
 func (o *Overlay) observeSite(site *Site) {
-	if site.filter != nil && site.announcedAt >= 0 {
+	if site.isMeasured() && site.announcedAt >= 0 {
 		rtt, _ := site.filter.RTT()
 		o.estimator.Observe(site.ringID, site.coordinate, rtt)
 		site.observedAt = o.env.Clock.Now()
@@ -107,15 +107,17 @@ func (o *Overlay) HandleHealthChange(peer *link.Peer) {
 // that takes over the peer's range, and all nodes once two are suspected. Probing all at once would
 // flood a site with handshakes whenever one of its nodes fails.
 func (o *Overlay) probeSite(site *Site, suspected *link.Peer) {
+	index, found := site.searchNode(suspected.Node().Name)
+	if !found {
+		return
+	}
 	var remaining []*Node
 	for _, node := range site.nodes {
 		if !node.isSuspected() {
 			remaining = append(remaining, node)
 		}
 	}
-	if index, found := site.searchNode(suspected.Node().Name); !found {
-		return
-	} else if len(remaining) > 0 && len(remaining) == len(site.nodes)-1 {
+	if len(remaining) > 0 && len(remaining) == len(site.nodes)-1 {
 		remaining = []*Node{remaining[index%len(remaining)]}
 	}
 	for _, node := range remaining {

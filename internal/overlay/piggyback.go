@@ -28,7 +28,7 @@ type announcer struct {
 	version    uint64
 	coordinate coordinate.Coordinate
 	replicaRTT time.Duration
-	// budgetAvailableAt is the time at which the budget has paid for all earlier piggybacks.
+	// budgetAvailableAt is the time from which piggybackBytesPerSecond allows the next piggyback.
 	budgetAvailableAt time.Duration
 }
 

@@ -59,7 +59,7 @@ func (o *Overlay) EstimateRTT(a, b *Site) time.Duration {
 	switch {
 	case a.ringID == b.ringID:
 		return 0
-	case a == o.local && b.filter != nil:
+	case a == o.local && b.isMeasured():
 		rtt, _ := b.filter.RTT()
 		return rtt
 	case a.coordinate == coordinate.Origin() || b.coordinate == coordinate.Origin():
@@ -118,7 +118,7 @@ func (o *Overlay) selectLeading(sites []*Site, siteCount, domainCount int, accep
 func (o *Overlay) selectNearest() {
 	byRTT := slices.DeleteFunc(o.KnownSites(), func(site *Site) bool { return site == o.local })
 	for _, site := range byRTT {
-		if site.filter != nil {
+		if site.isMeasured() {
 			site.rtt, _ = site.filter.RTT()
 		} else {
 			site.rtt = predictRTT(o.local, site)
@@ -129,7 +129,7 @@ func (o *Overlay) selectNearest() {
 
 	// An unmeasured site ranks after the measured set, whatever its coordinate says.
 	nearest := o.selectLeading(byRTT, measuredCount, measuredDomainCount, func(site *Site) bool {
-		return site.filter != nil && site.IsLive()
+		return site.isMeasured() && site.IsLive()
 	})
 	var measuredRadius time.Duration
 	if len(nearest) > 0 {
@@ -139,13 +139,13 @@ func (o *Overlay) selectNearest() {
 		nearest = appendUnique(nearest, byRTT[index])
 	}
 	o.table.nearest = sortSites(nearest, func(site *Site) time.Duration {
-		if site.filter == nil {
+		if site.isUnmeasured() {
 			return max(site.rtt, measuredRadius+1)
 		}
 		return site.rtt
 	})
 	for _, site := range o.table.nearest {
-		if site.filter != nil && site.failureDomain != o.local.failureDomain && site.CanHost() {
+		if site.isMeasured() && site.failureDomain != o.local.failureDomain && site.CanHost() {
 			o.local.replicaRTT = site.rtt
 			break
 		}
@@ -153,20 +153,20 @@ func (o *Overlay) selectNearest() {
 }
 
 func (o *Overlay) isMeasurementTrusted(site *Site) bool {
-	return site.filter != nil && site.filter.BucketCount() >= trustedBucketCount &&
+	return site.isMeasured() && site.filter.BucketCount() >= trustedBucketCount &&
 		o.env.Clock.Now()-site.filter.UpdatedAt() < measurementLifetime
 }
 
 func (o *Overlay) listSuggested() []*Site {
 	return slices.DeleteFunc(slices.Clone(o.table.byRTT), func(site *Site) bool {
-		return !site.isSuggested || site.filter != nil || !site.IsLive()
+		return !site.isSuggested || site.isMeasured() || !site.IsLive()
 	})
 }
 
 // listShortlist returns the live sites that may be among the nearest, and so must be measured.
 func (o *Overlay) listShortlist() []*Site {
 	candidates := sortSites(o.table.byRTT, func(site *Site) time.Duration {
-		if site.filter == nil || o.isMeasurementTrusted(site) {
+		if site.isUnmeasured() || o.isMeasurementTrusted(site) {
 			return site.rtt
 		}
 		return min(site.rtt, predictRTT(o.local, site))

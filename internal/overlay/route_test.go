@@ -99,7 +99,7 @@ func TestFindSuccessorsReturnsLiveSitesInRingOrder(t *testing.T) {
 	}
 }
 
-func TestListSitesFindsEverySite(t *testing.T) {
+func TestCrawlSitesFindsEverySite(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 150, 1, withoutCache)
 	cluster.Sites[100][0].Crash()
@@ -111,7 +111,9 @@ func TestListSitesFindsEverySite(t *testing.T) {
 	origin := cluster.Sites[50][0]
 	require.Less(t, len(origin.KnownSites()), 100)
 	origin.Do(func() {
-		origin.ListSites(func(sites []*overlay.Site, names []string) { actual, unreachable = overlaytest.ListNames(sites), names })
+		origin.CrawlSites(func(reached, others []*overlay.Site) {
+			actual, unreachable = overlaytest.ListNames(reached), overlaytest.ListNames(others)
+		})
 	})
 	cluster.RunFor(6 * time.Second)
 	require.Equal(t, expected, actual)

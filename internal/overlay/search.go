@@ -5,13 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/wire"
 )
 
 const (
-	// successorDomainCount is the replica count of a home shard.
-	successorDomainCount = 5
-	searchTimeout        = 5 * time.Second
+	searchTimeout = 5 * time.Second
 	// maxBackgroundLookups bounds the lookups that FindSite starts in one searchTimeout.
 	maxBackgroundLookups = 32
 )
@@ -53,8 +52,17 @@ func (o *Overlay) ResolveSite(name string, done func(*Site, error)) {
 	})
 }
 
+// PeekOrResolveSite is ResolveSite, except that it passes a known site, live or not, to done at once.
+func (o *Overlay) PeekOrResolveSite(name string, done func(*Site, error)) {
+	if site := o.PeekSite(name); site != nil {
+		done(site, nil)
+	} else {
+		o.ResolveSite(name, done)
+	}
+}
+
 // FindSuccessors returns the live sites clockwise from position, in order. It returns enough to
-// host replicas in 5 failure domains, or every live site if the cluster has fewer.
+// host a home shard, or every live site if the cluster has too few failure domains.
 func (o *Overlay) FindSuccessors(position uint64, done func([]*Site, error)) {
 	o.extendSuccessors(nil, position, done)
 }
@@ -75,7 +83,7 @@ func (o *Overlay) extendSuccessors(found []*Site, position uint64, done func([]*
 				found = append(found, site)
 			}
 		}
-		if len(found) == previousCount || countHostDomains(found) >= successorDomainCount {
+		if len(found) == previousCount || countHostDomains(found) >= location.ShardVoterCount {
 			done(found, nil)
 			return
 		}

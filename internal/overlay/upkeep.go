@@ -29,6 +29,8 @@ const (
 	// predicted within shortcutRadiusFactor times that RTT.
 	rttPerShortcutProbe  = 15 * time.Millisecond
 	shortcutRadiusFactor = 3
+	// One in seedVerificationOdds verifications of the ring position starts at a seed.
+	seedVerificationOdds = 4
 	// joinTimeout ends the wait for a stable shortlist while other sites keep starting.
 	joinTimeout = 5 * time.Second
 )
@@ -113,23 +115,23 @@ func (o *Overlay) queryNeighbours() bool {
 func (o *Overlay) probeShortlist() bool {
 	probeCount := 0
 	for _, site := range o.table.byRTT {
-		if site.isExchanging && site.filter == nil {
+		if site.isExchanging && site.isUnmeasured() {
 			probeCount++
 		}
 	}
-	isMeasured := true
+	isComplete := true
 	for _, site := range o.table.shortlist {
-		if site.filter != nil {
+		if site.isMeasured() {
 			continue
 		}
-		isMeasured = false
+		isComplete = false
 		if !site.isExchanging && probeCount < maxConcurrentProbes {
 			probeCount++
 			o.exchangeWithSite(site, 0)
 			o.handleTableChange()
 		}
 	}
-	return isMeasured
+	return isComplete
 }
 
 func (o *Overlay) findNearestLive() *Site {
@@ -172,18 +174,19 @@ func (o *Overlay) refreshMeasurements() {
 		o.queryRandomSite(o.ring.listAround(o.local.ringID, false), queryStaleSites)
 	}
 	for _, site := range slices.Concat(o.table.neighbours, o.table.shortlist) {
-		if site.filter != nil {
+		if site.isMeasured() {
 			o.exchangeWithSite(site, 0)
 		}
 	}
-	o.exchangeWithFirst(sortSites(o.table.byRTT, func(site *Site) time.Duration { return site.observedAt }), refreshCount, true)
+	oldestFirst := sortSites(o.table.byRTT, func(site *Site) time.Duration { return site.observedAt })
+	o.exchangeWithFirst(oldestFirst, refreshCount, (*Site).isMeasured)
 	// The suggestions that contradict the coordinates most go first.
 	suggested := o.listSuggested()
 	slices.Reverse(suggested)
-	o.exchangeWithFirst(suggested, explorationCount, false)
-	o.exchangeWithFirst(o.table.nearest, explorationCount, false)
-	o.exchangeWithFirst(o.ring.listAround(o.local.ringID, false), explorationCount, false)
-	o.exchangeWithFirst(o.selectLongLinks(), explorationCount, false)
+	o.exchangeWithFirst(suggested, explorationCount, (*Site).isUnmeasured)
+	o.exchangeWithFirst(o.table.nearest, explorationCount, (*Site).isUnmeasured)
+	o.exchangeWithFirst(o.ring.listAround(o.local.ringID, false), explorationCount, (*Site).isUnmeasured)
+	o.exchangeWithFirst(o.selectLongLinks(), explorationCount, (*Site).isUnmeasured)
 	o.searchForShortcuts()
 }
 
@@ -196,14 +199,13 @@ func (o *Overlay) searchForShortcuts() {
 	candidates := slices.DeleteFunc(slices.Clone(o.table.byRTT), func(site *Site) bool {
 		return site.rtt > shortcutRadiusFactor*o.local.replicaRTT
 	})
-	o.exchangeWithFirst(candidates, min(int(o.local.replicaRTT/rttPerShortcutProbe), refreshCount), false)
+	o.exchangeWithFirst(candidates, min(int(o.local.replicaRTT/rttPerShortcutProbe), refreshCount), (*Site).isUnmeasured)
 }
 
-// exchangeWithFirst swaps announcements with the first count idle sites that are measured, or that
-// are not.
-func (o *Overlay) exchangeWithFirst(sites []*Site, count int, isMeasured bool) {
+// exchangeWithFirst swaps announcements with the first count accepted sites that are live and idle.
+func (o *Overlay) exchangeWithFirst(sites []*Site, count int, accept func(*Site) bool) {
 	for _, site := range sites {
-		if count > 0 && (site.filter != nil) == isMeasured && !site.isExchanging && site.IsLive() {
+		if count > 0 && accept(site) && !site.isExchanging && site.IsLive() {
 			count--
 			o.exchangeWithSite(site, 0)
 		}
@@ -224,7 +226,7 @@ func (o *Overlay) queryRandomSite(sites []*Site, kind queryKind) {
 // ends at an unknown site, two rings exist, and the new neighbours' exchanges merge them.
 func (o *Overlay) verifyRingPosition() {
 	var first *link.Peer
-	if seeds := o.seeds.peers; len(seeds) > 0 && o.env.Random.IntN(4) == 0 {
+	if seeds := o.seeds.peers; len(seeds) > 0 && o.env.Random.IntN(seedVerificationOdds) == 0 {
 		first = seeds[o.env.Random.IntN(len(seeds))]
 	} else if sites := o.table.byRTT; len(sites) > 0 {
 		first = o.selectExchangePeer(sites[o.env.Random.IntN(len(sites))])

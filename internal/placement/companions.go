@@ -63,14 +63,17 @@ func (t *tracker) reviewCompanions() {
 		return
 	}
 	best := p.ChooseCompanions(t.replica.Key(), len(current), current)
+	if len(best) < len(current) || slices.ContainsFunc(best, p.isImpaired) {
+		best = current
+	}
 	cost := p.scoreCompanions(current)
-	if len(best) < len(current) || slices.ContainsFunc(best, p.isImpaired) || !t.isSignificant(cost-p.scoreCompanions(best), cost) {
+	gain := cost - p.scoreCompanions(best)
+	if !t.isSignificant(gain, cost) {
 		t.replicaSaving = 0
 		return
 	}
-	gain := cost - p.scoreCompanions(best)
-	// A move of the owner, which is being paid for, would choose other companions again.
 	t.replicaSaving += gain * time.Duration(editCount)
+	// A move of the owner, which is being paid for, would choose other companions again.
 	if t.replicaSaving >= t.ownerSaving+t.computeMovePrice(p.overlay.LocalSite()) {
 		t.runPlan(migration.Plan{Voters: append([]*wire.Node{p.env.Self}, best...)}, gain)
 	}

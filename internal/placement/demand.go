@@ -60,7 +60,7 @@ type entry struct {
 	// credit is the activity that creditedCount editors received for opening the document.
 	credit        activity
 	creditedCount int
-	// reconnectDeadline is reconnectPeriod after editorCount last fell.
+	// reconnectDeadline is reconnectPeriod after editorCount last fell, or after a move brought the credit.
 	reconnectDeadline time.Duration
 	writers           []writer
 

@@ -20,7 +20,7 @@ const (
 	operatorHold = time.Minute
 	// maxEntryHistoryAge covers the transfer of the largest document.
 	maxEntryHistoryAge = 2 * time.Minute
-	// maxEntryHistoryCount bounds the history, which every location record carries.
+	// maxEntryHistoryCount bounds the history, which every location record carries, of an automatic move.
 	maxEntryHistoryCount = 6
 )
 

@@ -31,14 +31,14 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 	return chosen
 }
 
-// ChooseShardNodes returns the nodes of a home shard, from the sites clockwise of its position. There
-// are 5 of them, or 3 in a cluster with fewer failure domains, or none with fewer than that.
+// ChooseShardNodes returns the nodes of a home shard, from the sites clockwise of its position. It
+// returns none if fewer than location.MinShardVoterCount failure domains can host it.
 func (p *Placer) ChooseShardNodes(shardKey string, successors []*overlay.Site) []*wire.Node {
-	switch nodes := p.ChooseNodes(shardKey, successors, nil, 5); {
-	case len(nodes) == 5:
+	switch nodes := p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount); {
+	case len(nodes) == location.ShardVoterCount:
 		return nodes
-	case len(nodes) >= 3:
-		return nodes[:3]
+	case len(nodes) >= location.MinShardVoterCount:
+		return nodes[:location.MinShardVoterCount]
 	default:
 		return nil
 	}

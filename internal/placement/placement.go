@@ -85,15 +85,13 @@ func (p *Placer) ChooseInitialMembers(key string, done func([]*wire.Member, erro
 	}
 	if p.config.Mode != ModeCentral {
 		reserve(p.ListNearbySites()...)
-	} else if central := p.overlay.PeekSite(p.config.CentralSite); central != nil {
-		reserve(central)
-	} else {
-		p.overlay.ResolveSite(p.config.CentralSite, func(central *overlay.Site, err error) {
-			if err != nil {
-				done(nil, err)
-			} else {
-				reserve(central)
-			}
-		})
+		return
 	}
+	p.overlay.PeekOrResolveSite(p.config.CentralSite, func(central *overlay.Site, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			reserve(central)
+		}
+	})
 }

@@ -15,6 +15,8 @@ const (
 	maxQueueingDelay = 500 * time.Millisecond
 	// minFollowGain is the least gain of an immediate move, and the most that any editor may lose by it.
 	minFollowGain = 4 * time.Millisecond
+	// An immediate move also gains at least the cost divided by followGainDivisor.
+	followGainDivisor = 10
 	// minDisplacedGain is the least gain for which a document moves after a failover without an edit.
 	minDisplacedGain = 40 * time.Millisecond
 	// minUnmeasuredGain exceeds the error of coordinates between nearby entry sites.
@@ -73,6 +75,8 @@ func (t *tracker) reviewPlacement() {
 	}
 }
 
+// reviewOwner moves the document at once if its editors have left, and otherwise once the latency
+// that a better site would have saved reaches the price of the move.
 func (t *tracker) reviewOwner() {
 	p, entries := t.placer, t.weighEntries()
 	if len(entries) == 0 || len(entries) == 1 && entries[0].Site == p.overlay.LocalSite() {
@@ -94,9 +98,7 @@ func (t *tracker) reviewOwner() {
 		t.startSurvey(entries, candidates)
 	}
 	t.isStable = t.editCount >= minEditCount
-	isSettled := t.hasSessions() && p.env.Clock.Now()-t.changedAt > settledPeriod
-	if target == nil || !t.isSignificant(localCost-target.cost, localCost) ||
-		isSettled && float64(localCost-target.cost) < minSettledGain*float64(localCost) {
+	if target == nil || !t.justifiesOwnerMove(localCost-target.cost, localCost) {
 		t.ownerSaving = 0
 		return
 	}
@@ -146,7 +148,7 @@ func (p *Placer) chooseTarget(entries []weightedSite, candidates []candidate, lo
 // haveEditorsLeft reports whether target is clearly better and no editor has a reason to stay.
 func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, localCost time.Duration) bool {
 	p := t.placer
-	if localCost-target.cost < max(minFollowGain, localCost/10) ||
+	if localCost-target.cost < max(minFollowGain, localCost/followGainDivisor) ||
 		!t.hasSessions() && t.replica.StateMachine().SizeBytes() > maxSessionlessFollowBytes {
 		return false
 	}
@@ -186,6 +188,12 @@ func (t *tracker) canReturnTo(site *overlay.Site) bool {
 		t.scheduleReview(reviewInterval)
 	}
 	return !isRecovering
+}
+
+// justifiesOwnerMove reports whether gain is large enough to count toward the price of a move.
+func (t *tracker) justifiesOwnerMove(gain, cost time.Duration) bool {
+	isSettled := t.hasSessions() && t.placer.env.Clock.Now()-t.changedAt > settledPeriod
+	return t.isSignificant(gain, cost) && (!isSettled || float64(gain) >= minSettledGain*float64(cost))
 }
 
 func (t *tracker) isSignificant(gain, cost time.Duration) bool {

@@ -42,8 +42,10 @@ type tracker struct {
 	failedSite   string
 	// previousSite is the site of the previous owner.
 	previousSite string
-	isFailover   bool
-	isStable     bool
+	// isFailover is set if this ownership began with a failover.
+	isFailover bool
+	// isStable is set if the last review had enough edits to judge by, and found nothing to gain.
+	isStable bool
 }
 
 // HandleOwnershipStart notes that this node has become the owner of a document. After a move
@@ -73,10 +75,8 @@ func (p *Placer) HandleOwnershipStop(replica *replication.Replica) {
 	t.timer.Stop()
 	delete(p.trackers, replica)
 	// The document of a slow writer closes between its requests.
-	if t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
-		return e.requestCount == 0 ||
-			e.editorCount > 0
-	}); len(t.entries) > 0 {
+	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool { return e.requestCount == 0 || e.editorCount > 0 })
+	if len(t.entries) > 0 {
 		p.closedDemand.Add(replica.Key(), t.entries)
 	}
 }

@@ -62,8 +62,8 @@ func (r *Repairer) assessMember(key string, member *wire.Member) memberHealth {
 		return memberUnreachable
 	case !peer.IsAvailable():
 		return memberDiskStalled
-	case r.Recovery.IsDeficient(key, member.ReplicaId), replica != nil && replica.IsOwner() &&
-		replica.MemberStatus(member.ReplicaId).IsLost:
+	case r.Recovery.IsDeficient(key, member.ReplicaId),
+		replica != nil && replica.IsOwner() && replica.MemberStatus(member.ReplicaId).IsLost:
 		return memberDeficient
 	case r.Recovery.IsUnverified(peer):
 		return memberUnverified

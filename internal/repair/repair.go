@@ -5,12 +5,10 @@
 package repair
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/location"
 	"github.com/bivane/fabric/internal/membership"
 	"github.com/bivane/fabric/internal/migration"
 	"github.com/bivane/fabric/internal/overlay"
@@ -138,23 +136,6 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	}
 }
 
-func (r *Repairer) needsRepair(replica *replication.Replica) bool {
-	return location.HasSingleVoter(replica.Configuration()) ||
-		slices.ContainsFunc(replica.Configuration().Members, func(member *wire.Member) bool { return r.needsReplacement(replica, member) })
-}
-
-func (r *Repairer) needsReplacement(replica *replication.Replica, member *wire.Member) bool {
-	status := replica.MemberStatus(member.ReplicaId)
-	if status.IsLost || r.isRetiring(replica, member) {
-		return true
-	}
-	if status.Peer.IsAvailable() || status.Peer.IsSelf() {
-		return false
-	}
-	r.reviewTimer.RunWithin(reviewInterval)
-	return status.Peer.DownDuration() >= closedRepairDelay || replica.IsOpen() && status.Peer.DownDuration() >= openRepairDelay
-}
-
 // startQueued starts the next repair. A node that is short of CPU pauses between repairs, so that
 // they do not delay edits.
 func (r *Repairer) startQueued() {
@@ -187,65 +168,11 @@ func (r *Repairer) delayNextStart() {
 }
 
 func (r *Repairer) startRepair(replica *replication.Replica) {
-	members := location.RankMembers(replica.Record())
-	var kept []*wire.Node
-	for _, member := range members {
-		if !r.needsReplacement(replica, member) {
-			kept = append(kept, member.Node)
-		}
+	if voters := r.chooseVoters(replica); voters != nil {
+		r.moveTo(replica, migration.Plan{
+			Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
+		})
 	}
-	voterCount := len(members)
-	if voterCount == 1 && location.IsShardKey(replica.Key()) {
-		voterCount = 3 // The group was revived. The shard keeper adds any further voters.
-	} else if voterCount == 1 {
-		voterCount = r.ReplicaCount
-	}
-	if len(kept) == voterCount {
-		return
-	}
-	sites := r.Placer.ListNearbySites()
-	if location.IsShardKey(replica.Key()) {
-		sites = slices.Concat(sites[:1], r.Overlay.RingNeighbours(), sites[1:])
-	}
-	voters := r.Placer.ChooseNodes(replica.Key(), sites, kept, voterCount)
-	if len(voters) < voterCount {
-		voters = r.Placer.ChooseNodes(replica.Key(), r.Overlay.KnownSites(), voters, voterCount)
-	}
-	if len(voters) < voterCount {
-		if !r.canShrink(replica, voters) {
-			r.reviewTimer.RunWithin(openRepairDelay)
-			return
-		}
-		voters = voters[:3]
-	}
-	// A draining owner hands over to its replacement in the same site, if it has one.
-	if index := slices.IndexFunc(voters, func(node *wire.Node) bool { return node.Site == r.Env.Self.Site }); index > 0 {
-		voters[0], voters[index] = voters[index], voters[0]
-	}
-	r.moveTo(replica, migration.Plan{
-		Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
-	})
-}
-
-// canShrink reports whether the group may continue with 3 of voters. Only a home shard does, and only
-// when an operator leaves too few failure domains, not while a remaining one is full.
-func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) bool {
-	for _, site := range r.Overlay.KnownSites() {
-		isUsed := slices.ContainsFunc(voters, func(voter *wire.Node) bool { return voter.FailureDomain == site.FailureDomain() })
-		for _, node := range site.Nodes() {
-			if !isUsed && node.Full && !node.Draining && !r.Membership.IsLost(node.Node) {
-				return false
-			}
-		}
-	}
-	isRetiring := func(member *wire.Member) bool { return r.isRetiring(replica, member) }
-	return location.IsShardKey(replica.Key()) && len(voters) >= 3 && slices.ContainsFunc(location.RankMembers(replica.Record()), isRetiring)
-}
-
-// isRetiring reports whether an operator is taking the node of member out of the cluster.
-func (r *Repairer) isRetiring(replica *replication.Replica, member *wire.Member) bool {
-	status := replica.MemberStatus(member.ReplicaId)
-	return status.IsDraining || status.Peer.IsSelf() && r.isDraining() || r.Membership.IsLost(member.Node)
 }
 
 func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan) {

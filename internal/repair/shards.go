@@ -69,18 +69,15 @@ func (k *shardKeeper) moveToSuccessors(replica *replication.Replica, successors 
 	r := k.repairer
 	members := replica.Configuration().Members
 	expected := r.Placer.ChooseShardNodes(replica.Key(), successors)
-	findExpected := func(node *wire.Node) int {
-		return slices.IndexFunc(expected, func(candidate *wire.Node) bool { return candidate.Name == node.Name })
+	isMisplaced := func(member *wire.Member) bool {
+		return !slices.ContainsFunc(expected, func(node *wire.Node) bool { return node.Name == member.Node.Name })
 	}
-	if len(expected) == len(members) &&
-		!slices.ContainsFunc(members, func(member *wire.Member) bool { return findExpected(member.Node) < 0 }) {
+	if len(expected) == len(members) && !slices.ContainsFunc(members, isMisplaced) {
 		return true
 	}
 	isHealthy := !slices.ContainsFunc(members, func(member *wire.Member) bool { return !r.Links.GetPeer(member.Node).IsAvailable() })
 	if isHealthy && len(expected) >= len(members) && r.Migrator.CanMove(replica) && r.activeCount < maxRepairCount {
-		if index := findExpected(r.Env.Self); index > 0 {
-			expected[0], expected[index] = expected[index], expected[0]
-		}
+		selectOwner(expected, func(node *wire.Node) bool { return node.Name == r.Env.Self.Name })
 		r.moveTo(replica, migration.Plan{Voters: expected})
 	}
 	return false

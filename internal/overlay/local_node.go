@@ -1,0 +1,50 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/wire"
+)
+
+const refutationInterval = time.Second
+
+// refuteDescriptor supersedes a descriptor of this node that an earlier boot published. Versions
+// therefore need neither a correct clock nor an intact disk.
+func (o *Overlay) refuteDescriptor(other *wire.NodeDescriptor) {
+	own, now := o.self.descriptor, o.env.Clock.Now()
+	if other.Version < own.Version || other.Version == own.Version && hasSameContent(own, other) || now < o.nextRefutationAt {
+		return
+	}
+	o.nextRefutationAt = now + refutationInterval
+	o.publishDescriptor(o.buildDescriptor(own.Draining, own.Full, other.Version+1))
+}
+
+func hasSameContent(a, b *wire.NodeDescriptor) bool {
+	return a.Address == b.Address && a.ClientUrl == b.ClientUrl && a.AdminUrl == b.AdminUrl &&
+		a.Draining == b.Draining && a.Full == b.Full
+}
+
+func (o *Overlay) buildDescriptor(draining, full bool, minVersion uint64) *wire.NodeDescriptor {
+	return &wire.NodeDescriptor{
+		Name: o.env.Self.Name, Address: o.env.Self.Address, ClientUrl: o.config.ClientURL, AdminUrl: o.config.AdminURL,
+		Draining: draining, Full: full, Version: max(minVersion, uint64(max(1, o.env.Clock.WallTime().Unix()))),
+	}
+}
+
+func (o *Overlay) publishDescriptor(descriptor *wire.NodeDescriptor) {
+	o.self = o.storeDescriptor(o.local, descriptor)
+	o.handleNodesChange(o.local)
+}
+
+// SetLocalState publishes this node's flags in its site's descriptor. The draining flag is written
+// in the current turn and survives restarts. LocalNode has the present values.
+func (o *Overlay) SetLocalState(draining, full bool) {
+	wasDraining := o.self.Draining
+	if draining == wasDraining && full == o.self.Full {
+		return
+	}
+	o.publishDescriptor(o.buildDescriptor(draining, full, o.self.descriptor.Version+1))
+	if draining != wasDraining {
+		o.saveState()
+	}
+}
