@@ -48,7 +48,7 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	case *wire.Message_Survey:
 		w.placer.HandleSurvey(from, message)
 	case *wire.Message_LargeResponse:
-		w.router.HandleLargeResponse(from, message.Key, int(body.LargeResponse.SizeBytes))
+		w.router.HandleLargeResponse(from, body.LargeResponse)
 	case *wire.Message_Suspicion:
 		w.router.HandleSuspicion(from, message)
 	case *wire.Message_ReachabilityCheck:

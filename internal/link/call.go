@@ -60,10 +60,19 @@ func (p *Peer) CallDurable(request *wire.Message, timeout time.Duration, done fu
 
 // Reply answers request with the body of reply. It does nothing if request is not a call.
 func (p *Peer) Reply(request, reply *wire.Message) {
-	if request.CallId != 0 {
-		p.enqueueMessage(&wire.Message{Key: request.Key, ReplyTo: request.CallId, Body: reply.GetBody()}, false)
+	if request.CallId == 0 {
+		return
 	}
+	message := &wire.Message{ReplyTo: request.CallId, Body: reply.GetBody()}
+	// The key keeps a reply behind the key's earlier pages, which an ack has no need to wait for.
+	if request.GetRequest().GetAppend() == nil {
+		message.Key = request.Key
+	}
+	p.enqueueMessage(message, false)
 }
+
+// HasID reports whether c is the call that peer knows by id. It accepts a nil call.
+func (c *Call) HasID(peer *Peer, id uint64) bool { return c != nil && c.peer == peer && c.id == id }
 
 // Cancel ends the call without running its callback. It accepts a nil or finished call.
 func (c *Call) Cancel() {

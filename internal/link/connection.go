@@ -49,6 +49,7 @@ type connection struct {
 	sentNumber, acknowledgedNumber                uint64
 	helloNumber, lastMessageNumber, awaitedNumber uint64
 	unacknowledged                                []sentFrame
+	unacknowledgedBytes                           int
 	// pinnedKeys maps a key to the last frame of this bulk connection that carries it.
 	pinnedKeys map[string]uint64
 
@@ -66,14 +67,24 @@ type connection struct {
 }
 
 type sentFrame struct {
-	number    uint64
-	sentAt    time.Duration
-	size      int
-	isAwaited bool
+	number uint64
+	sentAt time.Duration
+	size   int
+	// backlogBytes is size plus the bytes that were unacknowledged before the frame.
+	backlogBytes int
+	isAwaited    bool
 }
 
 func (c *connection) isCarryingKey(key string) bool {
 	return c != nil && c.pinnedKeys[key] > c.acknowledgedNumber
+}
+
+// getBacklogBytes accepts a nil connection.
+func (c *connection) getBacklogBytes() int {
+	if c == nil {
+		return 0
+	}
+	return c.outboxBytes + c.unacknowledgedBytes
 }
 
 func (c *connection) pinKey(key string) {
@@ -97,6 +108,10 @@ func (c *connection) acknowledgeFrames(number uint64, now time.Duration) (sentAt
 	for ; count < len(c.unacknowledged) && c.unacknowledged[count].number <= number; count++ {
 		frame := c.unacknowledged[count]
 		sentAt, isTracked = max(frame.sentAt, c.openedAt), frame.number == number
+		c.unacknowledgedBytes -= frame.size
+		if c.isBulk {
+			c.peer.observeBulkTransfer(frame.backlogBytes, now-sentAt)
+		}
 	}
 	c.unacknowledged = slices.Delete(c.unacknowledged, 0, count)
 	return sentAt, isTracked
@@ -153,7 +168,8 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	size := m.env.Network.Send(c.id, frame)
 	m.countFrame(c, frame, size)
 	if c.isBulk && len(c.outbox) > 0 || !c.isBulk && len(c.unacknowledged) < maxTrackedFrames {
-		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, frame.Awaited})
+		c.unacknowledgedBytes += size
+		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, c.unacknowledgedBytes, frame.Awaited})
 	}
 	clear(c.outbox)
 	c.outbox = c.outbox[:0]

@@ -15,6 +15,9 @@ const (
 	// within bulkDialPeriod open it.
 	minBulkBytes   = 16 << 10
 	bulkDialPeriod = time.Second
+	// A call or reply above minOverflowBytes uses it too, beyond maxControlBacklogBytes on the control connection.
+	minOverflowBytes       = 2 << 10
+	maxControlBacklogBytes = 256 << 10
 )
 
 // Peer is the link to one node, across its connections and boots.
@@ -34,6 +37,10 @@ type Peer struct {
 	control, bulk *connection
 	// bulkDialDeadline is bulkDialPeriod after the last large message on the control connection.
 	bulkDialDeadline time.Duration
+	// bulkCapacityBytes estimates what the bulk connection delivers in maxBacklogDelay.
+	bulkCapacityBytes int
+	capacityWaiters   []capacityWaiter
+	capacityTimer     *host.Timer
 	// otherAddresses are dialled in turn with the address of node.
 	otherAddresses  []string
 	failedDialCount int
@@ -61,7 +68,7 @@ type Peer struct {
 }
 
 func newPeer(m *Manager, node *wire.Node) *Peer {
-	p := &Peer{manager: m, node: node, lastCallID: m.env.BootID >> (64 - callIDBits)}
+	p := &Peer{manager: m, node: node, lastCallID: m.env.BootID >> (64 - callIDBits), bulkCapacityBytes: host.MaxQueuedBytes}
 	p.detector = liveness.NewDetector(m.env.Clock, &m.lag, detectorTarget{p})
 	return p
 }
@@ -107,18 +114,6 @@ func (p *Peer) PrepareBulk() {
 	}
 }
 
-// BulkBacklogBytes returns the bytes on the bulk connection that the peer has not acknowledged.
-func (p *Peer) BulkBacklogBytes() int {
-	if p.bulk == nil {
-		return 0
-	}
-	backlogBytes := p.bulk.outboxBytes
-	for _, frame := range p.bulk.unacknowledged {
-		backlogBytes += frame.size
-	}
-	return backlogBytes
-}
-
 // Watch keeps the link connected and checked by keepalives until a matching Unwatch.
 func (p *Peer) Watch() {
 	p.watchCount++
@@ -151,9 +146,10 @@ func (p *Peer) enqueueMessage(message *wire.Message, useBulk bool) *connection {
 		return nil
 	}
 	c, size := p.control, message.SizeVT()
+	isCall := message.CallId != 0 || message.ReplyTo != 0
 	if useBulk {
 		c = p.ensureBulk()
-	} else if p.prefersBulk(size) || p.bulk.isCarryingKey(message.Key) {
+	} else if p.prefersBulk(size) || isCall && p.overflowsControl(size) || p.bulk.isCarryingKey(message.Key) {
 		c = p.ensureBulk()
 		c.pinKey(message.Key)
 	}
@@ -188,6 +184,11 @@ func (p *Peer) prefersBulk(size int) bool {
 	}
 	p.bulkDialDeadline = now + bulkDialPeriod
 	return false
+}
+
+// overflowsControl reports whether a message would join a burst that delays edits and the answers to probes.
+func (p *Peer) overflowsControl(size int) bool {
+	return size > minOverflowBytes && p.control.getBacklogBytes()+size > maxControlBacklogBytes
 }
 
 func (p *Peer) deliverMessage(message *wire.Message) {

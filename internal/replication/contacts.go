@@ -31,6 +31,8 @@ type contact struct {
 	isPrompt bool
 	// isEventQueued is set while a reset, or a health change too, waits in Engine.linkEvents.
 	isEventQueued, hasHealthChanged bool
+	// awaitsCapacity is set while the next append waits for a saturated link.
+	awaitsCapacity bool
 	// spareQueue is set if it may hold an append for the member.
 	spareQueue *spareQueue
 }

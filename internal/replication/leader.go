@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (c *contact) wasRetiredEarlier() bool {
 // sendAppend sends the next entries that flow control allows, and reports whether it sent any.
 func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 	progress := recipient.progress
-	if !r.replicatesTo(recipient) || progress.IsPaused() {
+	if !r.replicatesTo(recipient) || progress.IsPaused() || recipient.awaitsCapacity {
 		return false
 	}
 	if progress.Next <= r.log.truncated.Index {
@@ -66,10 +67,34 @@ func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 	if hasEntries {
 		message.Entries, sizeBytes = r.log.readEntries(message.Entries, progress.Next, r.log.last.Index+1, maxMessageBytes)
 	}
+	if progress.State == tracker.StateProbe && link.IsLarge(int(sizeBytes)) {
+		// A probe is repeated for each answered heartbeat.
+		message.Entries, sizeBytes, hasEntries = nil, 0, false
+	} else if recipient.peer.IsSaturated(int(sizeBytes)) {
+		r.awaitCapacity(recipient, int(sizeBytes))
+		return false
+	}
 	progress.recordSent(len(message.Entries), sizeBytes)
 	progress.SentCommit(message.Commit)
 	r.sendRaftMessage(recipient, message)
 	return hasEntries
+}
+
+func (r *Replica) sendPendingAppends(recipient *contact) {
+	for hasSent := true; hasSent; {
+		hasSent = r.sendAppend(recipient, false)
+	}
+}
+
+// awaitCapacity shares a link between groups, whose own flow control bounds only each one's bytes.
+func (r *Replica) awaitCapacity(recipient *contact, sizeBytes int) {
+	recipient.awaitsCapacity = true
+	recipient.peer.AwaitCapacity(sizeBytes, func() {
+		recipient.awaitsCapacity = false
+		if r.isLoaded() && r.leadership != nil && r.findContact(recipient.replicaID) == recipient {
+			r.sendPendingAppends(recipient)
+		}
+	})
 }
 
 // handleFollowerMessage processes a member's answer to an append or a heartbeat.
@@ -136,9 +161,7 @@ func (r *Replica) handleAcknowledgement(sender *contact, index uint64) {
 	if !hasCommitted && progress.CanBumpCommit(r.state.Commit) && (index <= r.leadership.announcedIndex || r.announcesCommits()) {
 		r.sendAppend(sender, true)
 	}
-	for hasSent := true; hasSent; {
-		hasSent = r.sendAppend(sender, false)
-	}
+	r.sendPendingAppends(sender)
 }
 
 // commitAcknowledged raises the commit index to the last entry of the leader's term that a quorum has

@@ -159,11 +159,7 @@ func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
 	if found := response.Location; found != nil && found.Path[0] != a.from.Node().Site {
 		found.Path = append([]string{a.from.Node().Site}, found.Path...)
 	}
-	if sizeBytes := len(response.Page.GetSnapshot().GetData()); sizeBytes > minBytesPerSecond {
-		a.from.Send(&wire.Message{Key: a.message.Key, Body: &wire.Message_LargeResponse{
-			LargeResponse: &wire.LargeResponse{SizeBytes: uint64(sizeBytes)},
-		}})
-	}
+	a.announceLargeResponse(response.Page)
 	a.from.Reply(a.message, wire.NewResponseMessage(response))
 }
 

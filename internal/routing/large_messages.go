@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/wire"
 )
@@ -30,16 +29,10 @@ func getSnapshotID(response *wire.Response) snapshotID {
 	return snapshotID{response.Page.GetEpoch(), response.SnapshotIndex}
 }
 
-// IsBacklogged reports whether a request of sizeBytes must wait until the link to peer has drained.
-// An overflow would discard every queued request, and the retries would overflow it again.
-func IsBacklogged(peer *link.Peer, sizeBytes int) bool {
-	return sizeBytes > largeSnapshotBytes && peer.BulkBacklogBytes() > host.MaxQueuedBytes/4
-}
-
 // holdRequest reports whether pending waits for capacity on the link. Appends stay in order.
 func (t *route) holdRequest(pending *pendingRequest) bool {
 	isAppend := pending.request.GetAppend() != nil
-	isHeld := isAppend && t.isAppendHeld || IsBacklogged(t.target, pending.sizeBytes) && !t.target.IsSuspected()
+	isHeld := isAppend && t.isAppendHeld || t.target.IsBacklogged(pending.sizeBytes) && !t.target.IsSuspected()
 	if isHeld {
 		t.isAppendHeld = t.isAppendHeld || isAppend
 		t.retryTimer.RunWithin(backlogPollInterval)
@@ -47,15 +40,10 @@ func (t *route) holdRequest(pending *pendingRequest) bool {
 	return isHeld
 }
 
-// LimitBacklog replaces a response with a retryable error if its page would nearly fill the link to
-// peer. An overflow would discard every queued response, and the retries would overflow it again.
+// LimitBacklog replaces a response with a retryable error if the link to peer has no capacity for its page.
 func LimitBacklog(peer *link.Peer, response *wire.Response) *wire.Response {
-	sizeBytes := response.Page.SizeVT()
-	if sizeBytes <= largeSnapshotBytes {
-		return response
-	}
-	if backlogBytes := peer.BulkBacklogBytes(); backlogBytes > host.MaxQueuedBytes/4 && backlogBytes+sizeBytes > host.MaxQueuedBytes*3/4 {
-		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "%d bytes are queued for node %q", backlogBytes, peer.Node().Name)
+	if peer.IsSaturated(response.Page.SizeVT()) {
+		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "%d bytes are queued for node %q", peer.BulkBacklogBytes(), peer.Node().Name)
 	}
 	return response
 }
@@ -104,12 +92,23 @@ func (t *route) endReadBatch() {
 	}
 }
 
-// HandleLargeResponse extends the timeouts of the requests that wait behind a response of sizeBytes.
-func (r *Router) HandleLargeResponse(from *link.Peer, key string, sizeBytes int) {
-	if active := r.routes[key]; active != nil && active.target == from {
+// announceLargeResponse tells the sender if page takes long to arrive, with the bytes that are queued before it.
+func (a *arrival) announceLargeResponse(page *wire.Page) {
+	if page != nil && page.SizeVT()+a.from.BulkBacklogBytes() > minBytesPerSecond {
+		a.from.Send(&wire.Message{Body: &wire.Message_LargeResponse{
+			LargeResponse: &wire.LargeResponse{Key: a.message.Key, CallId: a.message.CallId},
+		}})
+	}
+}
+
+// HandleLargeResponse suspends the timeout of a request whose response is in transfer. The link fails
+// the call if that stops making progress.
+func (r *Router) HandleLargeResponse(from *link.Peer, notice *wire.LargeResponse) {
+	if active := r.routes[notice.Key]; active != nil {
 		for _, pending := range active.requests {
-			pending.isLarge = pending.isLarge || pending.request.GetRead() != nil
-			pending.deadline = max(pending.deadline, r.env.Clock.Now()+GetTimeout(sizeBytes))
+			if pending.call.HasID(from, notice.CallId) {
+				pending.answeredCall = pending.call
+			}
 		}
 	}
 }

@@ -8,20 +8,31 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
+// receiveGracePeriod is the step by which a deadline is extended while the response is in transfer.
+const receiveGracePeriod = time.Second
+
 type pendingRequest struct {
 	request   *wire.Request
 	done      func(*wire.Response, *link.Peer)
 	sizeBytes int
 	deadline  time.Duration
 	call      *link.Call
-	// isLarge marks a snapshot in transfer. It is sent again only after its own attempt has failed,
-	// because a cancelled attempt would still occupy the link.
-	isLarge bool
+	// answeredCall is the last call whose response was announced as large.
+	answeredCall *link.Call
 
 	redirectCount, lookupHops uint32
 	hasCreated                bool
 	// isInDoubt is set once an attempt has ended without an answer, and so may have taken effect.
 	isInDoubt bool
+}
+
+// isReceiving reports whether the response is in transfer.
+func (p *pendingRequest) isReceiving() bool { return p.call != nil && p.call == p.answeredCall }
+
+// isLarge reports whether the request is sent again only after its own attempt has failed, because a
+// cancelled attempt would still occupy the link.
+func (p *pendingRequest) isLarge() bool {
+	return p.isReceiving() || len(p.request.GetSnapshot().GetData()) > largeSnapshotBytes
 }
 
 func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
@@ -46,7 +57,6 @@ func ResolveRetry(request *wire.Request, response *wire.Response) {
 }
 
 func (t *route) addRequest(pending *pendingRequest) {
-	pending.isLarge = len(pending.request.GetSnapshot().GetData()) > largeSnapshotBytes
 	t.requests = append(t.requests, pending)
 	t.expiryTimer.RunWithin(pending.deadline - t.router.env.Clock.Now())
 	if t.target != nil {
@@ -58,6 +68,9 @@ func (t *route) expireRequests() {
 	now := t.router.env.Clock.Now()
 	var expired []*pendingRequest
 	for _, pending := range t.requests {
+		if pending.isReceiving() {
+			pending.deadline = max(pending.deadline, now+receiveGracePeriod)
+		}
 		if pending.deadline <= now {
 			expired = append(expired, pending)
 		} else {

@@ -215,7 +215,7 @@ func (t *route) followRecord(record *wire.Record) {
 func (t *route) restartAttempt(delay time.Duration) {
 	for _, pending := range t.requests {
 		pending.isInDoubt = pending.isInDoubt || pending.call != nil
-		if !pending.isLarge {
+		if !pending.isLarge() {
 			pending.call.Cancel()
 			pending.call = nil
 		}

@@ -12,6 +12,9 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
+// overloadDelay follows a refused read, for which the owner has read a page in vain.
+const overloadDelay = time.Second
+
 // session is one client's open document.
 type session struct {
 	feed     *feed
@@ -81,7 +84,7 @@ func (s *session) handleRead(response *wire.Response) {
 	}
 	if response.Error != nil {
 		s.handleError(response.Error)
-		s.feed.manager.scheduleRead(reattachDelay, func() {
+		s.feed.manager.scheduleRead(getRetryDelay(response.Error), func() {
 			s.isReading = false
 			s.catchUp()
 		})
@@ -100,6 +103,13 @@ func (s *session) handleRead(response *wire.Response) {
 		s.feed.verifyPresence(&s.presence)
 	}
 	s.handlePages(page)
+}
+
+func getRetryDelay(failure *wire.Error) time.Duration {
+	if failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED {
+		return overloadDelay
+	}
+	return reattachDelay
 }
 
 func (s *session) handlePages(pages ...*wire.Page) {

@@ -854,8 +854,11 @@ func (x *ReachabilityCheck) GetSuspicion() *Suspicion {
 
 // LargeResponse precedes a response whose transfer may outlast the request's timeout.
 type LargeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SizeBytes     uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With Message.key, this message would wait behind the key's earlier responses.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The call that the response answers.
+	CallId        uint64 `protobuf:"varint,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,9 +893,16 @@ func (*LargeResponse) Descriptor() ([]byte, []int) {
 	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *LargeResponse) GetSizeBytes() uint64 {
+func (x *LargeResponse) GetKey() string {
 	if x != nil {
-		return x.SizeBytes
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LargeResponse) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
 	}
 	return 0
 }
@@ -961,10 +971,10 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\"L\n" +
 	"\x11ReachabilityCheck\x127\n" +
-	"\tsuspicion\x18\x01 \x01(\v2\x19.bivane.wire.v1.SuspicionR\tsuspicion\".\n" +
-	"\rLargeResponse\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x01 \x01(\x04R\tsizeBytesB(Z&github.com/bivane/fabric/internal/wireb\x06proto3"
+	"\tsuspicion\x18\x01 \x01(\v2\x19.bivane.wire.v1.SuspicionR\tsuspicion\":\n" +
+	"\rLargeResponse\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\x04R\x06callIdB(Z&github.com/bivane/fabric/internal/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_message_proto_rawDescOnce sync.Once
