@@ -74,3 +74,34 @@ One run each, on 18 cores:
 | two, and a heap ballast that makes collections rare (chosen) | 4.5 / 5.6 | 0.9 |
 
 The published peak, headroom and storm runs still had the one-processor generator.
+
+The ballast was at first 384 MiB, on top of a `GOGC` of 400 to 1,600. A ballast of 768 MiB a processor now does that job alone.
+Side by side on a busy machine, with `steady` on 15 sites, neither version collected during the load. Lag p99 was 6.9, 6.1 and 6.2 ms before, and 7.8, 4.7 and 6.1 ms after.
+
+## Scenarios that nobody tuned on
+
+The committed scenarios combine few keys. So the bench was read line by line, and then run on 130 random scenario files and about 50 aimed ones, of 6 to 30 nodes.
+
+| found by | bug in the bench | effect |
+|---|---|---|
+| Reading | From `620a779` to `7bea096`, a fault's targets matched only the replicas on a site's first node | With several nodes a site, `recovery_ms`, `repair_ms` and `quorum_lost_documents` left out documents. The tests had one node a site |
+| Reading | The TOML decoder ignores case, and the defaults did not | `Zipf = 0` ran with 0.9 |
+| Reading | A rollback could copy a disk that another fault was replacing | An incomplete copy |
+| Reading | All sessions of a document opened together | `open_over` did nothing for one large audience |
+| A destroyed site during a power loss of all others | `remove --lost` was skipped if no node ran | 154 false `slow_recovery` violations |
+| Random files | Travellers who moved on while offline counted as arrived | An infinite `follow_ms` |
+
+One random file failed because of the fabric: history pages on a 20 Mbit/s link all arrived after their timeouts, and the retries kept it so.
+
+## Infinite follow times
+
+A temporary log line gave the site of each editor's connection for every infinite `follow_ms`.
+
+| runs | infinite | cause |
+|---|---|---|
+| 14 of `scenarios/faults`, of which `isolate`, `power-loss` and `destroy-and-restart` had any | 54 | A client was at its fallback site, or had been until less than 3 s before |
+| The same | 2 | The users had arrived under 5 s before, 8 to 9 s after a restart of every node. Not traced |
+| `power-loss` on a machine that was short of CPU | Dozens a run | In each traced case the owner was deferring the move because its links were congested |
+| 24 runs with 1,605 measured moves, one fault each and 55 s without faults at the end | 2 | The editors' site had a stalled disk, so the document went to the next best site, and the move onward had to be paid for |
+
+The rule stays as it is: the floor knows no faults.
