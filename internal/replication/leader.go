@@ -68,8 +68,10 @@ func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 		message.Entries, sizeBytes = r.log.readEntries(message.Entries, progress.Next, r.log.last.Index+1, maxMessageBytes)
 	}
 	if progress.State == tracker.StateProbe && link.IsLarge(int(sizeBytes)) {
-		// A probe is repeated for each answered heartbeat.
+		// A probe is repeated for each answered heartbeat, so it omits large entries. The library pauses
+		// only after a probe with entries.
 		message.Entries, sizeBytes, hasEntries = nil, 0, false
+		progress.MsgAppFlowPaused = true
 	} else if recipient.peer.IsSaturated(int(sizeBytes)) {
 		r.awaitCapacity(recipient, int(sizeBytes))
 		return false

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -96,4 +97,19 @@ func TestReadNeedsTheAnswerToALaterHeartbeat(t *testing.T) {
 		f.receiveMessage(raftpb.MsgHeartbeatResp, &wire.RaftMessage{From: 2, Term: f.Term(), Index: heartbeat.Index})
 	}
 	require.Equal(t, 2, replyCount)
+}
+
+// Each probe reads the member's backlog from the store, also while the member is down.
+func TestProbeBeforeLargeEntriesIsNotRepeatedForEachProposal(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.receiveAcknowledgement(3, f.log.last.Index)
+	f.Propose(make([]byte, maxMessageBytes))
+	f.findContact(3).stopPipelining()
+	f.endTurn()
+	for range 3 {
+		f.Propose([]byte("command"))
+	}
+	probes := slices.DeleteFunc(f.endTurn(), func(message *wire.RaftMessage) bool { return message.GetTo() != 3 })
+	require.Len(t, probes, 1)
+	require.Empty(t, probes[0].Entries)
 }
