@@ -33,6 +33,30 @@ connected to the old owner, which added 2 R, as did the bulk connection for a do
 On 103 sites of 2 to 4 nodes, where most links are cold, both together cut the median from 954 to 780 ms. The early
 reservation is wasted when the document stays, so a node sends it only to a distant owner and only while nothing waits.
 
+## The slowest edit of a handover
+
+On the measured RTTs with seed 73, the slowest edit was 106 ms above 3 R in `travel` and 91 ms in `handover`. Message traces of four
+slow edits showed three causes. q is the new site's commit RTT, and R' the RTT from the old site to a majority of the new voters.
+
+| cause | wait | example |
+|---|---|---|
+| The edit entered elsewhere than at the target, and its router kept asking the retired owner. That redirected until it heard of its removal, and then forwarded | about 4 R | Manhattan, for a move from Cairo to Secaucus: 500 ms at R = 131 |
+| The new voters are far from the old owner | R + R' + 2 q | Izmir to Shenzhen: 537 ms at R = 162 and R' = 297 |
+| The target is isolated. Its election, its first commit and the edit each take q | R + 3 q | Valencia to Cape Town: 613 ms at R = 174 and q = 152 |
+
+The first was a bug. A router now sends to the target of a record whose owner is retired, and the target holds the request for its
+election. In `TestEditWaitsAtMostThreeRTTsInAHandover`, where R is 100 ms, the slowest edit from the three other entry sites
+went from 350, 470 and 372 ms to at most 235 ms. The scenarios gain little, because nearly all their editors are at the target:
+
+| slowest edit above 3 R, in ms | seed 73 | 311 | 312 | 313 |
+|---|---|---|---|---|
+| `travel`, before / after | 106 / 52 | 32 / 32 | 174 / 179 | 147 / 151 |
+| `handover`, before / after | 91 / 85 | 71 / 65 | -55 / -56 | 135 / 132 |
+
+The other two causes remain, so the bound is missed for such sites. Two changes together should give the larger of R + R' and R + 2 q: the old
+owner counts acknowledgements after it has offered the ownership, and the new one proposes edits with its first entry. Neither was built. Both
+change when a replica acts as the owner, and the second needs client windows for entries that are not yet applied.
+
 ## Storms
 
 20,000 documents arrived at one site within 10 s. On six 8-core hosts they had all followed after 35 s, with no error
