@@ -103,9 +103,14 @@ func (t *tracker) describeEntries(target *overlay.Site, reason wire.MoveReason) 
 	return entries
 }
 
+// computeEntryDigest hashes the entry sites and whether each can host, so that the recovery of a site
+// from which a document has spilled counts as a change of its editors.
 func computeEntryDigest(entries []weightedSite) (digest uint32) {
 	for _, entry := range entries {
 		digest += uint32(entry.RingID())
+		if !entry.CanHost() {
+			digest += uint32(entry.RingID() >> 32)
+		}
 	}
 	return digest
 }

@@ -189,6 +189,23 @@ func TestFullSiteSpillsToTheNextBest(t *testing.T) {
 	require.Equal(t, east, c.owner)
 }
 
+func TestSpilledDocumentFollowsAtItsNextEditOnceTheSiteCanHost(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	setEastFull := func(isFull bool) {
+		for site := east; site < len(sitePositionsMs); site++ {
+			c.runAt(site, func(f *fabric.Fabric) { f.SetDiskLow(isFull) })
+		}
+		c.RunFor(10 * time.Second)
+	}
+	setEastFull(true)
+	editor := c.openSession(east, true)
+	c.RunFor(5 * time.Second)
+	require.InDelta(t, middle+1.5, c.owner, 1.5)
+	setEastFull(false)
+	editor.startTyping(0, 0)
+	c.waitForOwner(east, 3*time.Second)
+}
+
 func TestSiteThatFillsInAStormSpillsItsQueue(t *testing.T) {
 	const documentCount = 300
 	c := startCluster(t, placement.Config{})
