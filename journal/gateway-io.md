@@ -69,3 +69,18 @@ three nodes that the document had moved away from still had it in their write-ah
 
 Erasing at each move would flush the store each time. The first fix passed the deletion backward through former owners and
 their peers, and missed a follower that had been replaced alone. The list of former holders is now part of the replicated values.
+
+## File descriptors
+
+`max_connections` counted only WebSockets, and ignored `RLIMIT_NOFILE`. With 36,000 clients and a limit of 20,000, a store
+could not open a file, its node exited, and its clients did the same to the next: four of six nodes ended.
+
+| Option | Result |
+|---|---|
+| Retry the store's `open` | Not built: the listeners compete for each descriptor that becomes free, and acks wait meanwhile |
+| Stop accepting at a limit, as `netutil.LimitListener` does | Not built: a client waits in the accept queue and does not fail over |
+| Give the store, the peers and each port a share, and close what exceeds it | Chosen |
+
+The test gives a node 512 descriptors and opens 512 idle connections to each of its ports. Before, the node exited during the
+next ten 4 MiB edits; now it acknowledges them. The price is that a limit of 20,000 admits 9,739 WebSockets. The first version
+broke `bivane backup` at a limit of 1,024, where the admin port has 88 connections. The bulk commands now ask for that number.

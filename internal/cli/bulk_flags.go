@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bivane/fabric/internal/backup"
+	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/routing"
 )
 
@@ -41,6 +42,24 @@ func addBulkFlags(command *cobra.Command) *bulkFlags {
 	return flags
 }
 
+// newBulkClient returns a client that uses, and keeps open, at most half of the admin port's connections.
+func (f *bulkFlags) newBulkClient(ctx context.Context) (admin.Client, error) {
+	client, err := f.newClient()
+	if err != nil {
+		return client, err
+	}
+	var statistics admin.Statistics
+	if err := callAdmin(ctx, client, http.MethodGet, admin.PathStatistics, nil, &statistics); err != nil {
+		return client, err
+	}
+	transport := client.HTTP.Transport.(*http.Transport).Clone()
+	transport.MaxConnsPerHost = statistics.MaxAdminConnections / 2
+	transport.MaxIdleConnsPerHost = transport.MaxConnsPerHost
+	transport.MaxIdleConns = transport.MaxConnsPerHost
+	client.HTTP = &http.Client{Transport: transport, Timeout: 2 * routing.MaxTimeout}
+	return client, nil
+}
+
 // runWithProgress runs work, and meanwhile prints its progress to standard error.
 func (f *bulkFlags) runWithProgress(
 	command *cobra.Command, work func(*backup.Cluster) error, describeTotal func(*backup.Progress) string,
@@ -48,14 +67,10 @@ func (f *bulkFlags) runWithProgress(
 	if f.concurrency < 1 {
 		return nil, fmt.Errorf("--concurrency is %d; it must be at least 1", f.concurrency)
 	}
-	client, err := f.newClient()
+	client, err := f.newBulkClient(command.Context())
 	if err != nil {
 		return nil, err
 	}
-	transport := client.HTTP.Transport.(*http.Transport)
-	transport.MaxIdleConns = 0
-	transport.MaxIdleConnsPerHost = 1 << 16
-	client.HTTP.Timeout = 2 * routing.MaxTimeout
 	cluster := &backup.Cluster{Call: client.CallMaintenance, Concurrency: f.concurrency}
 
 	var printer sync.WaitGroup

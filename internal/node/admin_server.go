@@ -126,5 +126,6 @@ func (n *node) getStatistics(r *http.Request) (any, error) {
 		}
 	})
 	statistics.SyncCount, statistics.SyncMicroseconds = n.metrics.listSyncBuckets()
+	statistics.MaxAdminConnections = n.descriptors.adminConnections
 	return statistics, err
 }

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
@@ -16,6 +18,8 @@ const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 2 * time.Minute
 	maxHeaderBytes    = 64 << 10
+
+	refusalWarningInterval = 10 * time.Second
 )
 
 // httpServer is the client port or the admin port.
@@ -25,12 +29,18 @@ type httpServer struct {
 }
 
 // listenHTTP binds address, which is the value of the configuration key.
-func (n *node) listenHTTP(key, address string, hasTLS bool) (*httpServer, error) {
+func (n *node) listenHTTP(key, address string, hasTLS bool, maxConnections int) (*httpServer, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}
-	listener = socket.Listener{Listener: listener}
+	warnings := rate.Sometimes{Interval: refusalWarningInterval}
+	listener = socket.NewListener(listener, maxConnections, func() {
+		n.metrics.refusedConnections.Inc()
+		warnings.Do(func() {
+			n.logger.Warn("refused a connection above the limit that RLIMIT_NOFILE allows", "port", key, "limit", maxConnections)
+		})
+	})
 	if hasTLS {
 		listener = tls.NewListener(listener, &tls.Config{
 			NextProtos:     []string{"http/1.1"},

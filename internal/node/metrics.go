@@ -26,6 +26,7 @@ type metrics struct {
 	registry                     *prometheus.Registry
 	ackLatency, syncDuration     prometheus.Histogram
 	diskFreeBytes, diskSizeBytes prometheus.Gauge
+	refusedConnections           prometheus.Counter
 
 	mutex               sync.Mutex
 	syncsByMicroseconds map[int64]int64
@@ -44,6 +45,9 @@ func newMetrics() *metrics {
 		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "bivane_sync_duration_seconds", Help: "Time to write and sync one group commit.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15),
+		}),
+		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bivane_refused_connections_total", Help: "Connections to the HTTP ports that were closed for lack of file descriptors.",
 		}),
 		diskFreeBytes: factory.NewGauge(prometheus.GaugeOpts{Name: "bivane_disk_free_bytes", Help: "Free space on the disk of data_dir."}),
 		diskSizeBytes: factory.NewGauge(prometheus.GaugeOpts{Name: "bivane_disk_size_bytes", Help: "Size of the disk of data_dir."}),

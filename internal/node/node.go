@@ -32,11 +32,12 @@ import (
 
 // node holds the parts of a running node. Only the event loop uses env, fabric and ownership.
 type node struct {
-	config  *config.Config
-	self    *wire.Node
-	logger  *slog.Logger
-	secrets *secrets
-	metrics *metrics
+	config      *config.Config
+	self        *wire.Node
+	logger      *slog.Logger
+	secrets     *secrets
+	metrics     *metrics
+	descriptors descriptorBudget
 	// emulator and ownership are nil outside emulation.
 	emulator  *emulation.Emulator
 	ownership *ownershipLog
@@ -90,7 +91,7 @@ func (n *node) serveUntil(ctx context.Context) error {
 	reloadRequests := make(chan os.Signal, 1)
 	signal.Notify(reloadRequests, syscall.SIGHUP)
 	for _, step := range []func(context.Context) error{
-		n.loadIdentity, n.bindPorts, n.loadEmulation, n.startAdminServer, n.openStore, n.startFabric, n.startGateway,
+		n.readDescriptorLimit, n.loadIdentity, n.bindPorts, n.loadEmulation, n.startAdminServer, n.openStore, n.startFabric, n.startGateway,
 	} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil
@@ -99,7 +100,8 @@ func (n *node) serveUntil(ctx context.Context) error {
 		}
 	}
 	n.logger.Info("node started", "version", version.Get(), "failure_domain", n.self.FailureDomain,
-		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise)
+		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise,
+		"max_connections", n.getMaxWebSockets())
 	n.runPeriodicTasks(ctx, reloadRequests)
 	n.stopGracefully()
 	return nil
@@ -123,10 +125,11 @@ func (n *node) bindPorts(ctx context.Context) (err error) {
 	if n.peerListener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", n.config.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen: %w", err)
 	}
-	if n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS()); err != nil {
+	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), n.descriptors.clientConnections)
+	if err != nil {
 		return err
 	}
-	n.adminServer, err = n.listenHTTP("admin_listen", n.config.AdminListen, n.config.HasAdminTLS())
+	n.adminServer, err = n.listenHTTP("admin_listen", n.config.AdminListen, n.config.HasAdminTLS(), n.descriptors.adminConnections)
 	return err
 }
 
@@ -171,7 +174,7 @@ func (n *node) buildTransportConfig() transport.Config {
 	config := transport.Config{
 		Listener: nonblocking.Listener{Listener: n.peerListener}, Credentials: n.secrets.credentials,
 		Now: n.loop.Now, Post: n.loop.PostBlocking, Logger: n.logger,
-		Dial: nonblocking.Dial,
+		Dial: nonblocking.Dial, MaxInboundHandshakes: n.descriptors.peerHandshakes,
 	}
 	if n.emulator != nil {
 		config.Listener, config.Dial = n.emulator.WrapListener(n.peerListener), n.emulator.Dial
@@ -201,7 +204,7 @@ func (n *node) startGateway(context.Context) (err error) {
 		Site:    n.self.Site, Node: n.self.Name, ListSites: n.state.listSites, Turn: &n.turn,
 		CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
-		Limits: socket.Limits{MaxConnections: n.config.MaxConnections, MessagesPerSecond: n.config.MessagesPerSecond},
+		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
 		Logger: n.logger, Registerer: n.metrics.registry,
 	})
 	if err != nil {

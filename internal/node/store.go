@@ -32,7 +32,7 @@ func (n *node) getFS() vfs.FS {
 func (n *node) openStore(ctx context.Context) (err error) {
 	n.store, err = storage.Open(storage.Config{
 		Directory: n.config.DataDirectory, FS: n.getFS(), CacheBytes: int64(n.config.CacheMB) << 20,
-		OnSync: n.handleSync, OnFailure: n.reportFailure, Logger: n.logger,
+		MaxOpenFiles: n.descriptors.storeFiles, OnSync: n.handleSync, OnFailure: n.reportFailure, Logger: n.logger,
 	})
 	if errors.Is(err, storage.ErrDiskFull) {
 		n.logger.Error("waiting for free disk space", "error", err)

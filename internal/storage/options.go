@@ -52,6 +52,7 @@ func buildOptions(config Config, fs *yieldingFS, fail failureHandler) *pebble.Op
 		// A newer Pebble format cannot be read by older builds, so it needs a new disk.FormatVersion.
 		FormatMajorVersion:         pebble.FormatValueSeparation,
 		DisableWAL:                 true,
+		MaxOpenFiles:               config.MaxOpenFiles,
 		MemTableSize:               pebbleMemtableBytes,
 		BytesPerSync:               writebackBytes,
 		L0CompactionThreshold:      16,

@@ -28,6 +28,8 @@ type Config struct {
 	FS vfs.FS
 	// CacheBytes bounds the block cache, and determines the size of a memtable. 0 selects DefaultCacheBytes.
 	CacheBytes int64
+	// MaxOpenFiles bounds the tables that are open for reading. 0 selects Pebble's default.
+	MaxOpenFiles int
 	// OnSync runs after each sync, on any goroutine or inside Commit, and must not block. syncID is the
 	// highest one that the sync covers, or 0 if no Commit requested it. duration is 0 if there was nothing
 	// to write. Both are 0 after background work that the next Commit continues.

@@ -24,10 +24,8 @@ import (
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// maxInboundHandshakes bounds the resources that unauthenticated connections hold.
-	maxInboundHandshakes = 2048
-	acceptRetryDelay     = 50 * time.Millisecond
-	warningInterval      = 10 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+	warningInterval  = 10 * time.Second
 )
 
 // Config configures a Transport. Every field is required.
@@ -35,6 +33,8 @@ type Config struct {
 	Listener    net.Listener
 	Dial        func(ctx context.Context, address string) (net.Conn, error)
 	Credentials *pki.Credentials
+	// MaxInboundHandshakes bounds the resources that unauthenticated connections hold.
+	MaxInboundHandshakes int
 	// Now returns the current time on the scale of host.Clock. It is safe for concurrent use.
 	Now func() time.Duration
 	// Post runs an event on the event loop, in order. It may block while the loop's queue is full,
@@ -67,7 +67,7 @@ func New(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		config: config, ctx: ctx, cancel: cancel,
-		handshakeSlots: make(chan struct{}, maxInboundHandshakes),
+		handshakeSlots: make(chan struct{}, config.MaxInboundHandshakes),
 		warnings:       rate.Sometimes{Interval: warningInterval},
 		connections:    map[host.ConnectionID]*connection{},
 	}

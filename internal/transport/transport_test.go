@@ -65,7 +65,8 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 	e := &endpoint{address: listener.Addr().String(), credentials: credentials, events: make(chan func(), 4)}
 	e.Transport = transport.New(transport.Config{
 		Listener: listener, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
-		Now: func() time.Duration { return time.Second },
+		MaxInboundHandshakes: 2048,
+		Now:                  func() time.Duration { return time.Second },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if e.hidesSocket {

@@ -24,7 +24,7 @@ func Start(t testing.TB, config gateway.Config) *Server {
 	handler, err := gateway.New(config)
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(handler)
-	server.Listener = socket.Listener{Listener: server.Listener}
+	server.Listener = socket.NewListener(server.Listener, socket.DefaultMaxConnections, func() {})
 	server.Start()
 	t.Cleanup(func() {
 		require.ErrorIs(t, handler.Shutdown(t.Context()), context.Canceled)

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bivane/fabric/internal/nonblocking"
 )
 
@@ -25,24 +27,39 @@ type Stream interface {
 }
 
 // WrapStream returns stream as a connection that a Hub can upgrade, with or without TLS above it.
-func WrapStream(stream Stream) net.Conn { return &backlogConn{Stream: stream} }
+func WrapStream(stream Stream) net.Conn { return &backlogConn{Stream: stream, onClose: func() {}} }
 
-// Listener applies WrapStream to the connections of a TCP listener.
-type Listener struct{ net.Listener }
+// NewListener applies WrapStream to the connections of a TCP listener. While maxConnections are open, it
+// closes each new one and calls onRefusal. Leaving them in the accept queue would delay their failover.
+func NewListener(tcp net.Listener, maxConnections int, onRefusal func()) net.Listener {
+	return &listener{nonblocking.Listener{Listener: tcp}, semaphore.NewWeighted(int64(maxConnections)), onRefusal}
+}
 
-// Accept implements net.Listener.
-func (l Listener) Accept() (net.Conn, error) {
-	conn, err := nonblocking.Listener(l).Accept()
-	if err != nil {
-		return nil, err
+type listener struct {
+	net.Listener
+	available *semaphore.Weighted
+	onRefusal func()
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.available.TryAcquire(1) {
+			return &backlogConn{Stream: conn.(Stream), onClose: sync.OnceFunc(func() { l.available.Release(1) })}, nil
+		}
+		conn.Close()
+		l.onRefusal()
 	}
-	return WrapStream(conn.(Stream)), nil
 }
 
 // backlogConn is a connection whose Write does not block after the upgrade. What the socket does not
 // accept stays in a backlog. That is below TLS, which cannot resume a partial write.
 type backlogConn struct {
 	Stream
+	onClose    func()
 	isUpgraded atomic.Bool
 
 	mutex   sync.Mutex
@@ -55,6 +72,11 @@ func getBacklogConn(conn net.Conn) *backlogConn {
 		conn = encrypted.NetConn()
 	}
 	return conn.(*backlogConn)
+}
+
+func (c *backlogConn) Close() error {
+	defer c.onClose()
+	return c.Stream.Close()
 }
 
 func (c *backlogConn) Write(data []byte) (written int, err error) {

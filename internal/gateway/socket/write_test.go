@@ -23,7 +23,7 @@ func connectClients(t *testing.T, hub *Hub, count int) (conns []*Conn, clients [
 		conn, _ := hub.Upgrade(w, r, Options{}) // The dial reports a failure.
 		upgraded <- conn
 	}))
-	server.Listener = Listener{server.Listener}
+	server.Listener = NewListener(server.Listener, DefaultMaxConnections, func() {})
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	dialer := ws.Dialer{TLSConfig: server.Client().Transport.(*http.Transport).TLSClientConfig}

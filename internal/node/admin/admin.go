@@ -30,6 +30,8 @@ type Statistics struct {
 	Coordinate       *wire.Coordinate `json:"coordinate"`
 	RemovedSites     []string         `json:"removed_sites,omitempty"`
 	RemovedNodes     []string         `json:"removed_nodes,omitempty"`
+	// MaxAdminConnections is the number of open connections at which the admin port closes new ones.
+	MaxAdminConnections int `json:"max_admin_connections"`
 }
 
 // Bucket counts the samples that round to Value.
