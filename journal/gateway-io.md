@@ -84,3 +84,6 @@ could not open a file, its node exited, and its clients did the same to the next
 The test gives a node 512 descriptors and opens 512 idle connections to each of its ports. Before, the node exited during the
 next ten 4 MiB edits; now it acknowledges them. The price is that a limit of 20,000 admits 9,739 WebSockets. The first version
 broke `bivane backup` at a limit of 1,024, where the admin port has 88 connections. The bulk commands now ask for that number.
+
+With 35,745 clients near two of six one-node sites, no node ended: the refused clients used the other sites, and all 2,077 edits
+were acknowledged (one run, emulated disks).
