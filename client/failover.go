@@ -207,14 +207,16 @@ func (c *Client) seekNearerSite() {
 	c.stopRace()
 	const maxNearerSites = 3
 	var candidates []candidate
-	for _, site := range c.sites[:min(max(0, c.findSite(c.connection)), maxNearerSites)] {
+	nearerCount := max(0, c.findSite(c.connection))
+	for _, site := range c.sites[:min(nearerCount, maxNearerSites)] {
 		candidates = append(candidates, c.newCandidate(site))
 	}
 	candidates = append(candidates, c.listDocumentCandidates()...)
 	interval := c.config.ReturnInterval << min(max(0, c.unstableCount-1), maxReturnDoublings)
 	delay := drawProbeDelay(interval)
-	if !c.hasFailed {
-		delay /= 8 // The Client is here because a hedge won, so no crowd returns with it.
+	// A hedge has won, or a distant site was the first to return from a wide outage.
+	if !c.hasFailed || nearerCount > maxNearerSites {
+		delay /= 8
 	}
 	c.startRace(&race{candidates: candidates, cause: errNearerSite, delay: delay, probeInterval: interval})
 }

@@ -48,3 +48,16 @@ Spread out, the return peaks at 1.0 to 2.7 s. The price is up to 30 s at the sec
 
 With the six cores so contended that ack p99 reached 1.4 s before the fault, the last version still had 44 violations in one
 run, and two runs did not finish. The fabric then also fails over falsely. No client policy replaces missing CPU.
+
+## Returning from a distant site
+
+After a power loss of every node, a client takes whichever site is ready first, often on another continent, and its
+documents follow it there. We expected a quicker return to add a crowd to a cluster that is still recovering. It helped instead.
+`faults/power-loss --disk emulated` with seeds 71, 72 and 73; both versions ran side by side, each on 12 cores of a busy machine:
+
+| First attempt to return, when more than three sites are nearer | Ack p50, ms | Longest recovery, s | Moves | Slowest open, s |
+|---|---|---|---|---|
+| After 4 to 30 s | 37, 46, 34 | 8.1, 6.3, 9.2 | 1,649, 1,792, 834 | 5.3, 4.9, 5.8 |
+| After 0.5 to 4 s (chosen) | 31, 31, 26 | 6.7, 4.7, 4.4 | 595, 895, 1,000 | 8.2, 6.9, 6.2 |
+
+The failure of one site leaves its clients at one of the next three, so their return stays spread out.
