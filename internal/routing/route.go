@@ -1,13 +1,11 @@
 package routing
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/link"
 	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/overlay"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -17,6 +15,8 @@ const (
 	minRetryDelay       = 10 * time.Millisecond
 	maxRetryDelay       = 500 * time.Millisecond
 	largeSnapshotBytes  = 128 << 10
+	// failureLifetime is how long a route that gets answers keeps its detour, failure count and suspicion.
+	failureLifetime = time.Second
 )
 
 // route holds the unanswered requests for one key. They all go to one target, and when an attempt
@@ -28,8 +28,9 @@ type route struct {
 	requests []*pendingRequest
 	// target is nil while the requests wait for retryTimer or a lookup.
 	target *link.Peer
-	// failureCount is the number of failed attempts since the record changed.
-	failureCount int
+	// failureCount is the number of failed attempts since the record changed or the failures expired.
+	failureCount     int
+	failuresExpireAt time.Duration
 	// lastFailure is the most specific reason for the delay, if one is known.
 	lastFailure             *wire.Error
 	retryTimer, expiryTimer *host.Timer
@@ -46,7 +47,7 @@ type route struct {
 }
 
 func (r *Router) openRoute(key string, token []byte) *route {
-	opened := &route{router: r, key: key, record: r.cache.findRoute(key)}
+	opened := &route{router: r, key: key, record: r.cache.findRoute(key), failuresExpireAt: r.env.Clock.Now() + failureLifetime}
 	if replica := r.engine.Find(key); replica != nil {
 		opened.record = location.Newest(replica.Record(), opened.record)
 	} else if opened.record == nil {
@@ -66,42 +67,6 @@ func (r *Router) openRoute(key string, token []byte) *route {
 		opened.retryTimer.Reset(0)
 	}
 	return opened
-}
-
-// followToken targets the site that a client's token names. A token names no other replica, and a
-// dial to a silent node takes over a second to fail, so a lookup runs in parallel unless the link is
-// open and no node of the site is suspected.
-func (t *route) followToken(site *overlay.Site) {
-	t.target = t.router.overlay.RangePeer(site, location.Position(t.key))
-	hasSuspect := slices.ContainsFunc(site.Nodes(), func(node *overlay.Node) bool {
-		peer := t.router.links.FindPeer(node.Node.Name)
-		return peer != nil && peer.IsSuspected()
-	})
-	if t.target != nil && !t.target.IsSelf() && (hasSuspect || !t.target.IsConnected()) {
-		t.startLookup()
-	}
-}
-
-// chooseTarget returns the expected owner, and after repeated failures each reachable voter in rank order.
-func (t *route) chooseTarget() *link.Peer {
-	if t.record == nil || t.record.Configuration.Deleted {
-		return nil
-	}
-	links := t.router.links
-	if owner := links.GetPeer(location.FindExpectedOwner(t.record)); t.failureCount <= 1 && !owner.IsSuspected() && t.avoided == nil {
-		return owner
-	}
-	reachable := slices.DeleteFunc(location.RankMembers(t.record), func(member *wire.Member) bool {
-		return links.GetPeer(member.Node).IsSuspected()
-	})
-	if len(reachable) == 0 {
-		return nil
-	}
-	index := max(0, t.failureCount-2)
-	if t.avoided != nil {
-		index = 1 + slices.IndexFunc(reachable, func(member *wire.Member) bool { return member.Node.Name == t.avoided.Node().Name })
-	}
-	return links.GetPeer(reachable[index%len(reachable)].Node)
 }
 
 func (t *route) sendAll() {
@@ -173,6 +138,7 @@ func (t *route) handleResponse(pending *pendingRequest, response *wire.Response,
 		t.router.statistics.RequestsByForwards[min(response.ForwardCount, MaxForwardCount)]++
 		t.removeRequest(pending)
 		t.router.learnRecord(t.key, response.Record)
+		t.expireFailures()
 		response.RedirectCount = pending.redirectCount
 		response.LookupHops = pending.lookupHops
 		response.Created = pending.hasCreated
@@ -188,6 +154,22 @@ func (t *route) handleResponse(pending *pendingRequest, response *wire.Response,
 	t.router.learnRecord(t.key, location.Newest(response.GetRecord(), t.router.findRecord(t.key)))
 }
 
+// expireFailures follows an answer. The route of a busy document never closes, so it would otherwise
+// stay with a relay after the owner has become reachable again.
+func (t *route) expireFailures() {
+	now := t.router.env.Clock.Now()
+	if now < t.failuresExpireAt || t.isClosed() || t.record == nil || t.record.Configuration.Deleted {
+		return
+	}
+	t.failuresExpireAt = now + failureLifetime
+	if owner := t.router.links.GetPeer(location.FindExpectedOwner(t.record)); owner.IsOverdue() || !owner.IsConnected() {
+		owner.Probe()
+		return
+	}
+	t.suspectedSite = ""
+	t.followRecord(t.record)
+}
+
 func (t *route) handleFailure() {
 	t.failureCount++
 	var delay time.Duration
@@ -197,7 +179,7 @@ func (t *route) handleFailure() {
 	t.restartAttempt(delay)
 }
 
-// followRecord switches to a newer record. Requests in flight to another node are sent again at
+// followRecord starts afresh with record. Requests in flight to another node are sent again at
 // once, which is faster than their forward and safe because every operation is idempotent.
 func (t *route) followRecord(record *wire.Record) {
 	t.record = record
@@ -221,6 +203,7 @@ func (t *route) restartAttempt(delay time.Duration) {
 		}
 	}
 	t.target, t.reads.id = nil, 0
+	t.failuresExpireAt = t.router.env.Clock.Now() + failureLifetime
 	t.dialTimer.Stop()
 	t.retryTimer.Reset(delay)
 }
