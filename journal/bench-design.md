@@ -80,7 +80,7 @@ Side by side on a busy machine, with `steady` on 15 sites, neither version colle
 
 ## Scenarios that nobody tuned on
 
-The committed scenarios combine few keys. So the bench was read line by line, and then run on 130 random scenario files and about 50 aimed ones, of 6 to 30 nodes.
+The committed scenarios combine few keys. So the bench was read line by line, and then run on 158 random scenario files and about 90 aimed ones, of 6 to 30 nodes.
 
 | found by | bug in the bench | effect |
 |---|---|---|
@@ -89,9 +89,12 @@ The committed scenarios combine few keys. So the bench was read line by line, an
 | Reading | A rollback could copy a disk that another fault was replacing | An incomplete copy |
 | Reading | All sessions of a document opened together | `open_over` did nothing for one large audience |
 | A destroyed site during a power loss of all others | `remove --lost` was skipped if no node ran | 154 false `slow_recovery` violations |
+| Random files | A node that stopped with an error because its disk was full was not started again | A false failure of `restart` |
 | Random files | Travellers who moved on while offline counted as arrived | An infinite `follow_ms` |
 
 One random file failed because of the fabric: history pages on a 20 Mbit/s link all arrived after their timeouts, and the retries kept it so.
+[Link backlog](link-backlog.md) has the fix. After it, six files that offer more than a link of 20 to 100 Mbit/s carries passed. With 2.5 times that overload, three passed,
+two recovered after more than a minute, and one was still draining its reads when it was stopped after two minutes.
 
 ## Infinite follow times
 
@@ -102,6 +105,6 @@ A temporary log line gave the site of each editor's connection for every infinit
 | 14 of `scenarios/faults`, of which `isolate`, `power-loss` and `destroy-and-restart` had any | 54 | A client was at its fallback site, or had been until less than 3 s before |
 | The same | 2 | The users had arrived under 5 s before, 8 to 9 s after a restart of every node. Not traced |
 | `power-loss` on a machine that was short of CPU | Dozens a run | In each traced case the owner was deferring the move because its links were congested |
-| 24 runs with 1,605 measured moves, one fault each and 55 s without faults at the end | 2 | The editors' site had a stalled disk, so the document went to the next best site, and the move onward had to be paid for |
+| 24 runs with 1,605 measured moves, one fault each and 55 s without faults at the end | 2 | The editors' site had a stalled disk, so the document went to the next best site, and the move onward had to be paid for. It now returns at its next edit |
 
 The rule stays as it is: the floor knows no faults.

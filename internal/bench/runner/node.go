@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,12 +82,14 @@ func (n *node) restartGracefully(ctx context.Context) error {
 		isHeld = n.downCount > 1 || n.pauseCount > 0
 		return nil
 	})
+	var stopErr error
 	if !isHeld {
-		if err := n.Terminate(ctx); err != nil {
-			return err
+		// A full disk makes a node exit with an error, also while it stops.
+		if err := n.Terminate(ctx); n.IsRunning() || n.fullDiskCount.Load() == 0 {
+			stopErr = err
 		}
 	}
-	if err := n.endOutage(); err != nil || isHeld || !n.IsRunning() {
+	if err := errors.Join(stopErr, n.endOutage()); err != nil || isHeld || !n.IsRunning() {
 		return err
 	}
 	_ = n.WaitReady(ctx) // Another fault may stop it again, and the probes show whether it serves.
