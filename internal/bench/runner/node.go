@@ -84,7 +84,7 @@ func (n *node) restartGracefully(ctx context.Context) error {
 	})
 	var stopErr error
 	if !isHeld {
-		// A full disk makes a node exit with an error, also while it stops.
+		// A node whose disk is full cannot hand over, and exits with an error.
 		if err := n.Terminate(ctx); n.IsRunning() || n.fullDiskCount.Load() == 0 {
 			stopErr = err
 		}
