@@ -43,8 +43,7 @@ export async function waitForNearerSite(
   const dialSite = isMeasured ? dialMeasuredSite : dialPreferredSite;
   let intervalMs = Math.min(returnIntervalMs, MAX_MEASUREMENT_INTERVAL_MS);
   const maxIntervalMs = isMeasured ? MAX_MEASUREMENT_INTERVAL_MS : intervalMs;
-  // Only after a failure do many clients return to a site together.
-  if (!isAfterFailure) intervalMs *= isMeasured ? 0 : MIN_DELAY_FRACTION;
+  intervalMs *= getFirstIntervalFraction(ranking, current.url, isAfterFailure);
   for (;;) {
     const fraction = MIN_DELAY_FRACTION + (1 - MIN_DELAY_FRACTION) * Math.random();
     await sleep(fraction * intervalMs, current.signal);
@@ -54,6 +53,19 @@ export async function waitForNearerSite(
     if (nearer) return nearer;
     intervalMs = Math.min(2 * intervalMs || Infinity, maxIntervalMs);
   }
+}
+
+/**
+ * Returns the part of the return interval over which the first attempt is spread. The clients of
+ * one failed site return together. A client at a distant site is there after a wide outage.
+ */
+export function getFirstIntervalFraction(
+  ranking: SiteRanking,
+  currentUrl: string,
+  isAfterFailure: boolean,
+): number {
+  if (!isAfterFailure) return ranking.seedUrls.length > 0 ? 0 : MIN_DELAY_FRACTION;
+  return ranking.findSiteIndex(currentUrl) > MAX_PREFERRED_SITE_COUNT ? MIN_DELAY_FRACTION : 1;
 }
 
 async function dialDocumentNode(

@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { Backoff } from "../src/backoff.ts";
 import { BivaneError, Client } from "../src/index.ts";
+import { getFirstIntervalFraction } from "../src/nearer-site.ts";
 import { selectNodeIndex } from "../src/node-index.ts";
 import { Response } from "../src/protocol.ts";
 import { SiteRanking } from "../src/sites.ts";
@@ -190,6 +191,19 @@ test("a failover tries another node and another failure domain first", () => {
   expect(ranking.listUrls()).toEqual(["a2", "d1", "b1", "c1"]);
   ranking.recordFailure("a1", "site_isolated");
   expect(ranking.listUrls().slice(0, 3)).toEqual(["b1", "d1", "c1"]);
+});
+
+test("after a failure, only a client at a distant site returns early", () => {
+  const ranking = new SiteRanking([]);
+  const urls = ["a", "b", "c", "d", "e"];
+  ranking.sites = urls.map((url) => ({ name: url, urls: [url] }));
+  expect(urls.map((url) => getFirstIntervalFraction(ranking, url, true))).toEqual([
+    1,
+    1,
+    1,
+    1,
+    1 / 8,
+  ]);
 });
 
 test("backoff differs between clients, is capped, and respects the retry hint", () => {
