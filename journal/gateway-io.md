@@ -87,3 +87,19 @@ broke `bivane backup` at a limit of 1,024, where the admin port has 88 connectio
 
 With 35,745 clients near two of six one-node sites, no node ended: the refused clients used the other sites, and all 2,077 edits
 were acknowledged (one run, emulated disks).
+
+## Readers of a large snapshot
+
+The node's 1 GiB limit on unwritten output applied only to connections that were already congested, and not to HTTP. So each
+new reader could hold a copy of a snapshot. Now pages above 8 MiB need room under that limit, and HTTP has one of its own.
+Smaller pages are exempt, because one 4 MiB edit to a large audience is counted for each viewer but held once.
+
+Peak resident memory of the entry node, with 180 clients that request a 50 MB snapshot over 9 s and read nothing (one run each):
+
+| Clients | Before | After |
+|---|---|---|
+| HTTP at the owner | 5,047 MB | 1,732 MB; 21 served |
+| HTTP at another site | 1,703 MB | 702 MB; 21 served |
+| WebSocket at another site | 9,131 MB | 3,578 MB; 22 served |
+
+A refused WebSocket page is still fetched and encoded first, and the collector lets the heap reach three times its live size.

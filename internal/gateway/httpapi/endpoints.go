@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/convert"
+	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/routing"
 	"github.com/bivane/fabric/internal/service"
 	"github.com/bivane/fabric/internal/wire"
@@ -102,10 +103,17 @@ func (c *call) readDocument() *protocol.Error {
 	}
 	after := read.After
 	response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Read{Read: read}})
-	if failure == nil {
-		c.writePage(convert.Page(response.Page), after)
+	if failure != nil {
+		return failure
 	}
-	return failure
+	if snapshotBytes := int64(len(response.Page.GetSnapshot().GetData())); snapshotBytes > socket.LargeOutputBytes {
+		if !c.downloadBudget.TryAcquire(snapshotBytes) {
+			return protocol.NewError(protocol.CodeOverloaded, "the node's %d bytes for downloads of snapshots are in use", downloadBudgetBytes)
+		}
+		defer c.downloadBudget.Release(snapshotBytes)
+	}
+	c.writePage(convert.Page(response.Page), after)
+	return nil
 }
 
 func (c *call) writeSnapshot() *protocol.Error {

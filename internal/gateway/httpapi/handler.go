@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/auth"
 	"github.com/bivane/fabric/internal/gateway/problem"
@@ -19,8 +21,12 @@ import (
 	"github.com/bivane/fabric/internal/wire"
 )
 
-// bodyBudgetBytes bounds the large request bodies of one kind that a node holds at once.
-const bodyBudgetBytes = 256 << 20
+const (
+	// bodyBudgetBytes bounds the large request bodies of one kind that a node holds at once.
+	bodyBudgetBytes = 256 << 20
+	// downloadBudgetBytes bounds the large snapshots that are being written to clients.
+	downloadBudgetBytes = 1 << 30
+)
 
 // Config holds the dependencies of a Handler.
 type Config struct {
@@ -37,6 +43,7 @@ type Handler struct {
 	config Config
 	// The budgets are separate, so that slow snapshot uploads never delay a paste.
 	editBudget, snapshotBudget *upload.Budget
+	downloadBudget             *semaphore.Weighted
 }
 
 // endpoint writes its response, or returns an error without writing.
@@ -61,7 +68,10 @@ var endpoints = map[string]map[string]endpoint{
 
 // New returns a Handler.
 func New(config Config) *Handler {
-	return &Handler{config: config, editBudget: upload.NewBudget(bodyBudgetBytes), snapshotBudget: upload.NewBudget(bodyBudgetBytes)}
+	return &Handler{
+		config: config, editBudget: upload.NewBudget(bodyBudgetBytes), snapshotBudget: upload.NewBudget(bodyBudgetBytes),
+		downloadBudget: semaphore.NewWeighted(downloadBudgetBytes),
+	}
 }
 
 // ServeDocument serves a request whose escaped path is /v1/docs/ followed by path.

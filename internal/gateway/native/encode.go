@@ -17,9 +17,6 @@ const (
 	pageField     = 5
 )
 
-// maxSharedPageBytes keeps a large snapshot, which no fan-out shares, out of a pageEncoder.
-const maxSharedPageBytes = 2 * protocol.MaxMessageBytes
-
 // scratch is a buffer whose content Conn.Send copies, so it can be reused at once.
 type scratch [socket.MaxCopiedBytes]byte
 
@@ -45,8 +42,8 @@ func (e *pageEncoder) encodePage(page *wire.Page) []byte {
 		return e.data
 	}
 	data := append(e.dataBuffer[:0], make([]byte, page.SizeVT())...)
-	_, _ = page.MarshalToSizedBufferVT(data) // It has no failure for proto3.
-	if len(data) <= maxSharedPageBytes {
+	_, _ = page.MarshalToSizedBufferVT(data)  // It has no failure for proto3.
+	if len(data) <= socket.LargeOutputBytes { // No fan-out shares a large snapshot.
 		e.page, e.data = page, data
 	}
 	return data

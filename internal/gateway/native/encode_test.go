@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func TestPageSchemasMatch(t *testing.T) {
 
 func TestPageEncoderHandlesAlternatingPages(t *testing.T) {
 	var pages []*wire.Page
-	for index, size := range []int{10, 20, 2000, maxSharedPageBytes} {
+	for index, size := range []int{10, 20, 2000, socket.LargeOutputBytes} {
 		pages = append(pages, &wire.Page{Edits: []*wire.Edit{{Data: bytes.Repeat([]byte{byte(index)}, size)}}})
 	}
 	var encoder pageEncoder

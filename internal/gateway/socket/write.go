@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/gobwas/ws"
+
+	"github.com/bivane/fabric/client/protocol"
 )
 
 const (
@@ -19,6 +21,10 @@ const (
 	maxQueuedBytes  = 512 << 20
 	writeChunkBytes = 64 << 10
 )
+
+// LargeOutputBytes exceeds every page without a snapshot. Each reader of a larger one may hold its own
+// copy, so those count toward a limit for the node.
+const LargeOutputBytes = 2 * protocol.MaxMessageBytes
 
 var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeChunkBytes) }}
 
@@ -108,7 +114,7 @@ func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
 	if c.closing {
 		return false
 	}
-	if c.drained != nil && (c.queuedBytes > maxQueuedBytes || c.hub.queuedBytes.Load() > hubQueueBytes) {
+	if c.exceedsQueueLimit(parts) {
 		c.closing = true
 		c.hub.slowConsumerCount.Add(1)
 		go c.closeSocket()
@@ -122,6 +128,12 @@ func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
 		c.drained = make(chan struct{})
 	}
 	return true
+}
+
+// exceedsQueueLimit always admits an ordinary message to a connection that is not congested.
+func (c *Conn) exceedsQueueLimit(parts [][]byte) bool {
+	isLarge := slices.ContainsFunc(parts, func(part []byte) bool { return len(part) > LargeOutputBytes })
+	return (isLarge || c.drained != nil) && (c.queuedBytes > maxQueuedBytes || c.hub.queuedBytes.Load() > hubQueueBytes)
 }
 
 func (c *Conn) addQueuedBytes(size int) {

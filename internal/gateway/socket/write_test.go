@@ -2,6 +2,7 @@ package socket
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -109,4 +110,19 @@ func TestReplyDoesNotWaitForFlusher(t *testing.T) {
 	hub.turn.End()
 	require.Zero(t, hub.Statistics().QueuedBytes)
 	requirePayloads(t, clients[0], 2)
+}
+
+func TestLargeMessagesShareTheLimitOfTheHub(t *testing.T) {
+	const admittedCount = 8
+	conns, clients := connectClients(t, NewHub(Limits{WriteTimeout: time.Hour}, nil), admittedCount+2)
+	snapshot := make([]byte, hubQueueBytes/admittedCount)
+	for _, conn := range conns[:admittedCount+1] {
+		conn.Send(snapshot)
+	}
+	require.NoError(t, conns[admittedCount-1].Context().Err())
+	_, err := ws.ReadHeader(clients[admittedCount])
+	require.ErrorIs(t, err, io.EOF)
+
+	require.True(t, conns[admittedCount+1].Send(newPayload(0)))
+	requirePayloads(t, clients[admittedCount+1], 1)
 }
