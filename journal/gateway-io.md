@@ -103,3 +103,6 @@ Peak resident memory of the entry node, with 180 clients that request a 50 MB sn
 | WebSocket at another site | 9,131 MB | 3,578 MB; 22 served |
 
 A refused WebSocket page is still fetched and encoded first, and the collector lets the heap reach three times its live size.
+
+A hundred Go clients that opened that document together all had it after 16 s and 100 reconnects. One client with 30 sessions of it
+was not finished after 40 s: its connection exceeded 512 MiB and was closed with the queue unwritten, 20 times. With the queue written first, it takes 3.1 s.

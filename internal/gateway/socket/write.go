@@ -114,12 +114,25 @@ func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
 	if c.closing {
 		return false
 	}
-	if c.exceedsQueueLimit(parts) {
+	if c.queuedBytes > maxQueuedBytes {
+		// The queue is written first, or a client with many large documents would never receive one.
+		c.addToQueue(ws.OpClose, [][]byte{ws.NewCloseFrameBody(CloseTryAgainLater, protocol.CodeOverloaded)})
+		c.closing = true
+		c.startWriter()
+		c.cancel()
+		return false
+	}
+	if c.exceedsHubLimit(parts) {
 		c.closing = true
 		c.hub.slowConsumerCount.Add(1)
 		go c.closeSocket()
 		return false
 	}
+	c.addToQueue(opCode, parts)
+	return true
+}
+
+func (c *Conn) addToQueue(opCode ws.OpCode, parts [][]byte) {
 	if c.queue == nil {
 		c.queue = queuePool.Get().(*queue)
 	}
@@ -127,13 +140,12 @@ func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
 	if c.queuedBytes > congestedBytes && c.drained == nil {
 		c.drained = make(chan struct{})
 	}
-	return true
 }
 
-// exceedsQueueLimit always admits an ordinary message to a connection that is not congested.
-func (c *Conn) exceedsQueueLimit(parts [][]byte) bool {
+// exceedsHubLimit always admits an ordinary message to a connection that is not congested.
+func (c *Conn) exceedsHubLimit(parts [][]byte) bool {
 	isLarge := slices.ContainsFunc(parts, func(part []byte) bool { return len(part) > LargeOutputBytes })
-	return (isLarge || c.drained != nil) && (c.queuedBytes > maxQueuedBytes || c.hub.queuedBytes.Load() > hubQueueBytes)
+	return (isLarge || c.drained != nil) && c.hub.queuedBytes.Load() > hubQueueBytes
 }
 
 func (c *Conn) addQueuedBytes(size int) {

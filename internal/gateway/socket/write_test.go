@@ -126,3 +126,16 @@ func TestLargeMessagesShareTheLimitOfTheHub(t *testing.T) {
 	require.True(t, conns[admittedCount+1].Send(newPayload(0)))
 	requirePayloads(t, clients[admittedCount+1], 1)
 }
+
+func TestFullQueueIsWrittenBeforeTheConnectionCloses(t *testing.T) {
+	conns, clients := connectClients(t, NewHub(Limits{}, nil), 1)
+	conn, page := conns[0], make([]byte, 1<<20)
+	conn.hub.turn.Begin()
+	conn.Send(newPayload(0))
+	for range 1 + maxQueuedBytes/len(page) {
+		conn.Send(page)
+	}
+	<-conn.Context().Done()
+	conn.hub.turn.End()
+	requirePayloads(t, clients[0], 1)
+}
