@@ -77,7 +77,7 @@ func findNumber(tree any, path string) (float64, error) {
 			return findNumber(tree[index], rest)
 		}
 	case map[string]any:
-		if _, isDistribution := tree["p999"]; isDistribution && tree["count"] == 0.0 && path != "count" {
+		if _, isDistribution := tree["p999"]; isDistribution && tree["count"] == 0.0 {
 			return 0, errEmptyDistribution
 		}
 		for end := len(path); end > 0; end = strings.LastIndexByte(path[:end], '.') {

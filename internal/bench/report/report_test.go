@@ -56,7 +56,7 @@ func TestExpectationsOnMergedHosts(t *testing.T) {
 		{"moves.max_per_document", 2, 2, ""},
 		{"faults.each.0.quorum_lost_documents", 2, 2, ""},
 		{"timeline[1].faults", 1, 1, ""},
-		{"read_ms.count", 0, 0, ""},
+		{"read_ms.count", 0, 0, "the distribution is empty"},
 		{"ack_ms.p50", 11, 12, "is 10, expected at least 11 and at most 12"},
 		{"ack_ms.max", 0, 1e9, "is infinite"},
 		{"read_ms.p99", 0, 1e9, "the distribution is empty"},
