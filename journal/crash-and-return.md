@@ -71,6 +71,16 @@ of the CPU time. Single runs, each with the other changes up to its commit:
 
 The load generator now needs 7.4 to 9.0 s of its one processor in such a run, so it is close to being the limit too.
 
+Reads of the store are 25 to 31% of the nodes' samples, spread over a dozen callers. Three small changes were tried together: lookups
+through the turn's iterator, because `DB.Get` ignores the last level's Bloom filters; a metadata cache of 32,768 replicas instead of 8,192;
+and sweeps that reuse decoded metadata. They moved about three points of the profile and did not lower the CPU time, so none was kept.
+
+| seeds 302, 303, 304, alternately on 8 busy cores | `5e75eb2` | with the three changes |
+|---|---|---|
+| Reads of the store, % of samples | 31.5, 29.1, 30.7 | 27.5, 28.5, 27.5 |
+| Node CPU for each edit of the run, ms | 5.7, 5.2, 5.8 | 7.2, 6.4, 5.7 |
+| Longest recovery, s | 13.6, 18.7, 16.0 | 14.6, 13.1, 15.5 |
+
 | 25,000 closed documents, three 4-core hosts | `a59d49b` | `2b4eb23` |
 |---|---|---|
 | Repair, s | 82, 72, 67 | 57, 47, 47 |
