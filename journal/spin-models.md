@@ -12,10 +12,10 @@ are ours. The rules of I8 had passed 50,000 seeds of a random model, which is ev
 | `creation.pml` | 2 creators, 3 nodes, 1 wipe | 89,327 | 6 |
 | `life_cycle.pml` | One move of 3 replicas, any power losses | 305,830 | 2 |
 | `recovery.pml` | 4 replicas, 2 terms, 2 entries, 1 rollback | 17,958,295 | 7 |
-| `recovery.pml -DMAX_LENGTH=3` | 3 entries, which reach the removal of the retired voter | 145,186,410 | not run |
+| `recovery.pml -DMAX_LENGTH=3` | 3 entries, which reach the removal of the retired voter | 218,069,770 | not run |
 | `forwarding.pml` | 4 nodes, 4 versions | 21,074 | 3 |
 
-All hold. `make test` leaves out the 3-entry search, which took 14 minutes. The recovery model has
+All hold. `make test` leaves out the 3-entry search, which took 20 minutes and 22 GB. The recovery model has
 neither wiped disks nor the home shard read; the simulator covers those.
 
 ## The hole in I8

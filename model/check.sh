@@ -11,7 +11,7 @@ cp "$model_directory"/*.pml .
 # Usage: check_model EXPECTED_ERROR_COUNT MODEL [SPIN_ARGUMENT...]
 check_model() {
   spin "${@:3}" -o7 -a "$2" # With -o7, a line break does not end a statement.
-  cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=16384 -o pan pan.c
+  cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=32768 -o pan pan.c
   ./pan -n -m100000 >output
   if ! grep -q "errors: $1\$" output || grep -qE 'too small|out of memory|MEMLIM|invalid array index' output; then
     cat output
