@@ -75,7 +75,7 @@ Reads of the store are 25 to 31% of the nodes' samples, spread over a dozen call
 through the turn's iterator, because `DB.Get` ignores the last level's Bloom filters; a metadata cache of 32,768 replicas instead of 8,192;
 and sweeps that reuse decoded metadata. They moved about three points of the profile and did not lower the CPU time, so none was kept.
 
-| seeds 302, 303, 304, alternately on 8 busy cores | `5e75eb2` | with the three changes |
+| seeds 302, 303, 304, alternately on 8 busy cores | `69ca952` | with the three changes |
 |---|---|---|
 | Reads of the store, % of samples | 31.5, 29.1, 30.7 | 27.5, 28.5, 27.5 |
 | Node CPU for each edit of the run, ms | 5.7, 5.2, 5.8 | 7.2, 6.4, 5.7 |
