@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -56,11 +55,11 @@ func TestMemoryStoreContract(t *testing.T) {
 }
 
 func TestPebbleStoreContract(t *testing.T) {
-	checkContract(t, func(t *rapid.T) crashableStore { return openStore(t, vfs.NewCrashableMem()) })
+	checkContract(t, func(t *rapid.T) crashableStore { return openStore(t, newCrashableFS()) })
 }
 
 func TestPebbleStoreContractWithFrequentFlushes(t *testing.T) {
-	checkContract(t, func(t *rapid.T) crashableStore { return openSizedStore(t, vfs.NewCrashableMem(), 64) })
+	checkContract(t, func(t *rapid.T) crashableStore { return openSizedStore(t, newCrashableFS(), 64) })
 }
 
 func checkContract(t *testing.T, open func(*rapid.T) crashableStore) {

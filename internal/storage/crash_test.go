@@ -21,9 +21,30 @@ import (
 	"github.com/bivane/fabric/internal/storage"
 )
 
+// crashableFS keeps Link apart from CrashClone. MemFS.Link takes its two locks in the opposite order of
+// every other operation, so it can deadlock with a clone.
+type crashableFS struct {
+	*vfs.MemFS
+	mutex sync.Mutex
+}
+
+func newCrashableFS() *crashableFS { return &crashableFS{MemFS: vfs.NewCrashableMem()} }
+
+func (fs *crashableFS) Link(oldPath, newPath string) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.MemFS.Link(oldPath, newPath)
+}
+
+func (fs *crashableFS) CrashClone(config vfs.CrashCloneCfg) *crashableFS {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return &crashableFS{MemFS: fs.MemFS.CrashClone(config)}
+}
+
 // crashImage is what a power loss would have left.
 type crashImage struct {
-	fs           *vfs.MemFS
+	fs           *crashableFS
 	syncedCommit int
 }
 
@@ -35,7 +56,7 @@ type crashRecorder struct {
 	images       []crashImage
 }
 
-func (r *crashRecorder) wrapFS(fs *vfs.MemFS) vfs.FS {
+func (r *crashRecorder) wrapFS(fs *crashableFS) vfs.FS {
 	return asynchronousFS{errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -91,7 +112,7 @@ func writeRandomCommits(store *pebbleStore, recorder *crashRecorder) []contents 
 func TestPowerLossAtAnyOperationKeepsEverySyncedCommit(t *testing.T) {
 	const cacheBytes = 16 << 10
 	recorder := &crashRecorder{random: rand.New(rand.NewPCG(2, 2))}
-	store := openSizedStore(t, recorder.wrapFS(vfs.NewCrashableMem()), cacheBytes)
+	store := openSizedStore(t, recorder.wrapFS(newCrashableFS()), cacheBytes)
 	commits := writeRandomCommits(store, recorder)
 	store.close()
 	checkRestart := func(fs vfs.FS, syncedCommit int) {
@@ -129,7 +150,7 @@ func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 // safe only because pebble.Open writes a new manifest.
 func TestPowerLossAfterCrashBeforeManifestSyncKeepsEverySyncedCommit(t *testing.T) {
 	const cacheBytes = 16 << 10
-	fs := vfs.NewCrashableMem()
+	fs := newCrashableFS()
 	var isArmed atomic.Bool
 	crashed := openSizedStore(t, unlockedFS{errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData

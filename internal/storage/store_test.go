@@ -87,7 +87,7 @@ func (s *pebbleStore) commitAndSync() {
 }
 
 func (s *pebbleStore) cutPower() crashableStore {
-	image := s.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	image := s.fs.(*crashableFS).CrashClone(vfs.CrashCloneCfg{})
 	s.close()
 	return openSizedStore(s.t, image, s.cacheBytes)
 }
@@ -123,7 +123,7 @@ func TestLargestValueSurvivesRestart(t *testing.T) {
 }
 
 func TestLargeRangeDeletionKeepsItsNeighbours(t *testing.T) {
-	store := openStore(t, vfs.NewCrashableMem())
+	store := openStore(t, newCrashableFS())
 	store.fill("k", 3000, 10)
 	store.DeleteRange([]byte("k00000001"), []byte("k00002999"))
 	store.Set([]byte("k00002000"), nil)
