@@ -66,8 +66,14 @@ func (l *replicaLog) appendEntries(entries []*wire.Entry, buffer []byte) {
 
 // takeNextUnapplied marks the first unapplied entry as applied and returns it.
 func (l *replicaLog) takeNextUnapplied() *wire.Entry {
+	// Shifting keeps the array's capacity, but would make a long catch-up quadratic.
+	const maxShiftedEntries = 64
 	entry := l.unapplied[0]
-	l.unapplied = slices.Delete(l.unapplied, 0, 1)
+	if len(l.unapplied) <= maxShiftedEntries {
+		l.unapplied = slices.Delete(l.unapplied, 0, 1)
+	} else {
+		l.unapplied[0], l.unapplied = nil, l.unapplied[1:]
+	}
 	l.applied = Position{entry.Term, entry.Index}
 	return entry
 }
