@@ -63,8 +63,8 @@ func parsePartition(text string) (backup.Partition, error) {
 
 // writeBackupFile gives the file its name only when it is complete and synced.
 func writeBackupFile(ctx context.Context, cluster *backup.Cluster, path string, partition backup.Partition) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s already exists", path)
+	if err := checkAbsent(path); err != nil {
+		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
@@ -74,11 +74,22 @@ func writeBackupFile(ctx context.Context, cluster *backup.Cluster, path string, 
 	if err := errors.Join(cluster.WriteBackup(ctx, archive.NewWriter(file), partition), file.Sync(), file.Close()); err != nil {
 		return err
 	}
+	// Another backup may have finished meanwhile.
+	if err := checkAbsent(path); err != nil {
+		return err
+	}
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(file.Name(), path), directory.Sync(), directory.Close())
+}
+
+func checkAbsent(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s already exists", path)
+	}
+	return nil
 }
 
 func scanBackupFile(ctx context.Context, path string, visit func(*archive.Document)) (*archive.Summary, error) {
