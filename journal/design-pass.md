@@ -7,7 +7,7 @@ through the code, ran the documented examples with good and bad input, and compa
 
 ## Bugs
 
-Each has a regression test.
+Each has a regression test, except the two of `bivane backup`. [The independent check](independent-check.md) lists its own findings.
 
 | found by | bug | fix |
 |---|---|---|
@@ -17,6 +17,20 @@ Each has a regression test.
 | 176 rewritten configuration, scenario and CSV files | One silent misread: an RTT matrix with its row names in the last column | The name column is searched for |
 | A faults file with `paris` for `paris-1` | It was accepted and injected nothing | Unknown fields, nodes and sites are refused |
 | Wrong arguments, a URL without a scheme, a swapped port | The messages named neither the flag nor the remedy | They do |
+| Reading `etcd/raft` | A deposed leader panicked when a follower acknowledged an index beyond its log | It steps down |
+| Reading | Deletion did not erase a copy that a transfer had replaced or abandoned | It does |
+| 158 random scenario files | A link that was asked for more than its bandwidth [never recovered](link-backlog.md) | Its backlog is bounded in time |
+| 36,000 clients on six nodes | They used up the [file descriptors](gateway-io.md#file-descriptors), and four nodes exited | The store has its own share |
+| 180 stalled readers of a 50 MB snapshot | The node grew to 9.1 GB | A shared budget; 3.6 GB |
+| Opening over 512 MiB on one connection | The client reconnected without end | The queue is written before the close |
+| The slowest open of `faults/hung-disk` | A creation waited 5 s for a member's hung disk | It chooses another member |
+| The slowest edit of a handover | Routers kept sending to the [retired owner](move-order.md) | They send to the move's target |
+| Infinite `follow_ms` | A document that had avoided a stalled site did not return | It returns at its next edit |
+| Reading the bench | After `620a779`, a fault counted only the documents on a site's first node, so recovery and repair figures omitted the others | All count; [six smaller bugs](bench-design.md) were fixed too |
+| Following the operations guide | SIGHUP ended a node that was starting | It is handled from the start |
+| Reading | A malformed maintenance call crashed the node, and a damaged PEM block silently dropped a key | Both are refused |
+| Reading | The expiry metric ignored the authority, and editors at the target ended an operator's hold | Corrected |
+| Reading | `bivane backup` failed on a document above 2 GiB, and could replace a file that appeared while it ran | 8-byte lengths, and a second check |
 
 Reading also showed that key files were written by two functions, of which one did not sync. One function remains.
 
@@ -42,8 +56,9 @@ declarations: each duplicate above was written differently each time, and only r
 |---|---|---|---|
 | gobwas/ws | The header is validated and the size limit applied before a payload is allocated; an end between fragments is an error | `wsutil.Reader.NextFrame` | Holds |
 | y-websocket | Close codes 4400 to 4499 stop it; it reconnects after 30 s without a message | Its source | Holds |
-| etcd/raft | Votes and answers to appends follow its rules | Not its source: the seeded tests against `RawNode` | They pass |
-| Pebble | An ingested table's range deletions hide only older tables; a compaction erases the bytes | Not its source: the store's contract and erasure tests | They pass |
+| etcd/raft, Pebble | [Listed separately](library-assumptions.md) | Their source | One of Raft's did not hold |
+| golang-jwt, crypto/tls, encoding/pem | How tokens, certificates and key files are validated | Their source | `pem.Decode` skips a damaged block |
+| Pebble's `MemFS` | A crash image may be taken at any time | Its source, after the test suite hung | `Link` can deadlock with it, so the tests keep them apart |
 
 ## Fresh clone
 
@@ -57,5 +72,9 @@ The steps that need systemd, a Prometheus server or several hosts were not run.
 - `PUT /v1/docs/{id}` ignores a body. Refusing one would break clients that send `{}` with every request, so the API page says it.
 - A blocked `write` to the log stops the whole process, because it bypasses the Go scheduler. Peers see a pause, which is
   safe. [Operations](../docs/operations.md#disk-failures) says so.
-- The demo still offers a removed site as a location.
-- The overlay, most of placement, the bench, the simulator and the audit were not read line by line.
+- `nonblocking.Yield` and the event loop's alarm both make Go poll the network. The first serves any goroutine, and the loop needs its alarm anyway.
+- The Go client resends after a `client_seq_gap` for an overtaken append. That looked dead, but its random fault test fails without it.
+- A viewer that receives nothing checks its connection every 10 s, which bounds its delay after a silent failure.
+- Unauthenticated connections to the peer port can hold every handshake slot for 10 s each.
+- Nodes trust authenticated peers: a negative Raft message type would panic.
+- Every source file was read, apart from generated code, style sheets and most HTML. The tests were read only in part.
