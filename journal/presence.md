@@ -19,7 +19,7 @@ Each feed tells each neighbour the last state that it has from any other edge. A
 of a removal and an arrival then does not matter. Updates carry the version that they follow, and a mismatch asks for the whole state.
 
 A new owner starts empty, so its first answer would remove every cursor until the other sites attach. States from a former upstream
-therefore stay for 2 s. In the simulated tests a move causes no removal, and a site crash removes only that site's clients.
+therefore stay for 3.5 s. With the first value, 2 s, the audit saw cursors vanish for 190 ms in a move from Paris to Sydney. In the simulated tests a move causes no removal, and a site crash removes only that site's clients.
 
 ## Rate
 

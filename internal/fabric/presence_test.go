@@ -79,6 +79,23 @@ func TestPresenceSurvivesMoveAndFailoverWithoutRemoval(t *testing.T) {
 	require.Equal(t, 1, first.removalCount)
 }
 
+func TestPresenceSurvivesASlowReattachment(t *testing.T) {
+	c := newCluster(t)
+	c.openWithPresence(0, "near", "1")
+	distant := c.openWithPresence(5, "distant", "2")
+	c.RunFor(time.Second)
+	partition := c.Block(func(from, to *world.Node) bool {
+		return (from.Self.Site == distant.node.Self.Site) != (to.Self.Site == distant.node.Self.Site)
+	})
+	// The append makes the site notice the partition at once.
+	distant.node.Do(func() { distant.Append(newAppend(1, ""), func(*wire.Response) {}) })
+	c.RunFor(2500 * time.Millisecond)
+	partition.Heal()
+	c.RunFor(5 * time.Second)
+	require.Equal(t, map[string]string{"near": "1"}, distant.states)
+	require.Zero(t, distant.removalCount)
+}
+
 func TestPresenceFollowsClientFromPausedSite(t *testing.T) {
 	c := newCluster(t)
 	observer := c.openWithPresence(0, "observer", "0")

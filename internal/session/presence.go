@@ -15,9 +15,10 @@ const (
 	// for as long as the flush takes at presenceBytesPerSecond. So a crowd lowers its own update rate.
 	minPresenceInterval    = 20 * time.Millisecond
 	presenceBytesPerSecond = 32 << 20
-	// presenceGracePeriod is how long states from a former upstream stay visible. Other sites find a new
-	// owner within it, so cursors do not flicker in a move or failover.
-	presenceGracePeriod = 2 * time.Second
+	// presenceGracePeriod is how long states from a former upstream stay visible, so that cursors do not
+	// flicker in a move or failover. It covers 10 of the longest RTTs: a site that sends no edits needs
+	// the handover, a forwarded read, a dial and a subscribing read to reach the new owner.
+	presenceGracePeriod = 3500 * time.Millisecond
 )
 
 // presenceEdge is a feed's end of its exchange with one neighbour: a session, a subscriber or the upstream.
