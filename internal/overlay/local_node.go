@@ -16,7 +16,22 @@ func (o *Overlay) refuteDescriptor(other *wire.NodeDescriptor) {
 		return
 	}
 	o.nextRefutationAt = now + refutationInterval
+	if o.isDrainingFromDisk && other.Version > own.Version {
+		// The disk is an old copy, and other has the operator's later command.
+		o.publishDescriptor(o.continueDescriptor(other, own.Full))
+		o.saveState()
+		return
+	}
 	o.publishDescriptor(o.buildDescriptor(own.Draining, own.Full, other.Version+1))
+}
+
+// continueDescriptor returns this boot's successor of previous. An unchanged descriptor keeps its
+// version, so a restart does not invalidate the copies that other nodes have.
+func (o *Overlay) continueDescriptor(previous *wire.NodeDescriptor, full bool) *wire.NodeDescriptor {
+	if next := o.buildDescriptor(previous.Draining, full, previous.Version+1); !hasSameContent(next, previous) {
+		return next
+	}
+	return previous
 }
 
 func hasSameContent(a, b *wire.NodeDescriptor) bool {
@@ -45,6 +60,7 @@ func (o *Overlay) SetLocalState(draining, full bool) {
 	}
 	o.publishDescriptor(o.buildDescriptor(draining, full, o.self.descriptor.Version+1))
 	if draining != wasDraining {
+		o.isDrainingFromDisk = false
 		o.saveState()
 	}
 }

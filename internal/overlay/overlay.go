@@ -72,7 +72,9 @@ type Overlay struct {
 	saveTimer *host.Timer
 	// nextRefutationAt limits the rate at which two processes with one name refute each other.
 	nextRefutationAt time.Duration
-	statistics       Statistics
+	// isDrainingFromDisk is set while the draining flag is that of an earlier boot.
+	isDrainingFromDisk bool
+	statistics         Statistics
 }
 
 // New loads the stored routing table, if there is one, and starts to join the ring.

@@ -30,8 +30,7 @@ func (o *Overlay) saveState() {
 	o.env.Disk.AfterSync(func() {})
 }
 
-// loadState restores the stored sites and creates this node's descriptor. An unchanged descriptor
-// keeps its version, so a restart does not invalidate the copies that other nodes have.
+// loadState restores the stored sites and creates this node's descriptor.
 func (o *Overlay) loadState() {
 	if data, found := o.env.Disk.Get(stateKey); found {
 		for _, report := range disk.Decode[wire.OverlayState](data).Sites {
@@ -45,10 +44,7 @@ func (o *Overlay) loadState() {
 	}
 	descriptor := o.buildDescriptor(false, false, 0)
 	if stored := o.local.FindNode(o.env.Self.Name); stored != nil {
-		descriptor = o.buildDescriptor(stored.Draining, false, stored.descriptor.Version+1)
-		if hasSameContent(descriptor, stored.descriptor) {
-			descriptor = stored.descriptor
-		}
+		descriptor, o.isDrainingFromDisk = o.continueDescriptor(stored.descriptor, false), true
 	}
 	o.publishDescriptor(descriptor)
 }
