@@ -113,6 +113,9 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
 	}
 	if replica != nil {
 		state.MinimumTerm, state.MinimumIndex = replica.state.MinimumTerm, replica.state.MinimumIndex
+		if replica.state.Term == state.Term && replica.state.Vote != 0 {
+			state.Vote = replica.state.Vote
+		}
 		engine.deleteState(key, replica.state)
 		engine.releaseStorage(key, replica.log.id)
 	}

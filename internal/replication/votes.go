@@ -80,6 +80,8 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 func (r *Replica) admitPreVote(candidate *contact, request *wire.RaftMessage) bool {
 	candidateLast := Position{request.LogTerm, request.Index}
 	switch {
+	case r.HasLiveLeader() && request.LogTerm > r.state.Term:
+		// A later leader wrote that entry, so this one is deposed, even if none of its members can tell it.
 	case r.leadership != nil:
 		r.announceLeadership(candidate)
 		return false
