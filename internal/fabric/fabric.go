@@ -153,9 +153,7 @@ func (f *Fabric) Flush() {
 
 func (f *Fabric) updateLocalState() {
 	f.links.SetRecovering(f.engine.Statistics().RecoveringReplicas > 0)
-	if local := f.overlay.LocalNode(); local.Full != f.isFull() {
-		f.overlay.SetLocalState(local.Draining, f.isFull())
-	}
+	f.overlay.SetFull(f.isFull())
 }
 
 func (f *Fabric) isFull() bool {

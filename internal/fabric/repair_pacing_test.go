@@ -32,7 +32,7 @@ func (c *cluster) overloadNodes(nodes ...*world.Node) {
 }
 
 func setLocalDraining(node *world.Node, isDraining bool) {
-	node.Do(func() { getFabric(node).Overlay().SetLocalState(isDraining, false) })
+	node.Do(func() { getFabric(node).Overlay().SetDraining(isDraining) })
 }
 
 // startDrain runs until node requests its first replacement. The result collects the keys of all requests.

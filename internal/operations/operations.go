@@ -56,7 +56,7 @@ func (m *Manager) HandleRequest(from *link.Peer, message *wire.Message) {
 		})
 	case request.Draining != nil:
 		m.Env.Logger.Info("an operator set the draining flag", "draining", *request.Draining, "through", from.Node().Name)
-		m.Overlay.SetLocalState(*request.Draining, m.Overlay.LocalNode().Full)
+		m.Overlay.SetDraining(*request.Draining)
 		m.Env.Disk.AfterSync(acknowledge)
 	case request.Remove != nil:
 		m.Membership.DeclareLost(request.Remove.Site, request.Remove.Node, acknowledge)

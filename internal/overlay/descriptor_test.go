@@ -19,13 +19,13 @@ func TestHostPeerSkipsDrainingAndFullNodes(t *testing.T) {
 	site := observer.FindSite(first.Self.Site)
 	changeCount := observer.TopologyChangeCount
 
-	first.Do(func() { first.SetLocalState(true, false) })
+	first.Do(func() { first.SetDraining(true) })
 	cluster.RunFor(time.Second)
 	require.Greater(t, observer.TopologyChangeCount, changeCount)
 	require.Equal(t, first.Self.Name, observer.RangePeer(site, 0).Node().Name)
 	require.Equal(t, second.Self.Name, observer.HostPeer(site, 0).Node().Name)
 
-	second.Do(func() { second.SetLocalState(false, true) })
+	second.Do(func() { second.SetFull(true) })
 	cluster.RunFor(time.Second)
 	require.Nil(t, observer.HostPeer(site, 0))
 }
@@ -35,7 +35,10 @@ func TestDrainingFlagSurvivesPowerLoss(t *testing.T) {
 	cluster := startCluster(t, 4, 1, overlay.Config{})
 	node := cluster.Sites[3][0]
 	for _, draining := range []bool{true, false} {
-		node.Do(func() { node.SetLocalState(draining, true) })
+		node.Do(func() {
+			node.SetFull(true)
+			node.SetDraining(draining)
+		})
 		cluster.RunFor(5 * time.Millisecond)
 		node.CutPower()
 		node.Start()
@@ -51,7 +54,7 @@ func TestOldDiskDoesNotUndoADrainOrItsCancellation(t *testing.T) {
 	cluster.RunFor(10 * time.Second)
 	for _, draining := range []bool{true, false} {
 		image := node.Disk.CopyImage()
-		node.Do(func() { node.SetLocalState(draining, false) })
+		node.Do(func() { node.SetDraining(draining) })
 		cluster.RunFor(500 * time.Millisecond)
 		node.Disk.RollBack(image)
 		node.Start()
@@ -62,11 +65,26 @@ func TestOldDiskDoesNotUndoADrainOrItsCancellation(t *testing.T) {
 	}
 }
 
+func TestCommandThatMatchesAnOldDiskIsKept(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 5, 1, overlay.Config{})
+	node := cluster.Sites[4][0]
+	cluster.RunFor(10 * time.Second)
+	image := node.Disk.CopyImage()
+	node.Do(func() { node.SetDraining(true) })
+	cluster.RunFor(500 * time.Millisecond)
+	node.Disk.RollBack(image)
+	node.Start()
+	node.Do(func() { node.SetDraining(false) })
+	cluster.RunFor(10 * time.Second)
+	require.False(t, node.LocalNode().Draining)
+}
+
 func TestWipedNodeWithSlowClockReplacesItsDescriptor(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 5, 2, overlay.Config{})
 	node := cluster.Sites[4][0]
-	node.Do(func() { node.SetLocalState(true, false) })
+	node.Do(func() { node.SetDraining(true) })
 	cluster.RunFor(time.Second)
 	node.Disk.Wipe()
 	node.SetClockOffset(-time.Hour)

@@ -51,16 +51,17 @@ func (o *Overlay) publishDescriptor(descriptor *wire.NodeDescriptor) {
 	o.handleNodesChange(o.local)
 }
 
-// SetLocalState publishes this node's flags in its site's descriptor. The draining flag is written
-// in the current turn and survives restarts. LocalNode has the present values.
-func (o *Overlay) SetLocalState(draining, full bool) {
-	wasDraining := o.self.Draining
-	if draining == wasDraining && full == o.self.Full {
-		return
-	}
-	o.publishDescriptor(o.buildDescriptor(draining, full, o.self.descriptor.Version+1))
-	if draining != wasDraining {
-		o.isDrainingFromDisk = false
-		o.saveState()
+// SetDraining publishes an operator's command, even one that matches the present flag, which may be from
+// an old disk. It is written in the current turn and survives restarts. LocalNode has the present flags.
+func (o *Overlay) SetDraining(draining bool) {
+	o.isDrainingFromDisk = false
+	o.publishDescriptor(o.buildDescriptor(draining, o.self.Full, o.self.descriptor.Version+1))
+	o.saveState()
+}
+
+// SetFull publishes whether this node refuses further replicas, if that has changed.
+func (o *Overlay) SetFull(full bool) {
+	if full != o.self.Full {
+		o.publishDescriptor(o.buildDescriptor(o.self.Draining, full, o.self.descriptor.Version+1))
 	}
 }

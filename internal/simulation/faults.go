@@ -64,7 +64,7 @@ func handOver(node *world.Node) { node.Do(func() { getFabric(node).HandOver() })
 func setDraining(node *world.Node, isDraining bool) {
 	node.Do(func() {
 		ring := getFabric(node).Overlay()
-		ring.SetLocalState(isDraining, ring.LocalNode().Full)
+		ring.SetDraining(isDraining)
 	})
 }
 
