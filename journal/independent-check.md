@@ -6,49 +6,52 @@ documentation alone, by a model that wrote none of the product and fixed none of
 
 ## Result
 
-The last check ran on the code of commit `5501076`, on one machine and on separate ones.
-P1 to P5 held. **It was not clean: [one finding](#open-finding) is open**, which loses nothing.
+The last check ran on the code of commit `e88ff56`, on one machine and on separate ones. **It found no violation.**
+Each run was made once. Earlier checks had [25 findings](#findings).
 
 ### On one machine
 
-Its 10 runs had 60 rounds of faults and 3,362,563 events. Counted for each node, the faults were 586 old and 326 empty
-disks, 526 power losses, 509 crashes, 136 pauses and 51 graceful restarts, beside 660 partitions and 45 drain requests.
-Seeds 501 to 506 were new, and the others had failed on earlier commits. A seed does not fix the timing, so the
+Its 10 runs, five at a time on 16 cores, had 60 rounds of faults and 2,837,425 events. Counted for each node, the faults were 535 old and 270 empty
+disks, 409 power losses, 458 crashes, 126 pauses and 44 graceful restarts, beside 595 partitions and 48 drain requests.
+Seeds 1301 to 1307 were new, and the others had failed on earlier commits. A seed does not fix the timing, so the
 evidence for each fix is its regression test.
 
 | seed | cluster | scale | events | slowest edit after a heal | violations |
 |---|---|---|---|---|---|
-| 501 | 8 sites, `--revive` | 1 | 672,855 | 2.6 s | 0 |
-| 502 | 5 sites of 2 nodes, `--revive` | 0.5 | 279,201 | 1.4 s | 0 |
-| 503 | `shared-domains.csv` | 0.5 | 171,251 | 7.3 s | 0 |
-| 504 | `shared-domains.csv`, 2 nodes a site | 0.5 | 210,315 | 6.0 s | 0 |
-| 505 | 3 sites | 0.5 | 260,670 | 2.7 s | 0 |
-| 506 | 12 sites | 1 | 525,559 | 3.9 s | 0 |
-| 20 | `shared-domains.csv` | 0.4 | 97,572 | 3.7 s | 0 |
-| 204 | 6 sites of 2 nodes, `--revive` | 0.5 | 139,805 | 2.7 s | 0 |
-| 216 | `shared-domains.csv`, 2 nodes a site | 0.5 | 319,747 | 3.6 s | 0 |
-| 218 | 8 sites, `--revive` | 1 | 685,588 | 1.8 s | 0 |
+| 1301 | 8 sites, `--revive` | 1 | 542,840 | 2.3 s | 0 |
+| 1302 | 6 sites, `--revive`, TypeScript in Chromium | 0.5 | 214,321 | 2.5 s | 0 |
+| 1303 | `shared-domains.csv` | 0.5 | 185,793 | 7.5 s | 0 |
+| 1304 | `shared-domains.csv`, 2 nodes a site | 0.5 | 192,060 | 5.6 s | 0 |
+| 1305 | 3 sites | 0.5 | 316,165 | 2.2 s | 0 |
+| 1306 | 12 sites | 1 | 481,684 | 4.4 s | 0 |
+| 1307 | 9 sites, `--replicas 5 --revive` | 0.5 | 201,158 | 3.0 s | 0 |
+| 900 | 8 sites | 0.7 | 288,673 | 4.2 s | 0 |
+| 1002 | 5 sites of 2 nodes, `--revive` | 0.5 | 234,051 | 1.8 s | 0 |
+| 1004 | `shared-domains.csv`, 2 nodes a site, `--replicas 5` | 0.5 | 180,680 | 4.3 s | 0 |
 
 | promise | checked | result |
 |---|---|---|
-| P1: an ack names two failure domains | 733,329 acks | held |
-| P1: an acknowledged edit is in every later read | 153,561 reads and opens, and a final read of 4,989 documents | held |
-| P2: one order; each edit once, in its client's order and in real-time order | 7,021,693 observations of edits | held |
-| P2: linearizable reads and gapless subscriptions | those reads, and 1,971,685 pages | held |
-| P3: one owner for each epoch, and no answer from a replaced one | 2,762,680 responses | held |
-| P4: at most 3 forwards for each attempt | 789,043 routes, as the nodes report them | held |
-| P5: edits are acknowledged and subscribers current within 10 s of a heal | 68,670 edits, 26,756 checks of subscribers | held, with hundreds of documents |
-| Replicas are in different failure domains | 5,288 locations | held |
-| A document is created once, `not_found` is linearizable, and a deleted name stays deleted | 1,581, 944 and 11,862 responses | held |
-| `expected_seq` is honoured, a refused edit is not applied, and each 409 states a true cause | 706,233 edits, 17,428 refusals | held |
-| A snapshot is returned unchanged and is not lost; `limit` and `more` are exact | 15,077 snapshots, 101,183 pages | held |
-| Errors have the documented code, status and retry hint | 91,231 errors | held |
-| A request is answered within 5 s (checked at 7 s) | 889,662 requests | held |
-| Presence reaches the other sessions, and ends with its session | 17,509 pairs of sessions | held |
-| Yjs: `synced` has every stored update, each update is stored unchanged, and clients converge | 2,460 syncs, 252,024 spans | held, but see finding 18 |
-| The libraries hide every fault, and report each ack and edit once and in order | 85,066 edits in Go, 86,255 in TypeScript | held |
+| P1: an ack names two failure domains, or three with five replicas | 665,978 acks | held |
+| P1: an acknowledged edit is in every later read | 143,777 reads and opens, and a final read of 4,659 documents | held |
+| P2: one order; each edit once, in its client's order and in real-time order | 5,942,496 observations of edits | held |
+| P2: linearizable reads and gapless subscriptions | those reads, and 1,489,574 pages | held |
+| P3: one owner for each epoch, and no answer from a replaced one | 2,199,833 responses | held |
+| P4: at most 3 forwards for each attempt | 721,657 routes, as the nodes report them | held |
+| P5: edits are acknowledged and subscribers current within 10 s of a heal | 60,660 edits, 26,325 checks of subscribers | held, with hundreds of documents |
+| Replicas are as many as configured, and in different failure domains | 5,770 locations | held |
+| A document is created once, `not_found` is linearizable, and a deleted name stays deleted | 1,389, 934 and 10,038 responses | held |
+| `expected_seq` is honoured, a refused edit is not applied, and each 409 states a true cause | 641,385 edits, 18,407 refusals | held |
+| A snapshot is returned unchanged and is not lost; `limit` and `more` are exact | 19,210 snapshots, 154,809 pages | held |
+| A page is at least as recent as `known_seq` | 49,543 reads | held |
+| Errors have the documented code, status and retry hint | 92,234 errors | held |
+| A request is answered within 5 s (checked at 7 s) | 875,176 requests | held |
+| Presence reaches the other sessions, and ends with its session | 11,604 pairs of sessions, 10 s after a heal | held |
+| Yjs: `synced` has every stored update, updates are unchanged and in order, and clients converge | 2,077 syncs, 229,188 spans | held |
+| The libraries hide every fault, and report each ack and edit once and in order | 81,762 edits in Go, 80,020 in Node, 6,838 in Chromium | held |
 | Replication returns to full, no node exits by itself, and `revive` revives nothing that has a majority | 60 rounds | held |
-| After the loss of two sites of an idle cluster, `revive` keeps every edit and restores service | 949 splits in 4 runs | held |
+| A backup under load and faults has a consistent prefix with every earlier edit and deletion | 5,759 restored documents of 130 backups, 1,205,782 edits | held |
+| A restore may be interrupted, serves no partial document, and keeps the client windows | 13,372 reads, 21,116 edits sent again | held |
+| After the loss of a majority under load, `revive` keeps the seq that it reports, loses at most the last second, and restores service | 705 documents in 4 runs | held |
 
 The brief's P5 has no limit on the number of documents. [Guarantees](../docs/guarantees.md) now states one: of tens of
 thousands that are written at once on one node, the last wait longer. The audit does not reach that scale.
@@ -56,44 +59,39 @@ thousands that are written at once on one node, the last wait longer. The audit 
 ### On separate machines
 
 Eight 2-core virtual machines each ran a site of two nodes, with HTTPS, tokens and no emulation, in two groups 80 ms apart.
-A ninth ran `audit run --seed 601` for 190 s, in four rounds:
+A ninth ran `audit run --seed 802` for 205 s, with its moves, storms, backups and both libraries, in four rounds:
 
-1. A pause, a power loss, an old disk, and two sites cut off.
-2. An empty disk, a disk at 10 operations a second, a one-way partition, and a power loss of all machines.
-3. A rotation of the token key, the authority and every certificate, with a power loss; 15% packet loss; the groups cut apart.
-4. A site cut off for 32 s, a power loss of one group, a disk from the first round, and a power loss of all machines.
+1. A pause, a power loss, an old disk, a crash, and two sites cut off.
+2. An empty disk twice, a disk at 10 operations a second, a one-way partition, and a power loss of all servers.
+3. A rotation of the token key, the authority and every certificate, with a power loss; 15% packet loss; a site at 3 Mbit/s; the groups cut apart.
+4. A site cut off for 31 s, a power loss of one group, a disk from the first round, and a power loss of all servers.
 
-Of 481,719 events, one broke a rule (finding 18). All 97,322 acks were kept, and the slowest edit after a heal took 2.8 s.
-Replication was full after each round. The old token got 401 after the rotation, and neither library reported an error.
+None of its 588,667 events broke a rule. All 106,317 acks were kept. The slowest edit took 2.5 s from a `--heal-at` time, each at most
+0.5 s after the last fault. Replication was full after each round, and the old token got 401 after the rotation.
 
 ### Other checks
 
-These were checked up to commit `24c45cf`, with scripts that are not in the repository, and were not repeated.
+Their scripts are not in the repository.
 
-| promise | result |
-|---|---|
-| HTTP statuses, malformed numbers, document IDs, the 4 MiB limit, the 256-edit window, origins and `Host` | As documented. A URL with a broken escape gets a plain-text 400 from Go's server. |
-| Native and Yjs limits, close codes, token expiry and refresh | As documented |
-| 11 kinds of token on 18 endpoints | As documented |
-| A cut-off region keeps editing its closed documents | 40 of 40, through other sites of the region |
-| A distant conditional append succeeds at the third attempt | 8 of 8 |
-| A full disk causes a failover, and the node returns by itself | No edit lost |
-| Deletion erases the bytes from every node's files | From 7 files to 0 in 6 s |
-| The commands; `dev` stops its nodes and keeps its documents; the 128 MiB limit | As documented |
-| No open port without token keys, no token in a log, and a removed site is refused | As documented |
-| `replicas = 5`, with HTTPS and faults from outside (`audit run`) | 29,217 events, no violation, slowest edit 8.3 s |
+| promise | commit | result |
+|---|---|---|
+| HTTP statuses, malformed numbers, document IDs, the 4 MiB limit, the 256-edit window, origins and `Host` | `e88ff56` | As documented |
+| Deletion erases the bytes from every node's files, also after a move | `e88ff56` | From 6 files to 0 in 1 s |
+| A backup in three parts restores into a new, smaller cluster; a damaged file and a document with other content are refused | `e88ff56` | 104 documents are equal |
+| Native and Yjs limits, close codes, token expiry and refresh | `24c45cf` | As documented |
+| 11 kinds of token on 18 endpoints | `24c45cf` | As documented |
+| A cut-off region keeps editing its closed documents | `24c45cf` | 40 of 40, through other sites of the region |
+| A distant conditional append succeeds at the third attempt | `24c45cf` | 8 of 8 |
+| A full disk causes a failover, and the node returns by itself | `24c45cf` | No edit lost |
+| The commands; `dev` keeps its documents; the 128 MiB limit | `24c45cf` | As documented |
+| No open port without token keys, no token in a log, and a removed site is refused | `24c45cf` | As documented |
 
-Not audited: latency and scale, backup and restore, `known_seq`, a revival under load, and the TypeScript library in a browser.
+Not audited: latency and scale, the placement rules, stored edits across a page reload, and sessions that stay open through
+a revival (`history_lost`).
 
-## Open finding
+## Findings
 
-| | symptom | cause | proposed fix |
-|---|---|---|---|
-| 18 | A Yjs client received an update 130 ms before the sync step 2 that held its predecessors. Yjs buffers such an update, and the client converged. | A connection gets broadcasts once its open has completed, even if its sync step 1 has not arrived. The code shows this; that step 1 was late in this run is inferred. | Broadcast updates only after the first step 2. `TestUncommittedUpdateIsInvisibleAndOutlivesItsClient` then fails, because its client sends no step 1. |
-
-## Fixed findings
-
-Each was fixed in the product, or for the fourth in the documentation, and then checked again.
+Each was fixed in the product, or for 4 and 21 in the documentation, and then checked again.
 
 | | symptom | cause | after the fix |
 |---|---|---|---|
@@ -114,12 +112,24 @@ Each was fixed in the product, or for the fourth in the documentation, and then 
 | 15 | Behind 3,500 opens, an append got `unavailable` after 8 s. | Its 5 s started after 3 s in the queue of opens. | `TestWaitInOpenQueueCountsTowardRequestTimeout` |
 | 16 | A document had no owner for over 6 minutes after a heal, until its clients left (seed 216). | In a handover, the target lost its last entry and another voter its disk. The third waits for the target once in a term, but each signal of the retired owner, from an older term, reset that. | `TestOnlyElectableVoterWaitsOnceForTheTargetOfAMove`. Of 600 simulated variants, 5 missed P5 before and none after. |
 | 17 | An append that another client had read got a terminal 410 (seed 218). | Its retry met a later deletion. | It gets `unavailable`. |
+| 18 | A Yjs client received an update 130 ms before the sync step 2 that held its predecessors. | A connection got broadcasts before its sync step 1 had arrived. | `TestNoUpdatePrecedesTheFirstSyncStep2` |
+| 19 | After a revival, a retried edit's ack named one site, and locations listed one replica. | The split served from its joint configuration, which the single voter commits alone. | `TestRevivedSplitAcknowledgesRetryOnlyWithSecondCopy` |
+| 20 | A document that was being restored was read as empty. | It was created before its first part arrived. | It gets `unavailable` from its creation on. |
+| 21 | A misspelled parameter did not get the documented 400. | Only an append's names in another case or with another separator are refused. | Documented |
+| 22 | For 15 s after a heal, a site polled for edits and had no presence. | The route of a busy document never closed, so it kept the relay that it had chosen during the partition. | `TestBusyRouteLeavesItsRelayAfterAHeal` |
+| 23 | In a move from Paris to Sydney, three live sessions were reported as removed for 190 ms (seed 1004). | Their site needed 2.1 s to subscribe at the new owner, and states were kept for 2 s. | They are kept for 3.5 s, which is documented. A slower site still causes this. |
+| 24 | A site drained for good after a confirmed cancellation (seed 1002). The later loss of two more of its five sites left too few to revive 81 documents. | Its old disk held the draining flag, and the node overrode the cluster's newer one. | `TestOldDiskDoesNotUndoADrainOrItsCancellation`. That an empty disk ends a drain is documented. |
+| 25 | A cancellation was lost if the old disk already agreed with it. | The fix of 24 ignored such a command, and then adopted the earlier one. | `TestCommandThatMatchesAnOldDiskIsKept` |
 
-None of them lost, duplicated or reordered an acknowledged edit, and only 13 was a stale read. The second needed
+None of them lost, duplicated or reordered an acknowledged edit, and only 13 and 20 were wrong reads. The second needed
 two disk losses at one node in a few seconds, which the simulator did not draw until then.
 
-Findings 12, 13 and 15 came from reading the changes after `a59d49b`, each proved by a failing test. Like 16, they
+Findings 12, 13, 15 and 25 came from reading the changes after `a59d49b`, each proved by a failing test. Like 16, they
 were regressions from small changes. The large rewrites, of Raft's rules and of the write-ahead log, had no finding.
+Findings 19 and 20 appeared in the first two runs after the audit began to cover revivals under load and backups.
+
+By its code, the fix of 24 does not cover a node whose descriptor changes as it starts, for example because the old disk
+was from a full node. Its new version is then the highest, and the old flag stays. This was not tested.
 
 P5 depends on CPU. Before findings 7 and 9 were fixed, a power loss of all nodes just after a disk loss took 13.3 s
 to recover from with 8 nodes on 6 saturated cores, and 6.7 s with the same seed and free cores.
@@ -142,17 +152,25 @@ A changed fault test must be as strict as before, and someone other than its aut
 | `61fca5f`, `122157c`, `20a3e7a`: cheaper checks and sockets for large audiences | Accepted. Every copy is still compared, and no delay is shorter than the model's. |
 | `f0ce8ad`, `620a779`, `bcfa6d0`, `42f0b56`: connections pooled by node, delays timed from the arrival, more processors and fewer collections in a generator | Accepted. They remove costs of the bench, so part of the gain over older figures is not the product's. |
 | `b96c59a`: a fault at a handover's target also excuses a failover | Looser, but right: the old owner had already given up its vote. |
+| `86590b1`: the observer in `TestUncommittedUpdateIsInvisibleAndOutlivesItsClient` sends sync step 1 | Stricter. It now also requires an empty step 2. |
+| `b91e3cb`: four scripted tests replace `TestSeedsThatMissedP5` | Accepted. Each builds its case directly, whereas a seed leaves its case when the schedule changes. |
+| `7bea096`: a fault counts the documents on every node of its target | Stricter. Earlier recovery and repair figures counted only a site's first node. The review of `620a779` had missed that. |
+| `3cdffcb`: `follow_ms` omits a destination that offline users never reached; viewers open over `open_over`; the generator has only a ballast | Accepted |
+| `501e4f9`, `a3d8f33`: `declare_lost` is retried while no node is ready; a failed stop is excused while the disk is full | Accepted. The declaration was silently skipped before, and an exit with a full disk was already excused. |
+| `691c9a3`: an expectation on an empty distribution fails | Stricter |
+| `820ea16`: the store's crash tests take no image during a `Link` | Accepted. They still take one before every operation that they did. |
 
 No scenario's bound was raised or removed.
 
 ## Can the check fail?
 
-Each rule has a planted violation in a unit test. Two faulty builds of the product tested the load and the faults too.
+Each rule has a planted violation in a unit test. Three faulty builds of the product tested the load and the faults too.
 
 | build | first version of the audit | change | then |
 |---|---|---|---|
 | Owners answer reads without a quorum | Missed it in 34,755 events. Random reads rarely reach a replaced owner in the 350 ms before it steps down. | Read at the previous owner after the first ack of each epoch. | 8 stale reads |
 | The log skips syncs | Found only an unavailable document. No edit had been acknowledged in the 2.5 s before the power loss. | With an odd seed, the power fails 4 s after the other faults. The build also skipped more syncs. | 99 observations of a replaced edit |
+| Owners ignore whether they have reached `known_seq`, and backups have a wrong seq in each client window | Found both | None | 14 old pages, 871 wrong acks |
 
 ## Wrong guesses
 
@@ -161,7 +179,9 @@ Each rule has a planted violation in a unit test. Two faulty builds of the produ
   connection. The load stayed the same.
 - One run restarted a site that had been declared lost. It correctly answered `site_isolated` for good, and the probes that
   stayed with it failed P5. The rule is unchanged, because a healed site must serve.
-- `BIVANE_REPLICAS=5` does not reach the nodes of `bivane dev`, so five replicas were checked on a deployed cluster.
+- `BIVANE_REPLICAS=5` does not reach the nodes of `bivane dev`, so `--replicas` restarts them with a flag.
+- The first runs of the backup rules reported lost client windows. The audit's native requests had read the originals instead of the copies.
+- In one run on separate machines no TypeScript client ever connected. Node ignores `SSL_CERT_FILE`.
 - A crash before the sync of Pebble's manifest, then a restart and a power loss, seemed able to lose a log segment. A test
   of that sequence passed: Pebble writes a new manifest when it opens.
 - One early run with a key rotation did not end in 130 s, and its record was lost. The script sometimes restarted a node
