@@ -62,10 +62,14 @@ declarations: each duplicate above was written differently each time, and only r
 
 ## Fresh clone
 
-At 433a5f2, with empty Go and npm caches on a shared 32-core machine, `go run ./cmd/bivane dev` served writes after 44 s, and
-`make test` passed in 566 s. That suite runs the TypeScript examples. The README's requests, the Go example, the demo, the
-console, the smoke scenario and the document, status, key, backup and drain commands were run separately, and worked.
-The steps that need systemd, a Prometheus server or several hosts were not run.
+At `e88ff56`, with empty Go and npm caches on 20 cores, `go run ./cmd/bivane dev` served writes after 41 s, and `make test` passed
+in 571 s. A script then ran 54 groups of examples from the README and the docs in another fresh clone, with the caches that this had filled, and all passed.
+
+- Loopback addresses stood in for the hosts of a deployment and of a benchmark. Prometheus was a real server.
+- No systemd ran. The unit passed `systemd-analyze verify`, and its commands ran as an unprivileged user.
+- The simulation, replay, audit and fuzzing examples were shortened, and `smoke.toml` stood in for the larger scenarios.
+- In an earlier run of the long examples, the mutation tool was stopped after 9 of 27 planted bugs, and `model/check.sh -DMAX_LENGTH=3` reached
+  its memory limit. That search then completed separately with 22 GB and no error, and the limit was raised.
 
 ## Left as it is
 

@@ -122,3 +122,16 @@ The same 100,000 seeds pass with the fixes. Faults at this rate are too rare for
 
 Each case also has a scripted test, which fails with only its own fix reverted. The first drafts of three of them passed
 without the fix, so a script proves nothing until that is tried.
+
+## New seeds
+
+Passing the same seeds again proves little, so each later commit got new ones: about 340,000 in all. Four failed.
+
+| seed | commit | cause | outcome |
+|---|---|---|---|
+| 13036470 | `3d69eb3` | An owner was paused for two terms. Of the members that it knew, one had been replaced and one lost, so nobody deposed it, and it refused the pre-votes of the only other voter. | A pre-vote whose log has a later term is granted. |
+| 14026004 | `e670e27` | A drain's cancellation was ignored after a rollback, which left two failure domains for a creation. | It is finding 25 of the [independent check](independent-check.md). |
+| 15077537 | before `f0ac041` | A state transfer recorded the replica's vote as spent, so a repeated grant differed from the disk. That is safe, but the monitor cannot tell. | The vote is kept. |
+| 17011591 | `e88ff56` | A dormant replica and its creator were cut off and replaced. After the heal the creator's stale vote request started the replica, which then never heard of its removal. | Not fixed. It holds no edit, and by the code its node's next restart removes it. |
+
+The first script for 13036470 failed without the fix, but in its set-up, and so with the fix too. A unit test replaced it.
