@@ -35,3 +35,6 @@ In the simulator, 51 groups that each append 3 MiB sent 118 times the necessary 
   need 30 s took 97 s. Now the deadline is suspended, and the link's own timeout ends a stalled transfer: 60 s.
 - The remaining factor of two appears at 500 KB/s, where one page delays a probe's answer so much that the router also tries a relay.
 - Not built: sessions at one site could share the transfer of a page, as they share a large snapshot.
+
+The test of the 500 KB/s case allows 2.2 times the transfer time. That was its first limit. While the fix was written it was set
+to 1.2, which the fix does not meet, and then to 2.5, which was committed and later restored to 2.2.

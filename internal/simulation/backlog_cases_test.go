@@ -16,7 +16,7 @@ func TestReadersBehindASlowLinkAllCatchUp(t *testing.T) {
 	for _, testCase := range []struct {
 		pageBytes, bytesPerSecond int
 		maxSlowdown               float64
-	}{{500_000, 2_500_000, 1.2}, {100_000, 2_500_000, 1.2}, {100_000, 500_000, 2.5}} {
+	}{{500_000, 2_500_000, 1.2}, {100_000, 2_500_000, 1.2}, {100_000, 500_000, 2.2}} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			s := newScript(t, func(config *clusterConfig) { config.world.BytesPerSecond = testCase.bytesPerSecond })
 			s.connectClient(httpClient, "A").submitEdits(1, testCase.pageBytes)
