@@ -13,7 +13,11 @@ linters:
       rules:
         state-machines:
           files:
-            - "**/internal/{bootstrap,coordinate,directory,disk,document,fabric,host,link,liveness,location,maintenance,membership,migration,operations,overlay,placement,recovery,repair,replication,routing,service,session}/*.go"
+            - "**/internal/{consensus,directory,document,placement}/**"
+            - "**/internal/{host,operations,operations/maintenance,node/fabric}/*.go"
+            - "**/internal/format/{disk,location}/*.go"
+            - "**/internal/network/{coordinate,link,liveness,membership,overlay}/*.go"
+            - "**/internal/serving/{routing,service,session}/*.go"
             - "!$test"
           deny:
             - { pkg: net, desc: protocol packages do no I/O }
@@ -21,10 +25,10 @@ linters:
             - { pkg: sync, desc: protocol packages are single-threaded }
             - { pkg: crypto/rand, desc: randomness is injected }
             - { pkg: github.com/bivane/fabric/internal/storage, desc: use host.Store }
-            - { pkg: github.com/bivane/fabric/internal/transport, desc: use host.Network }
+            - { pkg: github.com/bivane/fabric/internal/network/transport, desc: use host.Network }
             - { pkg: github.com/bivane/fabric/internal/gateway, desc: the gateway is above the protocol packages }
             - { pkg: github.com/bivane/fabric/internal/node, desc: the node is above the protocol packages }
-            - { pkg: github.com/bivane/fabric/internal/emulation, desc: the fabric learns distances by measuring }
+            - { pkg: github.com/bivane/fabric/internal/harness, desc: the fabric learns distances by measuring }
         client:
           files: ["**/client/*.go", "**/client/protocol/*.go", "!$test"]
           deny:
@@ -34,6 +38,6 @@ linters:
           deny:
             - { pkg: github.com/bivane/fabric/internal, desc: the audit shares no code with the product }
         checker:
-          files: ["**/internal/checker/*.go", "!$test"]
+          files: ["**/internal/harness/checker/*.go", "!$test"]
           deny:
             - { pkg: github.com/bivane/fabric/internal, desc: the checker imports no server package }

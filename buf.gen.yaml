@@ -8,5 +8,5 @@ plugins:
     opt:
       - module=github.com/bivane/fabric
       - features=marshal+unmarshal+size+clone+pool
-      - pool=github.com/bivane/fabric/internal/wire.DocumentCommand
-      - pool=github.com/bivane/fabric/internal/wire.Edit
+      - pool=github.com/bivane/fabric/internal/format/wire.DocumentCommand
+      - pool=github.com/bivane/fabric/internal/format/wire.Edit

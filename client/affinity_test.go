@@ -9,7 +9,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
-	"github.com/bivane/fabric/internal/service/servicetest"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
 func TestEditorMovesFromSeedToNodeOfItsDocument(t *testing.T) {

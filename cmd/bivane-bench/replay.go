@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/bivane/fabric/internal/bench/replay"
-	"github.com/bivane/fabric/internal/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/replay"
+	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/placement"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/bench/report"
-	"github.com/bivane/fabric/internal/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/report"
+	"github.com/bivane/fabric/internal/harness/bench/result"
 )
 
 func newReportCommand() *cobra.Command {

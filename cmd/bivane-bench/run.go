@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/bivane/fabric/internal/bench/generator"
-	"github.com/bivane/fabric/internal/bench/runner"
-	"github.com/bivane/fabric/internal/bench/scenario"
-	"github.com/bivane/fabric/internal/bench/workload"
+	"github.com/bivane/fabric/internal/harness/bench/generator"
+	"github.com/bivane/fabric/internal/harness/bench/runner"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/harness/bench/workload"
 )
 
 const (

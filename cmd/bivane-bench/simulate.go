@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/simulation"
+	"github.com/bivane/fabric/internal/harness/simulation"
 )
 
 const (

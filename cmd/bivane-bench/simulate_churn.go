@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/emulation/geography"
-	"github.com/bivane/fabric/internal/simulation"
+	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/harness/simulation"
 )
 
 func newChurnCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/node/admin"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 const (

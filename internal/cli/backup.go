@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/backup"
-	"github.com/bivane/fabric/internal/backup/archive"
-	"github.com/bivane/fabric/internal/location"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/operations/backup"
+	"github.com/bivane/fabric/internal/operations/backup/archive"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/backup"
 	"github.com/bivane/fabric/internal/node/admin"
-	"github.com/bivane/fabric/internal/routing"
+	"github.com/bivane/fabric/internal/operations/backup"
+	"github.com/bivane/fabric/internal/serving/routing"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/pki"
+	"github.com/bivane/fabric/internal/security/pki"
 )
 
 const defaultCertificateDirectory = "certs"

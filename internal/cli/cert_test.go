@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/pki"
+	"github.com/bivane/fabric/internal/security/pki"
 )
 
 func TestCertCommandsCreateUsableCredentials(t *testing.T) {

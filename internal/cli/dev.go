@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/dev"
+	"github.com/bivane/fabric/internal/harness/dev"
 )
 
 func newDevCommand() *cobra.Command {

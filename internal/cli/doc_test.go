@@ -13,11 +13,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/auth"
 	"github.com/bivane/fabric/internal/cli"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
-	"github.com/bivane/fabric/internal/service/servicetest"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
 func executeWithStreams(ctx context.Context, input string, output io.Writer, arguments ...string) error {

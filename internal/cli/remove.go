@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/operations"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 func newRemoveCommand(kind targetKind) *cobra.Command {

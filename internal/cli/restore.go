@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/backup"
-	"github.com/bivane/fabric/internal/backup/archive"
+	"github.com/bivane/fabric/internal/operations/backup"
+	"github.com/bivane/fabric/internal/operations/backup/archive"
 )
 
 func newRestoreCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/backup"
-	"github.com/bivane/fabric/internal/location"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/operations/backup"
 )
 
 func newReviveCommand() *cobra.Command {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/operations"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 // maxListedNodes is the cluster size above which only nodes that need attention are listed.

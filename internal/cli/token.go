@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/auth"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 const defaultTokenKeyFile = "token.key"

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/disk"
-	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/version"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/version"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 func newVersionCommand() *cobra.Command {

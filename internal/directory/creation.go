@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 const (

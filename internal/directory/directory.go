@@ -1,12 +1,12 @@
 package directory
 
 import (
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/routing"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/routing"
 )
 
 // MemberChooser picks the nodes of a new document, its owner first, and finds their boot IDs.

@@ -3,9 +3,9 @@ package directory
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/bivane/fabric/internal/disk"
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // Names and name prefixes in a shard's values.

@@ -1,8 +1,8 @@
 package document
 
 import (
-	"github.com/bivane/fabric/internal/disk"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // Backup replies with the next client windows, and after the last ones with the first page.

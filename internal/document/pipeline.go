@@ -3,9 +3,9 @@ package document
 import (
 	"slices"
 
-	"github.com/bivane/fabric/internal/disk"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (

@@ -3,8 +3,8 @@ package document
 import (
 	"sort"
 
-	"github.com/bivane/fabric/internal/disk"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // A page ends at either limit, which keeps one read from delaying the edits of other documents.

@@ -3,7 +3,7 @@ package document
 import (
 	"cmp"
 
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // checkRestored returns an error until the last part of a restore is applied: from the document's

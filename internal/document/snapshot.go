@@ -1,6 +1,6 @@
 package document
 
-import "github.com/bivane/fabric/internal/wire"
+import "github.com/bivane/fabric/internal/format/wire"
 
 // WriteSnapshot replaces the edits up to the snapshot's seq. A snapshot that is older than the
 // stored one succeeds and changes nothing, so racing writers are safe.

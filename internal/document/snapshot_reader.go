@@ -3,9 +3,9 @@ package document
 import (
 	"fmt"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 // snapshotReader assembles the snapshot of the command at a log index from its parts.

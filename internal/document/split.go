@@ -10,10 +10,10 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/bivane/fabric/internal/disk"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 // Names and name prefixes in a split's values.

@@ -3,8 +3,8 @@ package document
 import (
 	"bytes"
 
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (

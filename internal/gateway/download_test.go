@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
-	"github.com/bivane/fabric/internal/service/servicetest"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
 func TestDownloadsOfLargeSnapshotsShareABudget(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/service/servicetest"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
 // scriptedConn is a hijacked connection with fixed input. It needs no port, of which fuzzing would

@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/auth"
-	"github.com/bivane/fabric/internal/auth/authtest"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
-	"github.com/bivane/fabric/internal/service/servicetest"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/auth/authtest"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
 const testTimeout = time.Minute

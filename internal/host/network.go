@@ -3,7 +3,7 @@ package host
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // MaxFrameBytes bounds an encoded frame. It holds a snapshot of the largest document.

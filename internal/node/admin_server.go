@@ -8,13 +8,13 @@ import (
 	"os"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/auth"
-	"github.com/bivane/fabric/internal/fabric"
 	"github.com/bivane/fabric/internal/gateway/origin"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/node/adminapi"
 	"github.com/bivane/fabric/internal/node/eventloop"
+	"github.com/bivane/fabric/internal/node/fabric"
+	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/web/console"
 )
 

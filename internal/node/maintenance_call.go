@@ -5,11 +5,11 @@ import (
 	"net/http"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/disk"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/node/eventloop"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/node/fabricmetrics"
-	"github.com/bivane/fabric/internal/version"
 )
 
 // syncPrecisionBits gives the sync histogram of admin.Statistics an error under 2%.

@@ -14,20 +14,20 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/bivane/fabric/internal/emulation"
-	"github.com/bivane/fabric/internal/fabric"
+	"github.com/bivane/fabric/internal/format/version"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/nonblocking"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/network/transport"
 	"github.com/bivane/fabric/internal/node/config"
 	"github.com/bivane/fabric/internal/node/eventloop"
-	"github.com/bivane/fabric/internal/nonblocking"
-	"github.com/bivane/fabric/internal/overlay"
+	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/storage"
-	"github.com/bivane/fabric/internal/transport"
-	"github.com/bivane/fabric/internal/version"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 // node holds the parts of a running node. Only the event loop uses env, fabric and ownership.

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/fabric"
-	"github.com/bivane/fabric/internal/location"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/node/admin"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/node/fabric"
 )
 
 // maxOwnershipLogBytes bounds what one boot appends: about 400,000 events.

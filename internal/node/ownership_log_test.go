@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 func TestHandoverSiteNeedsAMoveAndARetiredOwner(t *testing.T) {

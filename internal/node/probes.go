@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 // maxHealthyTurnDuration is how long a turn may run before the node asks to be restarted.

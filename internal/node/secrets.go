@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bivane/fabric/internal/auth"
 	"github.com/bivane/fabric/internal/node/config"
-	"github.com/bivane/fabric/internal/pki"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/pki"
 )
 
 // secrets are the certificates and keys of a node, which it reloads while it runs.

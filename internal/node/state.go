@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/node/eventloop"
-	"github.com/bivane/fabric/internal/repair"
-	"github.com/bivane/fabric/internal/service"
+	"github.com/bivane/fabric/internal/placement/repair"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (

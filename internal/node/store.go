@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/bivane/fabric/internal/disk"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/storage"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 const (

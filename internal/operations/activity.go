@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package operations
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/repair"
+	"github.com/bivane/fabric/internal/placement/repair"
 )
 
 // A census reads the metadata of every replica. Its result is reused for censusLifetimeFactor times

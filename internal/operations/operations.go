@@ -6,15 +6,15 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/membership"
-	"github.com/bivane/fabric/internal/migration"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/repair"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/session"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/membership"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/placement/repair"
+	"github.com/bivane/fabric/internal/serving/session"
 )
 
 // callAttemptCount bounds the attempts of a call whose connection is reset.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 // RemovalMode selects what Remove verifies first.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 // maxSearchResults bounds a search. Nodes return one more ID, which shows that more exist.

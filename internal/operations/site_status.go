@@ -3,11 +3,11 @@ package operations
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/format/version"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/repair"
-	"github.com/bivane/fabric/internal/version"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/placement/repair"
 )
 
 const (

@@ -1,6 +1,6 @@
 package placement
 
-import "github.com/bivane/fabric/internal/wire"
+import "github.com/bivane/fabric/internal/format/wire"
 
 // centroidEditCount is the number of accesses after which Koala reconsiders an object's site.
 const centroidEditCount = 100

@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/fabric"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/location"
+	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/simulation/world"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const documentID = "notes"

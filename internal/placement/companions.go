@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/migration"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 // spareVoterShare is the weight, beside the commit RTT, of the RTT to the farthest voter. That one

@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/bivane/fabric/internal/disk"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 const (

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/migration"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/replication"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 const (

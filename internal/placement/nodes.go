@@ -3,9 +3,9 @@ package placement
 import (
 	"slices"
 
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 // ListNearbySites returns the local site and then the nearest ones.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/fabric"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 // followTimeout is 3.5 RTTs between west and east.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 const (

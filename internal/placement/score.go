@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/overlay"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 // Score selects how candidate owner sites are compared. journal/placement-score.md has the figures.

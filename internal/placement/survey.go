@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 // Coordinates shortlist and measurements decide: before a move that depends on the RTT between two

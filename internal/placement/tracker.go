@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/link"
-	"github.com/bivane/fabric/internal/replication"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/bivane/fabric/internal/nonblocking"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 // DiskFS is the operating system's file system. It has cheaper writes and syncs of the log, and its

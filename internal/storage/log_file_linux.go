@@ -1,6 +1,6 @@
 package storage
 
-import "github.com/bivane/fabric/internal/nonblocking"
+import "github.com/bivane/fabric/internal/host/nonblocking"
 
 // paddingBytes of zeros are written ahead of small writes. A sync that only overwrites needs no commit
 // of the file system's journal, which takes longer than the data and stalls every other file on the disk.

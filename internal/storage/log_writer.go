@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/bivane/fabric/internal/nonblocking"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/bivane/fabric/internal/disk"
+	"github.com/bivane/fabric/internal/format/disk"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/bivane/fabric/internal/disk"
+	"github.com/bivane/fabric/internal/format/disk"
 )
 
 // reader implements host.Reader by merging memtables over a view.

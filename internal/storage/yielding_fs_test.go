@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bivane/fabric/internal/emulation"
+	"github.com/bivane/fabric/internal/harness/emulation"
 )
 
 func getCPUTime() time.Duration {

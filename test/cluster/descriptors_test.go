@@ -12,8 +12,8 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/launcher"
-	"github.com/bivane/fabric/internal/launcher/launchertest"
+	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
 
 func openIdleConnections(t *testing.T, address string, count int) (connections []net.Conn) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/dev"
-	"github.com/bivane/fabric/internal/disk"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/harness/dev"
 )
 
 const firstReleasedFormatVersion = 2

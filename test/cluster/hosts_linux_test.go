@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bivane/fabric/internal/launcher"
-	"github.com/bivane/fabric/internal/launcher/launchertest"
+	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
 
 func TestHostsThatShareOnlyASecretFormOneCluster(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bivane/fabric/client"
-	"github.com/bivane/fabric/internal/launcher"
-	"github.com/bivane/fabric/internal/launcher/launchertest"
+	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
 
 // appendUntil writes numbered edits until isDone, reads them back, and returns the longest ack wait.

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bivane/fabric/client"
-	"github.com/bivane/fabric/internal/launcher"
-	"github.com/bivane/fabric/internal/launcher/launchertest"
-	"github.com/bivane/fabric/internal/location"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
 
 var storedDocumentCount = flag.Int("documents", 25_000, "number of closed documents in the Stored benchmarks")

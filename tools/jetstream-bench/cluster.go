@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/bivane/fabric/internal/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher"
 )
 
 // Offsets in each server's ports.

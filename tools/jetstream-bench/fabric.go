@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bivane/fabric/client"
-	"github.com/bivane/fabric/internal/pki"
+	"github.com/bivane/fabric/internal/security/pki"
 )
 
 // retryLog limits the rate of messages about retries.

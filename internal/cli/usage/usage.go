@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bivane/fabric/internal/version"
+	"github.com/bivane/fabric/internal/format/version"
 )
 
 // NewRootCommand returns a command that leaves the printing of errors to its caller.

@@ -4,8 +4,8 @@ package convert
 
 import (
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/location"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // Page converts page, which may be nil. The result shares its data.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bivane/fabric/client"
-	"github.com/bivane/fabric/internal/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher"
 )
 
 func runCommand(t *testing.T, cluster *launcher.Cluster, arguments ...string) string {

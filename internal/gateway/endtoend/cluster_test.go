@@ -14,8 +14,8 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/launcher"
-	"github.com/bivane/fabric/internal/launcher/launchertest"
+	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
 
 const testTimeout = 2 * time.Minute

@@ -16,8 +16,8 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/emulation"
-	"github.com/bivane/fabric/internal/launcher"
+	"github.com/bivane/fabric/internal/harness/emulation"
+	"github.com/bivane/fabric/internal/harness/launcher"
 )
 
 // openViewer returns the data of the edits that a viewer at node receives.

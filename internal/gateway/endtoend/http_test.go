@@ -13,7 +13,7 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher"
 )
 
 type exchange struct {

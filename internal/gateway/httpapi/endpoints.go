@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/routing"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/serving/routing"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // replyMargin lets the fabric's more specific error arrive before a deadline.

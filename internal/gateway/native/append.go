@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/auth"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 // resultMessage holds the nested structs of the usual AppendResult, so that one needs no allocation.

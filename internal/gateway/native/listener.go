@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // Each resumed session adds a page to the queue some time later, so they are resumed in batches.

@@ -2,10 +2,10 @@ package native
 
 import (
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/auth"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 // requestBytes is what a Request counts toward back-pressure. It stands for the unknown size of the

@@ -4,8 +4,8 @@ import (
 	"cmp"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/auth"
-	"github.com/bivane/fabric/internal/service"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // maxRouteTokenBytes is far above the size of any token that the fabric issues.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // statusByCode holds the codes whose status is not 503 (retryable) or 400 (terminal).

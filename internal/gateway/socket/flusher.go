@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bivane/fabric/internal/nonblocking"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 const (

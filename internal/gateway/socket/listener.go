@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/bivane/fabric/internal/nonblocking"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 // maxBacklogBytes is reached only if a client requests TLS key updates and does not read the replies.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/bivane/fabric/internal/service"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // ChunkBytes is the size up to which an input needs no budget, and so never waits for another client.

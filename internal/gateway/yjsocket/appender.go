@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/wire"
-	"github.com/bivane/fabric/internal/yjs"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/wire"
-	"github.com/bivane/fabric/internal/yjs"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/yjs"
+	"github.com/bivane/fabric/internal/format/yjs"
 )
 
 const (

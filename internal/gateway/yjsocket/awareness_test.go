@@ -3,9 +3,9 @@ package yjsocket_test
 import (
 	"testing"
 
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
-	"github.com/bivane/fabric/internal/yjs"
-	"github.com/bivane/fabric/internal/yjs/yjstest"
 )
 
 func encodeState(client, clock int, state string) []byte {

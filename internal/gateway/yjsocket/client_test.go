@@ -13,12 +13,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/service/servicetest"
-	"github.com/bivane/fabric/internal/yjs"
-	"github.com/bivane/fabric/internal/yjs/yjstest"
+	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
 const (

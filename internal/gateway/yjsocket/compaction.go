@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (

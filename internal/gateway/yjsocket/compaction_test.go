@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
-	"github.com/bivane/fabric/internal/wire"
-	"github.com/bivane/fabric/internal/yjs"
 )
 
 var compactableEdits = createCompactableEdits(1)

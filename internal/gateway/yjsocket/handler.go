@@ -24,11 +24,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/auth"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"iter"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/wire"
-	"github.com/bivane/fabric/internal/yjs"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 )
 
 // editOverheadBytes approximates what a split stores for an edit beside its data.

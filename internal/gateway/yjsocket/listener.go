@@ -3,9 +3,9 @@ package yjsocket
 import (
 	"sync"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // maxInboxBytes is the size of unprocessed pages at which a room's subscription pauses.

@@ -3,7 +3,7 @@ package yjsocket
 import (
 	"bytes"
 
-	"github.com/bivane/fabric/internal/yjs"
+	"github.com/bivane/fabric/internal/format/yjs"
 )
 
 // maxDifferenceBytes bounds an update that is encoded for a single client.

@@ -10,13 +10,13 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/auth"
-	"github.com/bivane/fabric/internal/auth/authtest"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/yjs"
-	"github.com/bivane/fabric/internal/yjs/yjstest"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/auth/authtest"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 func TestBadMessagesAreTerminalAndAffectNobodyElse(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/auth"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/wire"
-	"github.com/bivane/fabric/internal/yjs"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 type compactionBody struct {

@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
-	"github.com/bivane/fabric/internal/service"
-	"github.com/bivane/fabric/internal/wire"
-	"github.com/bivane/fabric/internal/yjs"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 func TestUpdateReachesOtherClientsAndIsOneEdit(t *testing.T) {

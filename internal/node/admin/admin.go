@@ -4,7 +4,7 @@ package admin
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // Paths of the admin port.

@@ -6,7 +6,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/bivane/fabric/internal/wire"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // PathMaintenanceCall takes an encoded wire.MaintenanceCall and returns a wire.MaintenanceResult.

@@ -13,13 +13,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/fabric"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/node/eventloop"
+	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/operations"
-	"github.com/bivane/fabric/internal/wire"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/bivane/fabric/internal/fabric"
+	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/migration"
+	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/storage"
 )

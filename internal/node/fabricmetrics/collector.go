@@ -9,11 +9,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/bivane/fabric/internal/fabric"
-	"github.com/bivane/fabric/internal/link"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/node/eventloop"
-	"github.com/bivane/fabric/internal/overlay"
-	"github.com/bivane/fabric/internal/repair"
+	"github.com/bivane/fabric/internal/node/fabric"
+	"github.com/bivane/fabric/internal/placement/repair"
 )
 
 // collectTimeout is below Prometheus's default scrape timeout, so that the other metrics still

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/fabric"
+	"github.com/bivane/fabric/internal/node/fabric"
 )
 
 func TestMetricsFollowPrometheusConventions(t *testing.T) {

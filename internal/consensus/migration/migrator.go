@@ -1,0 +1,188 @@
+// Package migration changes the replicas of a group while it serves requests.
+//
+// A move reserves nodes, adds them as learners, copies the state, passes through a joint
+// configuration, hands ownership over, and removes the old replicas. The configuration names the
+// next step, so any owner can finish or abandon a move from the log alone.
+package migration
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const (
+	// DefaultBytesPerSecond is the default of Config.BytesPerSecond.
+	DefaultBytesPerSecond = 16 << 20
+	// maxMoveCount bounds the moves that one node drives at a time.
+	maxMoveCount = 4096
+	// reviewInterval is how often a move that no event has advanced is looked at again.
+	reviewInterval = time.Second
+)
+
+// The reasons for which a move does not happen, besides a refusal by a receiver.
+var (
+	ErrBusy      = errors.New("the group or the node is busy with other moves")
+	ErrAbandoned = errors.New("the move was abandoned")
+)
+
+// Config limits the transfers of a node. Zero values are the defaults.
+type Config struct {
+	// BytesPerSecond caps state transfers in each direction.
+	BytesPerSecond int
+}
+
+// Handler supplies the receiver's policy.
+type Handler interface {
+	// CheckCapacity returns why this node takes no more replicas, or nil.
+	CheckCapacity() error
+	// ChooseCompanions returns count nodes to hold the other voters of a group that this node will
+	// own, or fewer if it knows too few.
+	ChooseCompanions(key string, count int, holders []*wire.Node) []*wire.Node
+}
+
+// Plan describes a move.
+type Plan struct {
+	// Voters are the nodes of the next voters, in different failure domains. The first is the next owner.
+	Voters []*wire.Node
+	// CompanionCount is the number of further voters that the next owner picks.
+	CompanionCount int
+	Priority       *wire.Priority
+	// History replaces the group's placement history, unless it is nil.
+	History []byte
+	// IsObsolete, if set, abandons the move when it returns true before the voters change.
+	IsObsolete func() bool
+}
+
+// Statistics counts the moves that a node drove and the transfers that it received.
+type Statistics struct {
+	CompletedMoves, FailedMoves, SentBytes, ReceivedBytes uint64
+	ActiveMoves, AdmissionQueueLength                     int
+}
+
+// Migrator drives the moves of the groups that a node owns, and receives state.
+type Migrator struct {
+	env     *host.Environment
+	links   *link.Manager
+	engine  *replication.Engine
+	handler Handler
+
+	moves map[*replication.Replica]*move
+	// waiters holds a timer for each caller of AwaitMoveEnd.
+	waiters map[*replication.Replica][]*host.Timer
+	// outbound holds the running transfers of each owned group.
+	outbound        map[*replication.Replica][]*sender
+	inbound         map[uint64]*receiver
+	ingress, egress *admission
+	offers          *simplelru.LRU[offerID, offer]
+	statistics      Statistics
+}
+
+// move is a move that this node started as the owner.
+type move struct {
+	plan        Plan
+	done        func(error)
+	reviewTimer *host.Timer
+	// isProposed is set once the first configuration is in the log, and isDecided once the move can
+	// no longer be abandoned.
+	isProposed, isDecided bool
+}
+
+// New returns an idle migrator.
+func New(env *host.Environment, links *link.Manager, engine *replication.Engine, config Config, handler Handler) *Migrator {
+	bytesPerSecond := cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond)
+	offers, _ := simplelru.NewLRU[offerID, offer](maxOfferCount, nil) // It fails only for a size below 1.
+	return &Migrator{
+		offers: offers, env: env, links: links, engine: engine, handler: handler,
+		moves: map[*replication.Replica]*move{}, outbound: map[*replication.Replica][]*sender{}, inbound: map[uint64]*receiver{},
+		waiters: map[*replication.Replica][]*host.Timer{},
+		ingress: newAdmission(env.Clock, bytesPerSecond),
+		egress:  newAdmission(env.Clock, bytesPerSecond),
+	}
+}
+
+// Statistics returns the current counts.
+func (m *Migrator) Statistics() Statistics {
+	statistics := m.statistics
+	statistics.ActiveMoves, statistics.AdmissionQueueLength = len(m.moves), len(m.ingress.queue)
+	return statistics
+}
+
+// CanMove reports whether replica is the owner and no move of its group is in progress.
+func (m *Migrator) CanMove(replica *replication.Replica) bool {
+	return replica.CanReconfigure() && m.moves[replica] == nil && !location.IsMoving(replica.Configuration())
+}
+
+// Move starts a move. It calls done once, when this node's part has ended; done must not use replica.
+func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error)) {
+	if !m.CanMove(replica) || len(m.moves) >= maxMoveCount {
+		done(ErrBusy)
+		return
+	}
+	started := &move{plan: plan, done: done}
+	started.reviewTimer = m.env.Clock.NewTimer(func() { m.HandleOwnerChange(replica) })
+	m.moves[replica] = started
+	replica.Pin()
+	request := &wire.Reserve{
+		SizeBytes: replica.StateMachine().SizeBytes(), Priority: plan.Priority, Source: m.env.Self,
+		CompanionCount: uint32(plan.CompanionCount),
+	}
+	for _, member := range replica.Configuration().Members {
+		if status := replica.MemberStatus(member.ReplicaId); !status.IsLost && !status.IsDraining {
+			request.Holders = append(request.Holders, member.Node)
+		}
+	}
+	handleReservation := func(voters []*wire.Member, err error) {
+		if m.moves[replica] != started {
+			return
+		}
+		if err != nil || !replica.CanReconfigure() || started.isObsolete() {
+			m.endMove(replica, cmp.Or(err, ErrAbandoned))
+			return
+		}
+		started.isProposed = true
+		replica.ProposeConfiguration(func(next *wire.Configuration) { addLearners(replica, next, voters, plan.History) }, nil)
+	}
+	if voters := m.takeOffer(replica.Key(), plan.Voters, request); voters != nil {
+		handleReservation(voters, nil)
+	} else {
+		m.Reserve(replica.Key(), plan.Voters, request, handleReservation)
+	}
+}
+
+func (m *move) isObsolete() bool { return m != nil && m.plan.IsObsolete != nil && m.plan.IsObsolete() }
+
+// HandleOwnershipStop ends this node's part in the group's move and transfers.
+func (m *Migrator) HandleOwnershipStop(replica *replication.Replica) {
+	for len(m.outbound[replica]) > 0 {
+		m.outbound[replica][0].stopTransfer()
+	}
+	m.endMove(replica, ErrAbandoned)
+}
+
+// endMove reports cause unless the move is decided.
+func (m *Migrator) endMove(replica *replication.Replica, cause error) {
+	m.wakeWaiters(replica)
+	ended := m.moves[replica]
+	if ended == nil {
+		return
+	}
+	delete(m.moves, replica)
+	ended.reviewTimer.Stop()
+	replica.Unpin()
+	if ended.isDecided {
+		m.statistics.CompletedMoves++
+		ended.done(nil)
+	} else {
+		m.statistics.FailedMoves++
+		ended.done(cause)
+	}
+}

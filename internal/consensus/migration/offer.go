@@ -1,0 +1,67 @@
+package migration
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// An offer is a reservation that nobody has asked for yet. It travels with an editor's open, so a
+// move on open saves the reservation's round trip, and the companions connect to the owner early.
+const (
+	maxOfferCount = 1024
+	offerLifetime = 2 * time.Second
+	// maxOfferBacklog is how far ahead offers may spend the admission rate.
+	maxOfferBacklog = 50 * time.Millisecond
+)
+
+type offerID struct{ key, node string }
+
+type offer struct {
+	members   []*wire.Member
+	expiresAt time.Duration
+}
+
+// SendOffer tells owner that this node and companionCount others admit key if it is small. Under
+// load it sends nothing, and a move waits in the admission queue instead.
+func (m *Migrator) SendOffer(key string, owner *link.Peer, companionCount int) {
+	if replica := m.engine.Find(key); replica != nil && location.IsMoving(replica.Configuration()) {
+		// The handover has released the subscription, which is opening again.
+		return
+	}
+	if m.handler.CheckCapacity() != nil || !m.ingress.admitIfIdle(maxInlineBytes, maxOfferBacklog) {
+		return
+	}
+	members := []*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}
+	for _, node := range m.handler.ChooseCompanions(key, companionCount, nil) {
+		companion := m.links.GetPeer(node)
+		companion.Send(&wire.Message{Key: key, Body: &wire.Message_Reserve{Reserve: &wire.Reserve{Source: owner.Node()}}})
+		if companion.IsConnected() {
+			members = append(members, &wire.Member{Node: companion.Node(), BootId: companion.BootID()})
+		}
+	}
+	if len(members) > companionCount {
+		owner.Send(&wire.Message{Key: key, Body: &wire.Message_Reservation{Reservation: &wire.Reservation{Members: members}}})
+	}
+}
+
+// HandleOffer stores a Reservation that answers no call.
+func (m *Migrator) HandleOffer(from *link.Peer, message *wire.Message) {
+	m.offers.Add(offerID{message.Key, from.Node().Name}, offer{message.GetReservation().Members, m.env.Clock.Now() + offerLifetime})
+}
+
+// takeOffer returns the members that make request to nodes unnecessary, or nil.
+func (m *Migrator) takeOffer(key string, nodes []*wire.Node, request *wire.Reserve) []*wire.Member {
+	if len(nodes) != 1 || request.SizeBytes > maxInlineBytes {
+		return nil
+	}
+	id := offerID{key, nodes[0].Name}
+	found, _ := m.offers.Peek(id)
+	m.offers.Remove(id)
+	if m.env.Clock.Now() >= found.expiresAt || len(found.members) != int(request.CompanionCount)+1 {
+		return nil
+	}
+	return found.members
+}

@@ -1,0 +1,98 @@
+package migration
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// reserveTimeout covers the wait in the receiver's admission queue.
+const reserveTimeout = time.Minute
+
+// Reserve asks each of nodes to admit a replica of key. The first also reserves the companions that
+// request asks for. done receives the nodes and their boot IDs, the first node first.
+func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve, done func([]*wire.Member, error)) {
+	if len(nodes) == 0 {
+		done(nil, nil)
+		return
+	}
+	members := make([][]*wire.Member, len(nodes))
+	remainingCount := len(nodes)
+	var firstError error
+	for index, node := range nodes {
+		message := &wire.Message{Key: key, Body: &wire.Message_Reserve{Reserve: request}}
+		m.links.GetPeer(node).Call(message, reserveTimeout, func(reply *wire.Message, err error) {
+			if refusal := reply.GetReservation().GetRefusal(); refusal != "" {
+				err = fmt.Errorf("node %q refused the replica: %s", node.Name, refusal)
+			}
+			members[index], firstError = reply.GetReservation().GetMembers(), cmp.Or(firstError, err)
+			remainingCount--
+			if remainingCount == 0 {
+				done(slices.Concat(members...), firstError)
+			}
+		})
+		request = withoutCompanions(request)
+	}
+}
+
+func withoutCompanions(request *wire.Reserve) *wire.Reserve {
+	return &wire.Reserve{SizeBytes: request.SizeBytes, Priority: request.Priority, Source: request.Source, Holders: request.Holders}
+}
+
+// HandleReserve admits a replica, and then its companions. An admission holds nothing, so two
+// nodes that reserve each other cannot deadlock.
+func (m *Migrator) HandleReserve(from *link.Peer, message *wire.Message) {
+	request := message.GetReserve()
+	reply := func(companions []*wire.Member, err error) {
+		reservation := &wire.Reservation{Members: append([]*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}, companions...)}
+		if err != nil {
+			reservation = &wire.Reservation{Refusal: err.Error()}
+		}
+		from.Reply(message, &wire.Message{Body: &wire.Message_Reservation{Reservation: reservation}})
+	}
+	m.admitReplica(request, func(err error) {
+		if err != nil || request.CompanionCount == 0 {
+			reply(nil, err)
+			return
+		}
+		companions := m.handler.ChooseCompanions(message.Key, int(request.CompanionCount), request.Holders)
+		if len(companions) < int(request.CompanionCount) {
+			reply(nil, fmt.Errorf("%d other failure domains are reachable, and %d are needed", len(companions), request.CompanionCount))
+			return
+		}
+		m.Reserve(message.Key, companions, withoutCompanions(request), reply)
+	})
+}
+
+func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
+	// The next owner has the most work, and its pace also limits that of its companions.
+	isOwner := request.CompanionCount > 0
+	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
+		if isOwner {
+			m.ingress.enqueueRequest(&admissionRequest{priority: request.Priority, done: done, isOwner: true})
+		} else {
+			done(nil)
+		}
+		return
+	}
+	if err := m.handler.CheckCapacity(); err != nil || request.Source == nil {
+		done(err)
+		return
+	}
+	// The connections are set up while the reply travels.
+	source := m.links.GetPeer(request.Source)
+	source.Probe()
+	if request.SizeBytes > maxInlineBytes*3/4 {
+		source.PrepareBulk()
+	}
+	m.ingress.enqueueRequest(&admissionRequest{
+		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority,
+		// The node may fill while the request waits.
+		done:    func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
+		isOwner: isOwner, isCompanion: !isOwner,
+	})
+}

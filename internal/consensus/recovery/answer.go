@@ -1,0 +1,32 @@
+package recovery
+
+import (
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// HandleQueries answers a batch of queries with synced state.
+func (r *Recovery) HandleQueries(from *link.Peer, request *wire.Message) {
+	r.answerQueries(from, from.BootID(), request, &wire.ReportBatch{}, false)
+}
+
+// answerQueries completes batch. An answer that starts an election waits for its step of the pacer,
+// so concurrent batches take turns and a short one, which a request waits for, ends first.
+func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.Message, batch *wire.ReportBatch, mayElect bool) {
+	if from.BootID() != bootID {
+		return
+	}
+	for _, query := range request.GetQueryBatch().Queries[len(batch.Reports):] {
+		if r.engine.NeedsNewTerm(from, query) {
+			if !mayElect && !request.GetQueryBatch().Urgent {
+				r.elections.Add(func() { r.answerQueries(from, bootID, request, batch, true) })
+				return
+			}
+			mayElect = false
+		}
+		batch.Reports = append(batch.Reports, r.engine.AnswerQuery(from, query))
+	}
+	r.env.Disk.AfterSync(func() {
+		from.Reply(request, &wire.Message{Body: &wire.Message_ReportBatch{ReportBatch: batch}})
+	})
+}

@@ -1,0 +1,51 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// reconcileReplicas asks for an owner if a replica is lost or behind, or if a move or a deletion may have
+// committed. Only an owner can repair or finish that.
+func (s *survey) reconcileReplicas(answers []*answer) {
+	last, pending := s.engine.InspectLog(s.key, s.state)
+	replica := s.engine.Find(s.key)
+	hasLeader := replica != nil && replica.HasLiveLeader()
+	isSettled, isTracked := true, hasLeader
+	for _, answer := range answers {
+		if answer.isLost() || answer.getLastPosition() != last || len(pending) > 0 {
+			isSettled = false
+			// The logs of an active group differ at any moment, and its owner tracks them.
+			if answer.isLost() || !hasLeader || s.newest.Configuration.Deleted {
+				isTracked = false
+				s.compareAgain(s.key, answer.peer)
+			}
+			if answer.isLost() || !hasLeader && answer.getLastPosition().IsBefore(last) {
+				s.findings.markDeficient(s.key, answer.member.ReplicaId)
+			}
+		}
+	}
+	if isSettled || len(pending) == 0 && s.isLeaderReplicating(answers) {
+		s.finishSurvey(isSettled || isTracked)
+		return
+	}
+	s.engine.Wake(s.key, s.state, s.newest, func(member *wire.Member) bool {
+		return slices.ContainsFunc(answers, func(a *answer) bool { return a.member.ReplicaId == member.ReplicaId && a.isLost() })
+	}, func() { s.done(isTracked) })
+	s.unregisterSurvey()
+}
+
+// isLeaderReplicating reports whether the leader of the newest known term has answered, and ordinary
+// replication is all that the group needs from it.
+func (s *survey) isLeaderReplicating(answers []*answer) bool {
+	var leaderTerm uint64
+	highestTerm := s.state.Term
+	for _, answer := range answers {
+		highestTerm = max(highestTerm, answer.report.Term)
+		if answer.report.Leading {
+			leaderTerm = max(leaderTerm, answer.report.Term)
+		}
+	}
+	return leaderTerm == highestTerm && countLost(answers) == 0 && !s.newest.Configuration.Deleted
+}

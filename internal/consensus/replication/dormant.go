@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+func makeDormantKey(key string, groupID uint64) []byte {
+	return binary.BigEndian.AppendUint64(disk.TableDormant.Key(key), groupID)
+}
+
+// Prepare writes a dormant replica of a new group (I6). The caller syncs before it reports success.
+func (e *Engine) Prepare(group *wire.KeyedRecord) error {
+	if member := e.findOwnMember(group.Record); member.GetBootId() != e.env.BootID {
+		return fmt.Errorf("node %q has restarted since the replica was allocated", e.env.Self.Name)
+	}
+	if e.FindRecord(group.Key) != nil {
+		return fmt.Errorf("node %q knows a started group for the key", e.env.Self.Name)
+	}
+	e.env.Disk.Set(makeDormantKey(group.Key, group.Record.Configuration.GroupId), disk.Encode(group))
+	return nil
+}
+
+// ListDormant returns up to limit dormant replicas.
+func (e *Engine) ListDormant(limit int) []*wire.KeyedRecord {
+	var groups []*wire.KeyedRecord
+	start, end := disk.TableDormant.Bounds()
+	e.env.Disk.Scan(start, end, func(_, value []byte) bool {
+		groups = append(groups, disk.Decode[wire.KeyedRecord](value))
+		return len(groups) < limit
+	})
+	return groups
+}
+
+// DeleteDormant deletes a dormant replica of a group that the arbiter has ruled out.
+func (e *Engine) DeleteDormant(key string, groupID uint64) {
+	e.env.Disk.Delete(makeDormantKey(key, groupID))
+}
+
+// LoadGroup returns the replica of key in the chosen group groupID, which it starts if it is
+// dormant, or nil. Any message from a group proves that the arbiter chose it.
+func (e *Engine) LoadGroup(key string, groupID uint64) *Replica {
+	replica := e.Load(key)
+	if replica == nil && e.StartDormant(key, groupID) {
+		replica = e.Load(key)
+	}
+	if replica == nil || replica.Configuration().GroupId != groupID {
+		return nil
+	}
+	return replica
+}
+
+// StartDormant starts the dormant replica of the chosen group groupID, and reports whether it did.
+func (e *Engine) StartDormant(key string, groupID uint64) bool {
+	value, found := e.env.Disk.Get(makeDormantKey(key, groupID))
+	if !found {
+		return false
+	}
+	e.DeleteDormant(key, groupID)
+	if e.FindRecord(key) != nil {
+		return false
+	}
+	record := disk.Decode[wire.KeyedRecord](value).Record
+	member := e.findOwnMember(record)
+	e.createState(key, &wire.ReplicaState{
+		ReplicaId: member.ReplicaId, StorageId: e.env.NewID(), Record: record,
+		Term: 1, Vote: record.OwnerId, Commit: 1, PublishedIndex: 1,
+		CheckpointTerm: 1, CheckpointIndex: 1, TruncatedTerm: 1, TruncatedIndex: 1,
+		// After a restart this differs from the current boot, so the replica recovers first (I8).
+		RecoveredBootId: member.BootId,
+	})
+	return true
+}
+
+func (e *Engine) findOwnMember(record *wire.Record) *wire.Member {
+	for _, member := range record.GetConfiguration().GetMembers() {
+		if member.Node.Name == e.env.Self.Name {
+			return member
+		}
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+// Package replication runs the Raft groups of one node: the splits and the home shards.
+//
+// A group costs nothing while it is idle. It has no ticks: elections start when a
+// request needs an owner, link health replaces heartbeats, and an unused group is unloaded. The log
+// is also the document's storage, so the bytes of an edit are written once for each replica.
+//
+// Raft's rules run directly on the replica's state (campaign.go, leader.go, follower.go). etcd's Raft
+// library supplies the flow control, and is the reference that the tests compare these rules with.
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// StateMachine is the replicated state of one group. It keeps its data in the replica's Values.
+type StateMachine interface {
+	// Apply applies a committed command. After a restart, commands since the last Checkpoint are
+	// applied again.
+	Apply(entry *wire.Entry)
+	// Checkpoint writes the state that Apply has kept only in memory.
+	Checkpoint()
+	// Flush proposes the commands that the owner has batched. It follows Replica.ScheduleFlush.
+	Flush()
+	// StopOwnership fails the commands that are not applied. They may still commit.
+	StopOwnership()
+	// SizeBytes estimates the size of a state transfer.
+	SizeBytes() uint64
+}
+
+// Handler connects the engine to the packages above it.
+type Handler interface {
+	NewStateMachine(replica *Replica) StateMachine
+	// HandleElected reports that the replica won an election. It is not the owner yet.
+	HandleElected(replica *Replica)
+	// HandleApply reports each committed entry before it is applied.
+	HandleApply(replica *Replica, entry *wire.Entry)
+	// HandleOwnershipStart reports that the replica has committed in its epoch.
+	HandleOwnershipStart(replica *Replica, previous *wire.Record)
+	HandleOwnershipStop(replica *Replica)
+	// HandleOwnerChange reports, at the end of a turn, a change in an owned group's configuration or
+	// in the state of its members.
+	HandleOwnerChange(replica *Replica)
+	// HandleLeaderChange is HandleOwnerChange for a leader that has not committed in its term yet.
+	HandleLeaderChange(replica *Replica)
+	// HandleRecord reports a newer location record of a replica or a forwarding pointer.
+	HandleRecord(key string, record *wire.Record)
+	// HandleRecoveryDemand reports that something waits for the recovery of a replica.
+	HandleRecoveryDemand(key string)
+	// HandleUnrecovered reports a message for a recovering replica that nothing waits for.
+	HandleUnrecovered()
+	// HandleUnrepairedLoss reports that a leader has stopped before it replaced a lost member on peer.
+	HandleUnrepairedLoss(peer *link.Peer)
+	// HandleUnload reports that an idle replica has left memory.
+	HandleUnload(state *wire.ReplicaState)
+}
+
+// Statistics counts a node's replicas and elections.
+type Statistics struct {
+	StoredReplicas, LoadedReplicas, RecoveringReplicas, OwnedGroups int
+	Elections                                                       uint64
+}
+
+// Engine holds the replicas of one node. A node has at most one started replica for each key.
+type Engine struct {
+	env     *host.Environment
+	links   *link.Manager
+	handler Handler
+
+	replicas map[string]*Replica
+	// loaded holds the same replicas in a deterministic order.
+	loaded []*Replica
+	states stateCache
+	// tails is keyed by storage ID. Loading a replica removes its entry.
+	tails *simplelru.LRU[uint64, tailSummary]
+	// flushQueue holds the replicas with work for the end of the turn.
+	flushQueue []*Replica
+	// A sync has been requested for the first syncingCount responses.
+	responses    []appendResponse
+	syncingCount int
+	// monitored holds the leaders that wait for a member.
+	monitored       []*Replica
+	retransmitTimer *host.Timer
+	unloadTimer     *host.Timer
+	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
+	unloadCursor int
+	linkEvents   *host.Pacer
+	// sharedCounts is the number of stored replicas that have a member on each peer.
+	sharedCounts link.WatchCounts
+	spareQueues  map[*link.Peer]*spareQueue
+	isStopping   bool
+	statistics   Statistics
+	encodeBuffer [16 << 10]byte
+}
+
+// NewEngine reads the replica metadata of the store. It loads no replica.
+func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Engine {
+	engine := &Engine{
+		env: env, links: links, handler: handler,
+		replicas: map[string]*Replica{}, sharedCounts: link.WatchCounts{}, spareQueues: map[*link.Peer]*spareQueue{},
+	}
+	engine.retransmitTimer = env.Clock.NewTimer(engine.retryStalledMembers)
+	engine.tails, _ = simplelru.NewLRU[uint64, tailSummary](tailCacheSize, nil) // The size is positive.
+	engine.states = newStateCache(env.Clock)
+	engine.linkEvents = env.Clock.NewPacer(linkStepsPerMillisecond)
+	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
+	engine.discardIncompleteTransfers()
+	engine.ScanStates("", func(_ string, state *wire.ReplicaState) bool {
+		engine.countReplica(state, 1)
+		return true
+	})
+	return engine
+}
+
+// Find returns the replica of key if it is loaded, or nil.
+func (e *Engine) Find(key string) *Replica { return e.replicas[key] }
+
+// Load returns the replica of key, loading it if needed, or nil if the node holds none.
+func (e *Engine) Load(key string) *Replica {
+	if replica := e.replicas[key]; replica != nil {
+		return replica
+	}
+	state := e.readState(key)
+	if state == nil {
+		return nil
+	}
+	return e.loadReplica(key, state)
+}
+
+// ListLoaded returns the loaded replicas.
+func (e *Engine) ListLoaded() []*Replica { return slices.Clone(e.loaded) }
+
+// SharedCount returns the number of stored replicas whose group has a member on peer.
+func (e *Engine) SharedCount(peer *link.Peer) int { return e.sharedCounts[peer] }
+
+// Statistics returns the current counts.
+func (e *Engine) Statistics() Statistics {
+	statistics := e.statistics
+	statistics.LoadedReplicas = len(e.loaded)
+	return statistics
+}
+
+// Flush runs the work that replicas batched during this turn, and reports whether there was any.
+func (e *Engine) Flush() bool {
+	defer e.syncResponses()
+	if len(e.flushQueue) == 0 {
+		return false
+	}
+	for index := 0; index < len(e.flushQueue); index++ {
+		e.flushQueue[index].flushBatches()
+	}
+	clear(e.flushQueue)
+	e.flushQueue = e.flushQueue[:0]
+	return true
+}
+
+// Stop hands over every owned group, now and from now on, because the node is about to stop.
+func (e *Engine) Stop() {
+	e.isStopping = true
+	e.HandleHealthChange(e.links.Self())
+}
+
+func (e *Engine) getTime() time.Duration { return e.env.Clock.Now() }
+
+// IsStopping reports whether Stop has been called.
+func (e *Engine) IsStopping() bool { return e.isStopping }

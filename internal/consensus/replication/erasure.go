@@ -1,0 +1,58 @@
+package replication
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// formerHolderPrefix starts the names of the engine's own values, which no state machine uses.
+const formerHolderPrefix = "\x00"
+
+// Erase removes every replica of a deleted document. The home shard must have committed the deletion.
+func (r *Replica) Erase() {
+	members := slices.Clone(r.Configuration().Members)
+	r.Values().Scan(formerHolderPrefix, formerHolderPrefix+"\xff", func(_, value []byte) bool {
+		members = append(members, &wire.Member{Node: disk.Decode[wire.Node](value)})
+		return true
+	})
+	for _, member := range members {
+		r.engine.announceRemoval(r.key, r.state.Record, member)
+	}
+}
+
+// recordFormerHolders notes the nodes that have left since previous. The notes are among the values, so
+// they move with the document without enlarging its location record.
+func (r *Replica) recordFormerHolders(previous *wire.Configuration) {
+	for _, member := range previous.Members {
+		if location.IsRemoved(r.Configuration(), member.ReplicaId) && !location.IsShardKey(r.key) {
+			r.Values().Set(formerHolderPrefix+member.Node.Name, disk.Encode(member.Node))
+		}
+	}
+}
+
+// releaseStorage deletes the log and the values with id. The store's files may keep their bytes, so it
+// notes id for the deletion of the document. Erasing at each move instead would cost a flush of the store.
+func (e *Engine) releaseStorage(key string, id storageID) {
+	if e.readForwardingPointer(key).GetConfiguration().GetDeleted() {
+		e.env.Disk.EraseRange(id.getBounds())
+		return
+	}
+	e.env.Disk.DeleteRange(id.getBounds())
+	if !location.IsShardKey(key) {
+		storageIDs, _ := e.env.Disk.Get(disk.TableReleasedStorage.Key(key))
+		e.env.Disk.Set(disk.TableReleasedStorage.Key(key), binary.BigEndian.AppendUint64(storageIDs, uint64(id)))
+	}
+}
+
+// eraseReleasedStorage erases what releaseStorage has noted for a document that is now deleted.
+func (e *Engine) eraseReleasedStorage(key string) {
+	storageIDs, _ := e.env.Disk.Get(disk.TableReleasedStorage.Key(key))
+	for encoded := range slices.Chunk(storageIDs, 8) {
+		e.env.Disk.EraseRange(storageID(binary.BigEndian.Uint64(encoded)).getBounds())
+	}
+	e.env.Disk.Delete(disk.TableReleasedStorage.Key(key))
+}

@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// envelope is the addressing that Raft messages and signals share.
+type envelope interface {
+	GetGroupId() uint64
+	GetFrom() uint64
+	GetTo() uint64
+}
+
+// findRecipient loads the replica that a message is for. If there is none, or if the sender was
+// removed, it tells the sender so and returns nil (I7).
+func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *Replica {
+	replica := e.LoadGroup(key, message.GetGroupId())
+	record := e.FindRecord(key)
+	if configuration := record.GetConfiguration(); configuration.GetGroupId() == message.GetGroupId() &&
+		(location.IsRemoved(configuration, message.GetFrom()) || replica == nil && configuration.Deleted) {
+		// A deleted record erases replicas, which must wait for the home shard (I6). Only a
+		// forwarding pointer proves that it has the deletion.
+		if replica == nil || !configuration.Deleted {
+			from.Send(newRemoval(key, record))
+		}
+		return nil
+	}
+	if replica == nil || replica.ID() != message.GetTo() {
+		from.Send(&wire.Message{Key: key, Body: &wire.Message_Signal{Signal: &wire.Signal{
+			Kind: wire.SignalKind_SIGNAL_KIND_ABSENT, GroupId: message.GetGroupId(), From: message.GetTo(), To: message.GetFrom(),
+		}}})
+		return nil
+	}
+	if replica.findContact(message.GetFrom()) == nil {
+		replica.contacts = append(replica.contacts, &contact{replicaID: message.GetFrom(), peer: from})
+	}
+	return replica
+}
+
+// HandleRaftMessage processes a message from another replica.
+func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.RaftMessage) {
+	isResponse := raft.IsResponseMsg(raftpb.MessageType(message.Type))
+	replica := e.replicas[key]
+	if isResponse && replica == nil {
+		return
+	}
+	if replica == nil && !message.Urgent && e.isRecipientRecovering(key, message) {
+		e.handler.HandleUnrecovered()
+		return
+	}
+	if replica == nil || replica.groupID != message.GroupId || replica.ID() != message.To || replica.findContact(message.From) == nil {
+		replica = e.findRecipient(from, key, message)
+		if replica == nil {
+			return
+		}
+	}
+	if replica.IsRecovering() {
+		if message.Urgent {
+			replica.deferred = &deferredMessage{from, from.BootID(), message.CloneVT()}
+			e.handler.HandleRecoveryDemand(key)
+		} else {
+			e.handler.HandleUnrecovered()
+		}
+		return
+	}
+	if !isResponse {
+		replica.lastUsedAt = e.getTime()
+	}
+	replica.handleRaftMessage(message)
+}
+
+func (r *Replica) handleRaftMessage(message *wire.RaftMessage) {
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.handleLeaderMessage(r.findContact(message.From), message)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		r.handleFollowerMessage(r.findContact(message.From), message)
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		r.handleElectionMessage(message)
+	}
+}
+
+// outgoingMessage holds a Raft message, its envelope and capacity for one entry in a single allocation.
+type outgoingMessage struct {
+	wire.RaftMessage
+	envelope   wire.Message
+	body       wire.Message_Raft
+	firstEntry [1]*wire.Entry
+}
+
+func newOutgoingMessage(messageType raftpb.MessageType, term uint64) *outgoingMessage {
+	message := &outgoingMessage{}
+	message.Type = int32(messageType)
+	message.Term = term
+	message.Entries = message.firstEntry[:0]
+	message.envelope.Body, message.body.Raft = &message.body, &message.RaftMessage
+	return message
+}
+
+// sendRaftMessage addresses and sends message. recipient is nil if it has left the group.
+func (r *Replica) sendRaftMessage(recipient *contact, message *outgoingMessage) {
+	isResponse := raft.IsResponseMsg(raftpb.MessageType(message.Type))
+	if recipient == nil || !isResponse && (recipient.needsState || !recipient.isReachable()) {
+		return
+	}
+	message.envelope.Key, message.GroupId = r.key, r.groupID
+	message.From, message.To = r.ID(), recipient.replicaID
+	message.Urgent = message.Urgent || r.isWaitingFor(recipient)
+	if r.isSpareAppend(&message.RaftMessage, recipient) {
+		r.delayAppend(recipient, &message.envelope)
+		return
+	}
+	recipient.flushSpareAppends()
+	if isResponse {
+		recipient.peer.Send(&message.envelope)
+	} else {
+		recipient.peer.SendAwaited(&message.envelope)
+	}
+}
+
+// isWaitingFor reports whether the leader has work that the other voters may be unable to finish.
+func (r *Replica) isWaitingFor(recipient *contact) bool {
+	return r.leadership != nil && (r.log.last != r.log.applied || len(r.leadership.sentReads) > 0) &&
+		!r.hasQuorum(func(voter *contact) bool { return voter != recipient && voter.canAnswer() })
+}

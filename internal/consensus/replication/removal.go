@@ -1,0 +1,54 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// A member that misses every attempt finds its removal when it compares its replicas with its peers.
+const (
+	removalAttemptCount  = 5
+	removalRetryInterval = 2 * time.Second
+)
+
+func newRemoval(key string, record *wire.Record) *wire.Message {
+	return &wire.Message{Key: key, Body: &wire.Message_Removal{Removal: &wire.Removal{Record: record}}}
+}
+
+func (e *Engine) announceRemoval(key string, record *wire.Record, member *wire.Member) {
+	peer := e.links.GetPeer(member.Node)
+	attemptCount := 0
+	var attempt func()
+	attempt = func() {
+		peer.Call(newRemoval(key, record), removalRetryInterval, func(_ *wire.Message, err error) {
+			attemptCount++
+			if err != nil && attemptCount < removalAttemptCount {
+				e.env.Clock.AfterFunc(removalRetryInterval, attempt)
+			}
+		})
+	}
+	attempt()
+}
+
+// HandleRemoval replaces the replica of key with a forwarding pointer, if the committed record
+// excludes it or marks the document as deleted. It reports whether it did.
+func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
+	configuration := record.GetConfiguration()
+	e.StartDormant(key, configuration.GetGroupId())
+	state := e.FindState(key)
+	if configuration.GetDeleted() {
+		e.eraseReleasedStorage(key)
+	}
+	if state == nil || state.Record.Configuration.GroupId != configuration.GetGroupId() ||
+		!configuration.Deleted && !location.IsRemoved(configuration, state.ReplicaId) {
+		return false
+	}
+	e.deleteState(key, state)
+	e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
+	e.releaseStorage(key, storageID(state.StorageId))
+	e.handler.HandleRecord(key, record)
+	return true
+}

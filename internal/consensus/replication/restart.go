@@ -1,0 +1,149 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const tailCacheSize = 32768
+
+// tailSummary describes the log of a replica that is not loaded. A recovery needs it four times.
+type tailSummary struct {
+	last    Position
+	pending []*wire.Configuration
+}
+
+// IsRecovering reports whether the replica with state has not recovered in this boot (I8).
+func (e *Engine) IsRecovering(state *wire.ReplicaState) bool {
+	return state.RecoveredBootId != e.env.BootID
+}
+
+func (e *Engine) isRecipientRecovering(key string, message *wire.RaftMessage) bool {
+	state := e.FindState(key)
+	return state != nil && state.ReplicaId == message.To && state.Record.Configuration.GroupId == message.GroupId && e.IsRecovering(state)
+}
+
+// deferredMessage waits for the recovery of its recipient, which saves the sender a timeout.
+type deferredMessage struct {
+	sender  *link.Peer
+	bootID  uint64
+	message *wire.RaftMessage
+}
+
+// handleDeferred discards a message of a superseded boot, whose successor may already have a report (I8).
+func (r *Replica) handleDeferred() {
+	deferred := r.deferred
+	r.deferred = nil
+	if deferred != nil && deferred.sender.BootID() == deferred.bootID {
+		r.engine.HandleRaftMessage(deferred.sender, r.key, deferred.message)
+	}
+}
+
+// InspectLog returns the last position and the unapplied configurations of the replica with state.
+func (e *Engine) InspectLog(key string, state *wire.ReplicaState) (Position, []*wire.Configuration) {
+	if replica := e.replicas[key]; replica != nil {
+		return replica.log.last, replica.log.listPendingConfigurations()
+	}
+	tail, isCached := e.tails.Get(state.StorageId)
+	if !isCached {
+		log := openLog(e.env.Disk, state)
+		tail = tailSummary{log.last, log.listPendingConfigurations()}
+		if state.HasTail {
+			e.tails.Add(state.StorageId, tail)
+		}
+	}
+	return tail.last, slices.Clip(tail.pending)
+}
+
+// AnswerQuery reports the state of a replica to asker (I7, I8). The caller syncs before it replies.
+func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
+	state := e.FindState(query.Key)
+	if state == nil && e.StartDormant(query.Key, query.GroupId) {
+		state = e.FindState(query.Key)
+		// No sweep has seen the replica, which may have to recover or may have been replaced.
+		e.env.Clock.AfterFunc(0, func() { e.handler.HandleRecoveryDemand(query.Key) })
+	}
+	record := state.GetRecord()
+	if state == nil {
+		record = e.readForwardingPointer(query.Key)
+	}
+	configuration := record.GetConfiguration()
+	switch {
+	case configuration.GetGroupId() != query.GroupId:
+		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}
+	case configuration.Deleted && state == nil, !configuration.Deleted && location.IsRemoved(configuration, query.ReplicaId):
+		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_REMOVED, Record: record}
+	case state.GetReplicaId() != query.ReplicaId:
+		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}
+	}
+	replica := e.replicas[query.Key]
+	if e.NeedsNewTerm(asker, query) {
+		replica.campaignWithoutPreVote()
+	}
+	last, pending := e.InspectLog(query.Key, state)
+	report := &wire.Report{Term: state.Term, LastTerm: last.Term, LastIndex: last.Index, Pending: pending}
+	if state.Record.Configuration.Index > query.ConfigurationIndex {
+		report.Record = state.Record
+	}
+	if replica != nil && replica.IsLeader() && asker.IsAvailable() {
+		report.Leading = true
+		replica.monitorProgress()
+		if member := replica.findContact(query.AskerId); member != nil && member.isMember {
+			member.progress.stall = stall{}
+		}
+	}
+	return report
+}
+
+// NeedsNewTerm reports whether query is for a leader that counts on an acknowledgement which the
+// restarted asker's disk may lack. Only a new term resets Match (I8). A last entry of this term proves
+// that the asker's log is a prefix of the leader's, so Match still holds if that entry is not before it.
+// A recovering replica acknowledges nothing, so a new term starts at most once for each boot.
+func (e *Engine) NeedsNewTerm(asker *link.Peer, query *wire.Query) bool {
+	leader := e.replicas[query.Key]
+	return query.Recovering && leader != nil && leader.IsLeader() && slices.ContainsFunc(leader.contacts, func(member *contact) bool {
+		if member.peer != asker {
+			return false
+		}
+		match := leader.getProgress(member.replicaID).Match
+		return match > 0 && (member.replicaID != query.AskerId || query.LastTerm != leader.Term() || query.LastIndex < match)
+	})
+}
+
+// CompleteRecovery lets the replica of key take part again. Its vote in term is spent, and while its
+// log is behind minimum it supports no candidate that is too (I8). For a replica that has recovered,
+// it only replaces minimum.
+func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uint64, minimum Position) {
+	wasRecovering := e.IsRecovering(state)
+	if wasRecovering {
+		state.Term = max(state.Term, term)
+		state.Vote = state.ReplicaId
+		state.RecoveredBootId = e.env.BootID
+		e.statistics.RecoveringReplicas--
+	}
+	state.MinimumTerm, state.MinimumIndex = minimum.Term, minimum.Index
+	e.writeState(key, state)
+	replica := e.replicas[key]
+	if replica == nil {
+		return
+	}
+	if wasRecovering {
+		if state.Term != state.Record.Epoch {
+			replica.election.leaderID = 0
+		}
+		replica.stepDown()
+		replica.handleDeferred()
+	}
+	if wasRecovering || !replica.isBehindMinimum(replica.log.last) {
+		replica.resumeAttempt()
+	}
+}
+
+// isBehindMinimum reports whether the replica may not support a candidate whose log ends at last.
+func (r *Replica) isBehindMinimum(last Position) bool {
+	minimum := Position{r.state.MinimumTerm, r.state.MinimumIndex}
+	return r.log.last.IsBefore(minimum) && last.IsBefore(minimum)
+}

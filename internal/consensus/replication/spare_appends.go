@@ -1,0 +1,104 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// A commit needs only the nearest quorum. Appends to the other, spare voters wait briefly, so that
+// the edits of many documents share one frame and one sync there. journal/cpu-per-edit.md has the figures.
+const (
+	// maxUncommittedDelay is what a commit loses when a voter of the nearest quorum stalls.
+	maxUncommittedDelay = 40 * time.Millisecond
+	// maxSpareDelay is below retransmitInterval, so that a spare voter does not count as stalled.
+	maxSpareDelay = 160 * time.Millisecond
+	// lateCommitMargin is how much sooner a spare voter must have been able to commit for the next
+	// append to go to every voter at once.
+	lateCommitMargin    = 5 * time.Millisecond
+	maxSpareAppendCount = 16
+	maxSpareEntryBytes  = 4 << 10
+)
+
+// spareQueue holds the delayed appends for one peer.
+type spareQueue struct {
+	peer    *link.Peer
+	clock   *host.Clock
+	appends []spareAppend
+	timer   *host.Timer
+}
+
+type spareAppend struct {
+	message  *wire.Message
+	replica  *Replica
+	index    uint64
+	queuedAt time.Duration
+}
+
+func (r *Replica) delayAppend(recipient *contact, message *wire.Message) {
+	e := r.engine
+	rtt, _ := recipient.peer.RTT()
+	r.leadership.commitDeadline = e.getTime() + rtt + lateCommitMargin
+	queue := e.spareQueues[recipient.peer]
+	if queue == nil {
+		queue = &spareQueue{peer: recipient.peer, clock: e.env.Clock}
+		queue.timer = e.env.Clock.NewTimer(queue.flushIfDue)
+		e.spareQueues[recipient.peer] = queue
+	}
+	recipient.spareQueue = queue
+	queue.timer.RunWithin(maxUncommittedDelay)
+	queue.appends = append(queue.appends, spareAppend{message, r, r.log.last.Index, e.getTime()})
+	if len(queue.appends) == maxSpareAppendCount {
+		queue.sendMessages()
+	}
+}
+
+func (q *spareQueue) flushIfDue() {
+	dueAt := q.appends[0].queuedAt + maxSpareDelay
+	for _, delayed := range q.appends {
+		if delayed.index > delayed.replica.state.Commit {
+			dueAt = min(dueAt, delayed.queuedAt+maxUncommittedDelay)
+		}
+	}
+	if remaining := dueAt - q.clock.Now(); remaining > 0 {
+		q.timer.Reset(remaining)
+	} else {
+		q.sendMessages()
+	}
+}
+
+func (q *spareQueue) sendMessages() {
+	for _, delayed := range q.appends {
+		q.peer.SendAwaited(delayed.message)
+	}
+	clear(q.appends)
+	q.appends = q.appends[:0]
+	q.timer.Stop()
+}
+
+// flushSpareAppends keeps the group's next message to the contact behind its delayed appends.
+func (c *contact) flushSpareAppends() {
+	if c.spareQueue != nil {
+		c.spareQueue.sendMessages()
+		c.spareQueue = nil
+	}
+}
+
+// isSpareAppend reports whether message carries one small entry that nearer voters, healthy and up
+// to date, will commit without recipient.
+func (r *Replica) isSpareAppend(message *wire.RaftMessage, recipient *contact) bool {
+	if len(message.Entries) != 1 || len(message.Entries[0].Data) > maxSpareEntryBytes || !r.IsOwner() ||
+		r.log.applied.Index < r.leadership.announcedIndex || r.isMoving {
+		return false
+	}
+	recipientRTT, _ := recipient.peer.RTT()
+	return r.hasQuorum(func(voter *contact) bool {
+		if voter.peer.IsSelf() {
+			return r.engine.env.Disk.SyncDuration() < recipientRTT
+		}
+		rtt, _ := voter.peer.RTT()
+		return rtt < recipientRTT && !voter.peer.IsOverdue() && voter.isPrompt
+	})
+}

@@ -1,0 +1,55 @@
+package replication
+
+import (
+	"encoding/binary"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/host"
+)
+
+// storageID is the prefix of one replica's log and values. A transfer fills a new one and then
+// switches to it in a single write.
+type storageID uint64
+
+const (
+	storagePrefixLength = 9
+	entryKeyLength      = storagePrefixLength + 9
+
+	logSection   = 'l'
+	valueSection = 'v'
+)
+
+func (id storageID) makeKey(suffix ...byte) []byte {
+	return append(disk.TableReplicaData.NumericKey(uint64(id)), suffix...)
+}
+
+func (id storageID) makeEntryKey(index uint64) []byte {
+	return id.appendEntryKey(make([]byte, 0, entryKeyLength), index)
+}
+
+func (id storageID) appendEntryKey(buffer []byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(disk.TableReplicaData.AppendNumericKey(buffer, uint64(id)), logSection), index)
+}
+
+func (id storageID) getBounds() (start, end []byte) { return id.makeKey(0), id.makeKey(0xff) }
+
+// Values is the key-value space of one replica's state machine. It moves with the replica.
+type Values struct {
+	store host.Store
+	id    storageID
+}
+
+func (v Values) makeKey(name string) []byte { return append(v.id.makeKey(valueSection), name...) }
+
+// Get returns the value of name.
+func (v Values) Get(name string) ([]byte, bool) { return v.store.Get(v.makeKey(name)) }
+
+// Set writes the value of name.
+func (v Values) Set(name string, value []byte) { v.store.Set(v.makeKey(name), value) }
+
+// Scan visits the names in [start, end) as host.Reader.Scan does.
+func (v Values) Scan(start, end string, visit func(name, value []byte) bool) {
+	v.store.Scan(v.makeKey(start), v.makeKey(end), func(key, value []byte) bool {
+		return visit(key[storagePrefixLength+1:], value)
+	})
+}

@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+)
+
+const (
+	// sweepSliceSize replicas take about a millisecond of one turn.
+	sweepSliceSize = 128
+	sweepPause     = 500 * time.Microsecond
+	// passDelayPerReplica is about 20 times the CPU time of reading one replica's metadata.
+	passDelayPerReplica = 100 * time.Microsecond
+)
+
+// SweepHandler is the work of a Sweep.
+type SweepHandler interface {
+	StartPass()
+	// VisitReplica calls done when its work on the replica has ended. state may be stale.
+	VisitReplica(key string, state *wire.ReplicaState, done func())
+	EndPass()
+}
+
+// Sweep visits every stored replica in passes, without loading it and with bounded concurrency.
+// Background duties are derived from replica metadata in this way, so they survive restarts.
+type Sweep struct {
+	engine      *Engine
+	handler     SweepHandler
+	concurrency int
+
+	startTimer, stepTimer *host.Timer
+	nextKey               string
+	activeCount           int
+	isRunning, isScanned  bool
+	isRepeatDue           bool
+	earliestStartAt       time.Duration
+}
+
+// NewSweep returns an idle sweep that has about concurrency unfinished visits at most.
+func (e *Engine) NewSweep(concurrency int, handler SweepHandler) *Sweep {
+	sweep := &Sweep{engine: e, handler: handler, concurrency: concurrency}
+	sweep.startTimer = e.env.Clock.NewTimer(sweep.startPass)
+	sweep.stepTimer = e.env.Clock.NewTimer(sweep.visitSlice)
+	return sweep
+}
+
+// RequestPass starts a pass within delay, or when the running pass has ended if that is later.
+func (s *Sweep) RequestPass(delay time.Duration) { s.startTimer.RunWithin(delay) }
+
+// DelayNextPass keeps repeated passes to a small share of the CPU, however many replicas are stored.
+func (s *Sweep) DelayNextPass() {
+	s.earliestStartAt = s.engine.getTime() + time.Duration(s.engine.statistics.StoredReplicas)*passDelayPerReplica
+}
+
+// RequestUrgentPass is RequestPass that cancels DelayNextPass.
+func (s *Sweep) RequestUrgentPass(delay time.Duration) {
+	s.earliestStartAt = 0
+	s.RequestPass(delay)
+}
+
+func (s *Sweep) startPass() {
+	if delay := s.earliestStartAt - s.engine.getTime(); delay > 0 {
+		s.RequestPass(delay)
+		return
+	}
+	s.isRepeatDue = s.isRunning
+	if s.isRunning {
+		return
+	}
+	s.isRunning, s.isScanned, s.nextKey = true, false, ""
+	s.handler.StartPass()
+	s.visitSlice()
+}
+
+func (s *Sweep) visitSlice() {
+	if s.isScanned {
+		s.isRunning = false
+		s.handler.EndPass()
+		if s.isRepeatDue {
+			s.RequestPass(0)
+		}
+		return
+	}
+	var keys []string
+	var states []*wire.ReplicaState
+	s.engine.ScanStates(s.nextKey, func(key string, state *wire.ReplicaState) bool {
+		keys = append(keys, key)
+		states = append(states, state)
+		s.nextKey = key + "\x00"
+		if s.engine.IsRecovering(state) && s.engine.Find(key) == nil {
+			s.engine.states.addState(key, state)
+		}
+		return len(keys) < sweepSliceSize
+	})
+	s.isScanned = len(keys) < sweepSliceSize
+	s.activeCount += len(keys) + 1
+	for index, key := range keys {
+		s.handler.VisitReplica(key, states[index], s.endVisit)
+	}
+	s.endVisit()
+}
+
+func (s *Sweep) endVisit() {
+	s.activeCount--
+	if s.activeCount == 0 || !s.isScanned && s.activeCount < s.concurrency {
+		s.stepTimer.RunWithin(sweepPause + s.engine.env.Clock.Backoff())
+	}
+}

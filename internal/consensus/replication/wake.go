@@ -1,0 +1,38 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// wakeInterval paces the signals that one slot of a sweep sends.
+const wakeInterval = time.Second
+
+// Wake asks the highest-ranked voter of record that is neither suspected nor skipped to find an
+// owner, so that background work does not take a group from a live owner. It then calls done.
+func (e *Engine) Wake(key string, state *wire.ReplicaState, record *wire.Record, skip func(*wire.Member) bool, done func()) {
+	for _, member := range location.RankMembers(record) {
+		isStoppingSelf := e.isStopping && member.ReplicaId == state.ReplicaId
+		if !location.IsVoter(member) || isStoppingSelf || skip(member) || e.links.GetPeer(member.Node).IsSuspected() {
+			continue
+		}
+		if member.ReplicaId != state.ReplicaId {
+			e.SendSignal(key, state, member, wire.SignalKind_SIGNAL_KIND_WAKE)
+		} else if replica := e.Load(key); replica != nil && !replica.IsOwner() {
+			replica.seekOwner()
+		}
+		break
+	}
+	e.env.Clock.AfterFunc(wakeInterval, done)
+}
+
+// Wake has the group find an owner, which brings this replica up to date or tells it of its removal.
+func (r *Replica) Wake() {
+	// A replica that has just left dormancy has not compared itself with the others, which may be lost.
+	if r.IsRecovering() || r.state.Term == 1 {
+		r.engine.handler.HandleRecoveryDemand(r.key)
+	}
+	r.engine.Wake(r.key, r.state, r.state.Record, func(*wire.Member) bool { return false }, func() {})
+}

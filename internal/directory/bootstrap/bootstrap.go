@@ -1,0 +1,167 @@
+// Package bootstrap creates a cluster: its ID and its home shards.
+//
+// One node arbitrates, as a home shard does for a document (I6). It has dormant replicas prepared,
+// stores its choice together with the cluster ID, and only then starts them. Every request goes to
+// the node at ring position 0, so that requests at different nodes meet.
+package bootstrap
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/membership"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/placement"
+)
+
+const (
+	initializeTimeout = time.Minute
+	startRetryDelay   = time.Second
+	// startAttemptCount suffices because a member that misses every attempt is started by its group.
+	startAttemptCount = 10
+)
+
+var choiceKey = disk.TableNode.Key("initial-shards")
+
+// Initializer creates the cluster. Set every exported field before use.
+type Initializer struct {
+	Env        *host.Environment
+	Overlay    *overlay.Overlay
+	Membership *membership.Membership
+	Migrator   *migration.Migrator
+	Placer     *placement.Placer
+	Directory  *directory.Directory
+	// ReplicaCount is the number of failure domains that a document needs.
+	ReplicaCount int
+	// ShardIndexes restricts the shards that are created, which keeps simulations small. Nil is all.
+	ShardIndexes []int
+
+	waiters []func(error)
+}
+
+// Initialize creates the cluster unless it exists.
+func (i *Initializer) Initialize(done func(error)) {
+	switch {
+	case i.Membership.ClusterID() != 0:
+		done(nil)
+	case !i.Overlay.IsJoined():
+		done(errors.New("the node has not joined the other nodes yet: check its seeds, and try again"))
+	default:
+		request := &wire.Message{Body: &wire.Message_Initialize{Initialize: &wire.Initialize{}}}
+		i.Overlay.Route(0, request, initializeTimeout, func(reply *wire.Message, _ int, err error) { done(wire.CheckOutcome(reply, err)) })
+	}
+}
+
+// HandleInitialize creates the cluster with this node as the arbiter.
+func (i *Initializer) HandleInitialize(done func(error)) {
+	i.waiters = append(i.waiters, done)
+	if len(i.waiters) > 1 {
+		return
+	}
+	if i.Membership.ClusterID() != 0 {
+		i.notifyWaiters(nil)
+		return
+	}
+	i.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
+		// A request is routed around an arbiter that is down, which may have stored a choice already.
+		if arbiter := findArbiter(slices.Concat(reached, unreachable)); arbiter.Name != i.Env.Self.Name {
+			i.notifyWaiters(fmt.Errorf("node %q of site %q creates the cluster and did not answer: start it, and try again",
+				arbiter.Name, arbiter.Site))
+			return
+		}
+		i.prepareShards(reached)
+	})
+}
+
+// findArbiter returns the node for ring position 0, whether or not it is running.
+func findArbiter(sites []*overlay.Site) *wire.Node {
+	getDistance := func(site *overlay.Site) uint64 { return min(site.RingID(), -site.RingID()) }
+	return slices.MinFunc(sites, func(a, b *overlay.Site) int { return cmp.Compare(getDistance(a), getDistance(b)) }).Nodes()[0].Node
+}
+
+func (i *Initializer) notifyWaiters(err error) {
+	waiters := i.waiters
+	i.waiters = nil
+	for _, done := range waiters {
+		done(err)
+	}
+}
+
+func (i *Initializer) prepareShards(sites []*overlay.Site) {
+	if found := i.Placer.ChooseNodes(location.ShardKey(0), sites, nil, i.ReplicaCount); len(found) < i.ReplicaCount {
+		i.notifyWaiters(fmt.Errorf("too few failure domains: %d have a running node, and %d replicas need %d",
+			len(found), i.ReplicaCount, i.ReplicaCount))
+		return
+	}
+	var shardKeys []string
+	var shardSizes []int
+	var nodes []*wire.Node
+	for index := range location.ShardCount {
+		if i.ShardIndexes != nil && !slices.Contains(i.ShardIndexes, index) {
+			continue
+		}
+		key := location.ShardKey(index)
+		first := sort.Search(len(sites), func(siteIndex int) bool { return sites[siteIndex].RingID() >= location.Position(key) })
+		chosen := i.Placer.ChooseShardNodes(key, slices.Concat(sites[first:], sites[:first]))
+		shardKeys = append(shardKeys, key)
+		shardSizes = append(shardSizes, len(chosen))
+		nodes = append(nodes, chosen...)
+	}
+	i.Migrator.Reserve("", nodes, &wire.Reserve{}, func(members []*wire.Member, err error) {
+		if err != nil {
+			i.notifyWaiters(fmt.Errorf("a node did not answer, so try again: %w", err))
+			return
+		}
+		choice := &wire.InitialShards{}
+		for index, key := range shardKeys {
+			choice.Shards = append(choice.Shards, &wire.KeyedRecord{
+				Key: key, Record: location.NewRecord(i.Env.NewID(), members[:shardSizes[index]]),
+			})
+			members = members[shardSizes[index]:]
+		}
+		i.Directory.PrepareGroups(choice.Shards, func(err error) { i.commitChoice(choice, err) })
+	})
+}
+
+func (i *Initializer) commitChoice(choice *wire.InitialShards, prepareError error) {
+	// The calls to the members have brought this node the ID of any cluster that they belong to.
+	if i.Membership.ClusterID() != 0 {
+		i.notifyWaiters(nil)
+		return
+	}
+	if prepareError != nil {
+		i.notifyWaiters(fmt.Errorf("a node did not store its home shards, so try again: %w", prepareError))
+		return
+	}
+	i.Env.Disk.Set(choiceKey, disk.Encode(choice))
+	i.Membership.SetClusterID(i.Env.NewID())
+	i.Env.Disk.AfterSync(func() { i.startShards(choice, startAttemptCount) })
+}
+
+// Resume starts the home shards if this node chose them and then stopped.
+func (i *Initializer) Resume() {
+	if stored, found := i.Env.Disk.Get(choiceKey); found {
+		i.startShards(disk.Decode[wire.InitialShards](stored), startAttemptCount)
+	}
+}
+
+func (i *Initializer) startShards(choice *wire.InitialShards, attemptCount int) {
+	i.Directory.StartGroups(choice.Shards, func(err error) {
+		if err == nil {
+			i.Env.Disk.Delete(choiceKey)
+		} else if attemptCount > 1 {
+			i.Env.Clock.AfterFunc(startRetryDelay, func() { i.startShards(choice, attemptCount-1) })
+		}
+		i.notifyWaiters(nil)
+	})
+}

@@ -1,0 +1,74 @@
+// Command driver exposes package yjs to the differential tests. It reads a JSON array of scenarios
+// from standard input and writes an array of results.
+package main
+
+import (
+	"encoding/json"
+	"log"
+	"os"
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/yjs"
+)
+
+const splitBytes = 200
+
+type scenario struct {
+	Updates     [][]byte `json:"updates"`
+	StateVector []byte   `json:"stateVector"`
+	// BatchSize updates are applied between compactions, and merged into one.
+	BatchSize int `json:"batchSize"`
+}
+
+type result struct {
+	IsValid bool `json:"isValid"`
+	// Each list of updates is equivalent to the scenario's.
+	Added  [][]byte `json:"added"`
+	Merged [][]byte `json:"merged"`
+	Parts  [][]byte `json:"parts"`
+
+	Compacted   []byte `json:"compacted"`
+	StateVector []byte `json:"stateVector"`
+	Difference  []byte `json:"difference"`
+}
+
+func main() {
+	var scenarios []scenario
+	if err := json.NewDecoder(os.Stdin).Decode(&scenarios); err != nil {
+		log.Fatal(err)
+	}
+	results := make([]result, len(scenarios))
+	for index, next := range scenarios {
+		results[index] = runScenario(next)
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(results); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runScenario(input scenario) (output result) {
+	var document yjs.Document
+	for batch := range slices.Chunk(input.Updates, input.BatchSize) {
+		requireValue(document.Compact())
+		for _, data := range batch {
+			update, err := yjs.ParseUpdate(data)
+			if err != nil {
+				return result{}
+			}
+			output.Added = append(output.Added, document.Apply(update).Encode())
+		}
+		output.Merged = append(output.Merged, yjs.MergeValidUpdates(batch))
+	}
+	output.IsValid, output.StateVector = true, document.StateVector().Encode()
+	output.Difference = document.EncodeDifference(requireValue(yjs.ParseStateVector(input.StateVector)))
+	output.Compacted = requireValue(document.Compact())
+	output.Parts = requireValue(yjs.ParseUpdate(output.Compacted)).Split(splitBytes)
+	return output
+}
+
+func requireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}

@@ -1,0 +1,199 @@
+package generator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/harness/bench/faults"
+	"github.com/bivane/fabric/internal/harness/bench/workload"
+	"github.com/bivane/fabric/internal/harness/emulation"
+)
+
+// maxSharedConnections bounds the connections of all sites' shared clients.
+const maxSharedConnections = 1000
+
+// anyNode is the destination.nodeIndex of a connection that prefers no node.
+const anyNode = -1
+
+// destination is the node that a member's own client would prefer. Only members with the same
+// destination share a connection, so that sharing does not change the path of their edits.
+type destination struct{ site, nodeIndex int }
+
+// connection is one client.Client, which one or more members use.
+type connection struct {
+	pool *connectionPool
+	// user is the first of its users. The others have the same delays.
+	user workload.User
+	// siteRTT is the RTT from user to its own site.
+	siteRTT     time.Duration
+	destination destination
+	// memberCount is guarded by the pool's mutex.
+	memberCount int
+	// getClient connects on first use, so that a generator does not dial everything at once.
+	getClient func() *client.Client
+}
+
+// endpoint is a node that clients dial.
+type endpoint struct {
+	faults.Node
+	// isRemote is set for a node on another host.
+	isRemote bool
+}
+
+// connectionPool creates connections that have their users' delays.
+type connectionPool struct {
+	generator *generator
+	// sortedURLs[site] lists the site's nodes by key range, and siteLists[site] every site by its distance.
+	sortedURLs     [][]string
+	siteLists      []func() []client.Site
+	nodesByAddress map[string]endpoint
+
+	mutex sync.Mutex
+	// available holds the connections that have capacity for a member.
+	available map[destination][]*connection
+	// shared[site] holds the connections of clients without a lasting session, which take turns.
+	shared     [][]*connection
+	sharedUses []int
+	random     *rand.Rand
+}
+
+func newConnectionPool(g *generator) *connectionPool {
+	siteCount := len(g.world.Sites)
+	pool := &connectionPool{
+		generator: g, nodesByAddress: map[string]endpoint{}, random: g.world.NewRandom("shared connections", g.job.Index),
+		available: map[destination][]*connection{}, shared: make([][]*connection, siteCount), sharedUses: make([]int, siteCount),
+	}
+	for site, urls := range g.job.ClientURLs {
+		for index, url := range urls {
+			_, address, _ := strings.Cut(url, "://")
+			pool.nodesByAddress[address] = endpoint{faults.GetNode(g.world, site, index), g.job.NodeHosts[site][index] != g.job.HostIndex}
+		}
+		pool.sortedURLs = append(pool.sortedURLs, sortByRange(urls))
+		pool.siteLists = append(pool.siteLists, sync.OnceValue(func() []client.Site { return pool.listSites(site) }))
+	}
+	return pool
+}
+
+// sortByRange puts the URLs of a site's nodes in the order that clients expect.
+func sortByRange(urls []string) (sorted []string) {
+	for _, index := range workload.ListNodesByRange(len(urls)) {
+		sorted = append(sorted, urls[index])
+	}
+	return sorted
+}
+
+func (p *connectionPool) listSites(origin int) []client.Site {
+	var sites []client.Site
+	for _, index := range p.generator.world.Neighbours[origin] {
+		site := p.generator.world.Sites[index]
+		sites = append(sites, client.Site{Name: site.Name, FailureDomain: site.FailureDomain, URLs: p.sortedURLs[index]})
+	}
+	return sites
+}
+
+func (p *connectionPool) newConnection(user workload.User, documentID string) *connection {
+	c := &connection{pool: p, user: user, siteRTT: p.generator.world.GetUserRTT(user, user.Site)}
+	c.getClient = sync.OnceValue(func() *client.Client {
+		config := client.Config{Sites: p.siteLists[user.Site](), DocumentID: documentID, Dial: c.dialNode}
+		if token := p.generator.job.Token; token != "" {
+			config.Token = func(context.Context, string) (string, error) { return token, nil }
+		}
+		created, err := client.New(config)
+		if err != nil {
+			panic(fmt.Sprintf("the job's client URLs are invalid: %v", err))
+		}
+		return created
+	})
+	return c
+}
+
+// acquireConnection returns a connection to the user's site for one member.
+func (p *connectionPool) acquireConnection(m *member) *connection {
+	user, documentID := m.plan.User, ""
+	target := destination{user.Site, anyNode}
+	if m.plan.IsEditor {
+		documentID = m.document.plan.ID
+		target.nodeIndex = protocol.SelectNodeIndex(documentID, len(p.sortedURLs[user.Site]))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	available := p.available[target]
+	if len(available) == 0 {
+		available = append(available, p.newConnection(user, documentID))
+		available[0].destination = target
+		p.generator.recorder.addConnections(1)
+	}
+	c := available[len(available)-1]
+	c.memberCount++
+	if c.isFull() {
+		available = available[:len(available)-1]
+	}
+	p.available[target] = available
+	return c
+}
+
+func (p *connectionPool) releaseConnection(c *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	available := p.available[c.destination]
+	if c.isFull() {
+		available = append(available, c)
+	}
+	c.memberCount--
+	if c.memberCount == 0 {
+		available = slices.DeleteFunc(available, func(other *connection) bool { return other == c })
+		c.getClient().Close()
+		p.generator.recorder.addConnections(-1)
+	}
+	p.available[c.destination] = available
+}
+
+// getSharedClient returns a connection to site. It holds no state about any document.
+func (p *connectionPool) getSharedClient(site int) *client.Client {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	world := p.generator.world
+	index := p.sharedUses[site] % max(1, min(2*world.NodeCounts[site], maxSharedConnections/len(world.Sites)))
+	p.sharedUses[site]++
+	if index == len(p.shared[site]) {
+		// An arbitrary main document keeps the client on one node, whichever documents it writes.
+		user, documentID := world.DrawUser(p.random, site, 0), fmt.Sprint(rand.Int())
+		p.shared[site] = append(p.shared[site], p.newConnection(user, documentID))
+	}
+	return p.shared[site][index].getClient()
+}
+
+func (c *connection) isFull() bool {
+	return c.memberCount == c.pool.generator.job.Scenario.Topology.SessionsPerConnection
+}
+
+func (c *connection) getRTT(site int) time.Duration {
+	if site == c.user.Site {
+		return c.siteRTT
+	}
+	return c.pool.generator.world.GetUserRTT(c.user, site)
+}
+
+func (c *connection) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
+	g, node := c.pool.generator, c.pool.nodesByAddress[address]
+	path := emulation.Path{RTT: c.getRTT(node.Site), Jitter: g.job.Scenario.Topology.Jitter}
+	if node.isRemote {
+		path.RTT = max(0, path.RTT-g.job.HostRTT)
+	}
+	isolations := slices.DeleteFunc(slices.Clone(g.faults.faults), func(f *trackedFault) bool { return !f.Clients || !f.targets[node.Node] })
+	if len(isolations) > 0 {
+		path.IsBlocked = func() bool {
+			now := g.getTime()
+			return slices.ContainsFunc(isolations, func(f *trackedFault) bool { return f.Start <= now && now < f.End })
+		}
+	}
+	return emulation.DialClient(ctx, address, path)
+}

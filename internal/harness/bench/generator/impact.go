@@ -1,0 +1,194 @@
+package generator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/harness/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/harness/bench/workload"
+)
+
+const repairPollInterval = 500 * time.Millisecond
+
+// faultState holds the faults that hit a replica of one document.
+type faultState struct {
+	impacts   []impact
+	isProbing bool
+}
+
+// impact is the effect of one fault on one document.
+type impact struct {
+	fault                     *trackedFault
+	wasOwnerHit, isQuorumLost bool
+	// longestWait is the longest ack latency that overlaps the fault, or 0 without an edit.
+	longestWait time.Duration
+	isRecovered bool
+}
+
+func (d *document) handleFaultStart(fault *trackedFault) {
+	g, state := d.generator, &d.faultState
+	owner, hasOwner := g.world.SiteIndexes[d.location.owner]
+	// The owner's site may be known before the replicas of a recent move are.
+	wasOwnerHit := hasOwner && fault.Scope != scenario.ScopeNode && g.faults.siteFaultCounts[owner].Load() > 0 && fault.HitsSite(owner)
+	var hitReplicas []replica
+	for _, replica := range d.location.replicas {
+		if fault.targets[replica.Node] {
+			hitReplicas, wasOwnerHit = append(hitReplicas, replica), wasOwnerHit || replica.Site == owner
+		}
+	}
+	// A document may have followed its users to the target without any response showing it yet.
+	mayHaveArrived := d.location.isRefreshing && slices.ContainsFunc(g.world.ListReplicaSites(d.getUserSite()), fault.HitsSite)
+	if !wasOwnerHit && len(hitReplicas) == 0 && !mayHaveArrived {
+		return
+	}
+	state.impacts = append(state.impacts, impact{fault: fault, wasOwnerHit: wasOwnerHit})
+	if len(hitReplicas) > 0 && !state.hasQuorum(d.location.replicas) {
+		for index := range state.impacts {
+			impact := &state.impacts[index]
+			impact.isQuorumLost = impact.isQuorumLost || impact.fault.getHealedAt() == workload.Never
+		}
+	}
+	if len(hitReplicas) > 0 && (fault.Kind == scenario.Destroy || fault.Kind == scenario.Wipe) {
+		replicaCount, site := len(d.location.replicas), d.getUserSite()
+		g.repairs.startTask(func(ctx context.Context) {
+			repairTime := workload.Never
+			if d.waitUntilRepaired(ctx, site, hitReplicas, replicaCount) {
+				repairTime = g.getTime() - fault.Start
+			}
+			g.recorder.updateMeasurements(func(m *result.Measurements) { m.Faults[fault.index].Repair.Record(result.ToMilliseconds(repairTime)) })
+		})
+	}
+}
+
+// hasQuorum reports whether a majority of replicas run and are on one side of every full partition.
+func (s *faultState) hasQuorum(replicas []replica) bool {
+	canCommunicate := func(a, b replica) bool {
+		return !slices.ContainsFunc(s.impacts, func(i impact) bool {
+			isAHit, isBHit := i.fault.targets[a.Node], i.fault.targets[b.Node]
+			isSeparated := i.fault.Kind == scenario.Isolate && !i.fault.IsPartial && isAHit != isBHit
+			return i.fault.isInForce() && (isSeparated || i.fault.StopsReplicas() && (isAHit || isBHit))
+		})
+	}
+	return slices.ContainsFunc(replicas, func(candidate replica) bool {
+		voteCount := 0
+		for _, voter := range replicas {
+			if canCommunicate(candidate, voter) {
+				voteCount++
+			}
+		}
+		return 2*voteCount > len(replicas)
+	})
+}
+
+// waitUntilRepaired polls until the document has replicaCount replicas and none of lostReplicas.
+func (d *document) waitUntilRepaired(ctx context.Context, site int, lostReplicas []replica, replicaCount int) bool {
+	g := d.generator
+	isLost := func(r replica) bool { return slices.Contains(lostReplicas, r) }
+	for sleepFor(ctx, repairPollInterval) {
+		g.faults.repairSlots <- struct{}{}
+		answer, err := d.queryLocation(ctx, site)
+		<-g.faults.repairSlots
+		if err == nil && len(answer.Replicas) >= replicaCount && !slices.ContainsFunc(g.convertReplicas(answer), isLost) {
+			return true
+		}
+	}
+	return false
+}
+
+// observeWait notes an edit that waited from start to end, which is workload.Never without an ack.
+func (s *faultState) observeWait(start, end time.Duration) {
+	wait := workload.Never
+	if end != workload.Never {
+		wait = end - start
+	}
+	for index := range s.impacts {
+		if impact := &s.impacts[index]; end >= impact.fault.Start && start < max(impact.fault.End, impact.fault.getHealedAt()) {
+			impact.longestWait = max(impact.longestWait, wait)
+		}
+	}
+}
+
+// wasOwnerHitSince reports whether a fault may have caused a change of owner after the given time.
+func (s *faultState) wasOwnerHitSince(since time.Duration) bool {
+	return slices.ContainsFunc(s.impacts, func(i impact) bool {
+		return i.wasOwnerHit && since < max(i.fault.End, i.fault.getHealedAt())
+	})
+}
+
+// getLastHeal returns when the last fault that hit the document healed, or workload.Never.
+func (s *faultState) getLastHeal() time.Duration {
+	lastHeal := workload.BeforeWarmup
+	for _, impact := range s.impacts {
+		lastHeal = max(lastHeal, impact.fault.getHealedAt())
+	}
+	return lastHeal
+}
+
+func (d *document) handleFaultHeal(fault *trackedFault) {
+	state := &d.faultState
+	wasHit := slices.ContainsFunc(state.impacts, func(i impact) bool { return i.fault == fault })
+	if wasHit && !state.isProbing && state.getLastHeal() != workload.Never {
+		state.isProbing = true
+		site, lastHeal := d.getUserSite(), state.getLastHeal()
+		d.generator.requests.startTask(func(ctx context.Context) { d.probeRecovery(ctx, site, lastHeal) })
+	}
+}
+
+// probeRecovery writes until a probe that was sent after the last heal is acknowledged.
+func (d *document) probeRecovery(ctx context.Context, userSite int, lastHeal time.Duration) {
+	g := d.generator
+	g.faults.probeSlots <- struct{}{}
+	defer func() { <-g.faults.probeSlots }()
+	for isProbing := true; isProbing; {
+		site := g.faults.findHealthySite(userSite)
+		err := d.writeMarker(ctx, "probe", site)
+		if err != nil {
+			d.reportFailure(fmt.Sprintf("the probe write at %s after the heal at %.3f s", g.world.Sites[site].Name, lastHeal.Seconds()),
+				err)
+		}
+		d.withLock(func() {
+			probedHeal := lastHeal
+			lastHeal = d.faultState.getLastHeal()
+			isComplete := lastHeal == probedHeal || err != nil
+			if isComplete {
+				d.recordRecovery(lastHeal, err == nil)
+			}
+			isProbing = !isComplete && lastHeal != workload.Never
+			d.faultState.isProbing = isProbing
+		})
+	}
+}
+
+func (d *document) recordRecovery(lastHeal time.Duration, isWritable bool) {
+	recoveryTime := workload.Never
+	if isWritable {
+		recoveryTime = d.generator.getTime() - lastHeal
+		d.history.RecordRecovery(recoveryTime)
+		d.refreshLocationLater()
+	}
+	d.generator.recorder.updateMeasurements(func(m *result.Measurements) {
+		for index := range d.faultState.impacts {
+			if impact := &d.faultState.impacts[index]; !impact.isRecovered {
+				impact.isRecovered = true
+				m.Faults[impact.fault.index].Recovery.Record(result.ToMilliseconds(recoveryTime))
+			}
+		}
+	})
+}
+
+func (s *faultState) recordImpacts(m *result.Measurements) {
+	for _, impact := range s.impacts {
+		measured := &m.Faults[impact.fault.index]
+		if impact.isQuorumLost {
+			measured.QuorumLostDocuments++
+		} else if impact.wasOwnerHit && impact.longestWait > 0 {
+			measured.Failover.Record(result.ToMilliseconds(impact.longestWait))
+		}
+	}
+	if slices.ContainsFunc(s.impacts, func(i impact) bool { return i.isQuorumLost }) {
+		m.QuorumLostDocuments++
+	}
+}

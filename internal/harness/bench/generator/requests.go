@@ -1,0 +1,196 @@
+package generator
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/internal/harness/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/harness/bench/workload"
+	"github.com/bivane/fabric/internal/harness/checker"
+)
+
+const (
+	codeNotFound = "not_found"
+
+	preloadChunkBytes = 256 << 10
+	// A writer of preloaded content keeps at most this much unacknowledged.
+	writeWindowBytes = 2 << 20
+	writeWindowEdits = 256
+	// A long history is loaded by several writers, because each has a limited window.
+	editsPerPreloadWriter = 10_000
+	maxPreloadWriters     = 16
+)
+
+// writeEdits opens the document as a new client at site, which creates it if needed, and returns
+// when the edits are acknowledged.
+func (d *document) writeEdits(ctx context.Context, role string, site int, edits iter.Seq[[]byte]) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	g := d.generator
+	var clientID string
+	var writer *checker.Writer
+	d.withLock(func() {
+		clientID = d.newClientID(role)
+		writer = d.history.AddWriter(clientID)
+	})
+	var unchecked sync.WaitGroup // Flush may return before the last OnAck has run.
+	session, err := g.connections.getSharedClient(site).Open(d.plan.ID, client.SessionOptions{
+		ClientID: clientID, SkipHistory: true,
+		OnAck: func(ack client.Ack) {
+			g.recorder.responseCount.Add(1)
+			d.withLock(func() { d.observeAck(writer, &ack, g.getTime()) })
+			unchecked.Done()
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	byteCount, editCount := 0, 0
+	for data := range edits {
+		if byteCount >= writeWindowBytes || editCount >= writeWindowEdits {
+			if err := session.Flush(ctx); err != nil {
+				return err
+			}
+			byteCount, editCount = 0, 0
+		}
+		byteCount, editCount = byteCount+len(data), editCount+1
+		d.withLock(func() { writer.RecordSubmit(data) })
+		unchecked.Add(1)
+		if _, err := session.Submit(data); err != nil {
+			return err
+		}
+	}
+	if err := session.Flush(ctx); err != nil {
+		return err
+	}
+	unchecked.Wait()
+	return nil
+}
+
+// writeMarker appends one small edit as a new client at site.
+func (d *document) writeMarker(ctx context.Context, role string, site int) error {
+	return d.writeEdits(ctx, role, site, slices.Values([][]byte{[]byte(role)}))
+}
+
+// preloadContent creates the document with its initial bytes and history.
+func (d *document) preloadContent(ctx context.Context) error {
+	g, plan := d.generator, d.plan
+	defer g.recorder.updateProgress(func(p *Progress) { p.PreloadedDocuments++ })
+	if plan.Group.CreatedAt == scenario.FirstEdit || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if _, err := g.connections.getSharedClient(plan.CreationSite).Create(ctx, plan.ID); err != nil {
+		return fmt.Errorf("create at %s: %w", g.world.Sites[plan.CreationSite].Name, err)
+	}
+	g.recorder.responseCount.Add(1)
+	d.withLock(func() { d.doesExist = true })
+	var writers errgroup.Group
+	writerCount := min(1+plan.Group.InitialEdits/editsPerPreloadWriter, maxPreloadWriters, plan.InitialBytes+plan.Group.InitialEdits)
+	for index := range writerCount {
+		writers.Go(func() error {
+			return d.writeEdits(ctx, "preload", plan.CreationSite, d.listInitialEdits(index, writerCount))
+		})
+	}
+	if err := writers.Wait(); err != nil || len(g.job.Injections) == 0 {
+		return err
+	}
+	_, err := d.queryLocation(ctx, plan.CreationSite)
+	return err
+}
+
+// listInitialEdits returns one writer's share of the history. The first writer has the initial bytes too.
+func (d *document) listInitialEdits(writerIndex, writerCount int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		group, random := d.plan.Group, d.generator.world.NewRandom("preload "+d.plan.ID, writerIndex)
+		for remaining := d.plan.InitialBytes; writerIndex == 0 && remaining > 0; remaining -= preloadChunkBytes {
+			if !yield(workload.DrawPayload(random, min(remaining, preloadChunkBytes))) {
+				return
+			}
+		}
+		for number := writerIndex; number < group.InitialEdits; number += writerCount {
+			if !yield(workload.DrawPayload(random, workload.DrawByteCount(random, group.EditBytes))) {
+				return
+			}
+		}
+	}
+}
+
+// readAll reads the whole document at site, and checks each page as it arrives.
+func (d *document) readAll(ctx context.Context, site int, reader *checker.Reader, isMeasured bool) error {
+	connection := d.generator.connections.getSharedClient(site)
+	var headSeq uint64
+	for isFirst := true; isFirst || reader.Position() < headSeq; isFirst = false {
+		answer, err := connection.Read(ctx, d.plan.ID, client.ReadOptions{After: reader.Position()})
+		if client.GetErrorCode(err) == codeNotFound {
+			d.withLock(func() { reader.RecordHead(checker.Head{}) })
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if isFirst {
+			headSeq = answer.Seq // Later pages may name a higher seq for as long as editors type.
+		}
+		if !d.checkPage(reader, answer, isMeasured && isFirst) {
+			break
+		}
+	}
+	return nil
+}
+
+// checkPage checks one page of a read, and reports whether another page can follow.
+func (d *document) checkPage(reader *checker.Reader, answer client.ReadResult, isMeasured bool) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.observeRoute(answer.Route, isMeasured)
+	reader.RecordHead(checker.Head{Seq: answer.Seq, Epoch: answer.Epoch, Owner: answer.Owner})
+	previousPosition := reader.Position()
+	for _, edit := range answer.Edits {
+		reader.RecordEdit(convertEdit(edit))
+	}
+	hasMore := reader.Position() > previousPosition && reader.Position() < answer.Seq
+	if !hasMore {
+		reader.FinishRead()
+	}
+	return hasMore
+}
+
+// startRead starts one of the group's reads_per_second.
+func (d *document) startRead(scheduled time.Duration) time.Duration {
+	g, site := d.generator, d.phase.Centre
+	if selector := d.plan.Group.ReadFrom; selector != scenario.Editors {
+		site = g.world.DrawSite(d.random, selector)
+	} else if sites := d.phase.editorSites; len(sites) > 0 {
+		site = sites[d.random.IntN(len(sites))]
+	}
+	name := fmt.Sprintf("the read at %s from %.3f s", g.world.Sites[site].Name, scheduled.Seconds())
+	reader := d.history.BeginRead(name, 0)
+	g.requests.startTask(func(ctx context.Context) {
+		err := d.readAll(ctx, site, reader, scheduled >= 0)
+		latency := g.getTime() - scheduled
+		if err != nil {
+			latency = workload.Never
+			d.reportFailure(name, err)
+		}
+		if scheduled >= 0 {
+			d.updateGroup(func(group *result.Group) { group.Read.Record(result.ToMilliseconds(latency)) })
+		}
+	})
+	return workload.DrawNextArrival(d.random, scheduled, d.plan.ReadsPerSecond)
+}
+
+// reportFailure reports a request that got a terminal error, or no answer by the end of the run.
+func (d *document) reportFailure(request string, err error) {
+	d.generator.recorder.updateMeasurements(func(m *result.Measurements) { m.ClientErrors++ })
+	d.withLock(func() { d.history.RecordUnavailable(fmt.Errorf("%s failed: %w; %s", request, err, &d.location)) })
+}

@@ -1,0 +1,117 @@
+package generator
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/internal/harness/checker"
+)
+
+// minCacheMembers is the number of members from which a document has an editCache.
+const minCacheMembers = 32
+
+// checkedEdit is a member's edit that the checker has seen.
+type checkedEdit struct {
+	*client.Edit
+	author *member
+	// start is when its latency starts, and floor is that of its author through bestOwner.
+	start, floor time.Duration
+	bestOwner    int
+}
+
+// editCache holds a document's recent edits by seq. Subscribers compare their copies with it on several
+// processors, whereas the checker needs the document's mutex.
+type editCache [1024]atomic.Pointer[checkedEdit]
+
+func (c *editCache) addEdit(edit checkedEdit) { c[edit.Seq%uint64(len(c))].Store(&edit) }
+
+// findEqualEdit returns nil unless an edit in the cache equals edit in every field.
+func (c *editCache) findEqualEdit(edit *client.Edit) *checkedEdit {
+	cached := c[edit.Seq%uint64(len(c))].Load()
+	if cached == nil || cached.Seq != edit.Seq || cached.ClientSeq != edit.ClientSeq || cached.ClientId != edit.ClientId ||
+		!bytes.Equal(cached.Data, edit.Data) {
+		return nil
+	}
+	return cached
+}
+
+// subscription checks and measures the pages of one session of a member.
+type subscription struct {
+	member   *member
+	openTime time.Duration
+	site     int
+	siteRTT  time.Duration
+	// position is the last seq that the session has. The member's reader may be behind it.
+	position atomic.Uint64
+	// checkEdits passes edits to the checker, under the document's mutex.
+	checkEdits func([]*client.Edit)
+}
+
+func newSubscription(m *member) *subscription {
+	s := &subscription{member: m, openTime: m.openTime, site: m.plan.Site, siteRTT: m.getUserRTT(m.plan.Site)}
+	s.position.Store(m.getReader().Position())
+	s.checkEdits = bindCallback(m, (*member).checkEdits)
+	return s
+}
+
+// handlePage runs without the document's mutex.
+func (s *subscription) handlePage(page *client.Page) {
+	d, edits := s.member.document, page.Edits
+	if d.recentEdits != nil {
+		for now := d.generator.getTime(); len(edits) > 0; edits = edits[1:] {
+			cached := d.recentEdits.findEqualEdit(edits[0])
+			if cached == nil || !s.position.CompareAndSwap(cached.Seq-1, cached.Seq) {
+				break
+			}
+			s.measureDelivery(cached, now)
+		}
+	}
+	if len(edits) > 0 {
+		s.checkEdits(edits)
+	}
+}
+
+func (s *subscription) measureDelivery(edit *checkedEdit, now time.Duration) {
+	// An edit from before the session is part of its open, and not a delivery.
+	if edit.author == s.member || edit.start < max(s.openTime, 0) {
+		return
+	}
+	d := s.member.document
+	// Each floor is a round trip to the best owner site and one from there to a replica.
+	path := (edit.floor + s.siteRTT + d.generator.world.Floor.GetPath(s.site, edit.bestOwner)) / 2
+	d.generator.recorder.recordDelivery(d.plan.GroupIndex, now-edit.start, path)
+}
+
+func (m *member) checkEdits(edits []*client.Edit, now time.Duration) {
+	d, reader := m.document, m.getReader()
+	if m.isOpening {
+		d.generator.recorder.responseCount.Add(1)
+	}
+	for _, edit := range edits {
+		writer := reader.RecordEdit(convertEdit(edit))
+		if writer == nil || writer.Index() >= len(d.authors) || d.authors[writer.Index()] == nil {
+			continue
+		}
+		author := d.authors[writer.Index()]
+		checked := checkedEdit{edit, author, author.starts[edit.ClientSeq-1], author.getFloor(), d.phase.bestOwner}
+		if d.recentEdits != nil {
+			d.recentEdits.addEdit(checked)
+		}
+		m.subscription.measureDelivery(&checked, now)
+	}
+	m.subscription.position.Store(reader.Position())
+}
+
+// getReader returns the member's reader, advanced over the edits that equalled those in the editCache.
+func (m *member) getReader() *checker.Reader {
+	if m.subscription != nil {
+		m.reader.RecordCheckedEdits(m.subscription.position.Load())
+	}
+	return m.reader
+}
+
+func convertEdit(edit *client.Edit) checker.Edit {
+	return checker.Edit{Seq: edit.Seq, ClientID: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data}
+}

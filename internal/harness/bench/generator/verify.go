@@ -1,0 +1,78 @@
+package generator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/bivane/fabric/internal/harness/bench/workload"
+	"github.com/bivane/fabric/internal/harness/checker"
+)
+
+// verifyDocuments writes and reads every document at a random site. The sessions stay open, and each
+// must then receive everything up to that write.
+func (g *generator) verifyDocuments(ctx context.Context) {
+	_ = g.forEachDocument(ctx, func(d *document, ctx context.Context) error {
+		d.verifyContent(ctx)
+		g.recorder.updateProgress(func(p *Progress) { p.VerifiedDocuments++ })
+		return nil
+	})
+	behind := slices.Clone(g.documents)
+	waitWhileProgressing(ctx, checker.MaxRecoveryTime, func() int {
+		total := 0
+		behind = slices.DeleteFunc(behind, func(d *document) bool {
+			count := d.countUndeliveredEdits()
+			total += count
+			return count == 0
+		})
+		return total
+	})
+	for _, d := range behind {
+		d.finishSubscriptions()
+	}
+}
+
+func (d *document) verifyContent(ctx context.Context) {
+	g := d.generator
+	site := g.faults.findHealthySite(g.world.NewRandom("verify "+d.plan.ID, 0).IntN(len(g.world.Sites)))
+	name := g.world.Sites[site].Name
+	if err := d.writeMarker(ctx, "final", site); err != nil {
+		d.reportFailure("the final write at "+name, explainError(ctx, err))
+		return
+	}
+	var reader *checker.Reader
+	d.withLock(func() { reader = d.history.BeginFinalRead("the final read at " + name) })
+	if err := d.readAll(ctx, site, reader, true); err != nil {
+		d.reportFailure("the final read at "+name, explainError(ctx, err))
+		return
+	}
+	if len(d.plan.Phases) > 1 { // The route at the document's first site is the oldest.
+		if _, err := d.queryLocation(ctx, d.plan.CreationSite); err != nil {
+			d.reportFailure("the final location query", explainError(ctx, err))
+		}
+	}
+}
+
+func (m *member) isSubscribed() bool { return m.session != nil && !m.hasFailed }
+
+func (d *document) countUndeliveredEdits() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	count := 0
+	for _, member := range d.members {
+		if member.isSubscribed() {
+			count += max(0, int(d.history.LastSeq())-int(member.getReader().Position()))
+		}
+	}
+	return count
+}
+
+func (d *document) finishSubscriptions() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, member := range d.members {
+		if member.isSubscribed() {
+			member.getReader().FinishSubscription()
+			member.finishOpening(workload.Never, nil)
+		}
+	}
+}

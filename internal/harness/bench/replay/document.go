@@ -1,0 +1,127 @@
+package replay
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/harness/bench/workload"
+	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+const maxLoadEditBytes = 1 << 20
+
+// document is one document and its users.
+type document struct {
+	run     *run
+	plan    *workload.Document
+	group   *result.Group
+	history *checker.Document
+	random  *rand.Rand
+
+	members                   []*member
+	clientCount, pendingCount int
+	owner                     int
+	movedAt, handoverPath     time.Duration
+	phase                     *phase
+}
+
+// phase is a workload.Phase and how the document followed its users.
+type phase struct {
+	*workload.Phase
+	editorSites               []int
+	bestOwner                 int
+	firstEdit, lastDistantAck time.Duration
+}
+
+func newDocument(r *run, plan *workload.Document) *document {
+	return &document{
+		run: r, plan: plan, group: &r.measurements.Groups[plan.GroupIndex], movedAt: workload.BeforeWarmup,
+		history: r.checker.NewDocument(plan.ID), random: r.plan.NewRandom("edits "+plan.ID, 0),
+	}
+}
+
+func (d *document) drawNode(site int) *world.Node {
+	return d.run.siteNodes[site][d.random.IntN(len(d.run.siteNodes[site]))]
+}
+
+func (d *document) loadContent(remainingBytes int, done func()) {
+	if d.plan.Group.CreatedAt == scenario.FirstEdit {
+		done()
+		return
+	}
+	loader, size := d.newMember(), min(remainingBytes, maxLoadEditBytes)
+	loader.node = d.drawNode(d.plan.CreationSite)
+	loader.submitEdit(loader.newAppend(size), func(*wire.Response) {
+		if size == remainingBytes {
+			done()
+		} else {
+			d.loadContent(remainingBytes-size, done)
+		}
+	})
+}
+
+func (d *document) scheduleWorkload() {
+	for index := range d.plan.Phases {
+		next := &d.plan.Phases[index]
+		d.run.scheduleAt(max(next.Start, d.plan.OpenTime), func() { d.startPhase(next) })
+	}
+}
+
+func (d *document) startPhase(next *workload.Phase) {
+	d.finishPhase()
+	d.phase = &phase{Phase: next, editorSites: next.ListEditorSites(), firstEdit: workload.Never}
+	if len(d.phase.editorSites) > 0 {
+		d.phase.bestOwner = d.run.plan.Floor.FindBestOwner(d.phase.editorSites)
+	}
+	for _, m := range d.members {
+		if next.Mode != scenario.Join {
+			m.closeSession()
+		}
+	}
+	if next.Mode == scenario.Handoff {
+		d.members = nil
+	}
+	typings := d.plan.ListTypings(next, d.run.plan.Scenario.Warmup.Duration)
+	for index, plan := range next.Members {
+		if index == len(d.members) {
+			d.members = append(d.members, d.newMember())
+		}
+		m := d.members[index]
+		m.plan = plan
+		d.run.scheduleAt(max(next.Arrival, plan.OpenTime), func() {
+			if d.phase.Phase == next { // The users may have moved on while they were offline.
+				m.openSession()
+			}
+		})
+		if plan.IsEditor {
+			m.startTyping(typings[plan.TurnIndex])
+		}
+	}
+}
+
+func (d *document) isDistant(owner int) bool {
+	return d.run.plan.Floor.IsDistant(d.phase.editorSites, owner, d.phase.bestOwner)
+}
+
+func (d *document) finishPhase() {
+	switch p := d.phase; {
+	case p == nil || p.Arrival < 0 || p.firstEdit == workload.Never:
+	case d.isDistant(d.owner):
+		d.group.Follow.Record(math.Inf(1))
+	default:
+		d.group.Follow.Record(result.ToMilliseconds(max(0, p.lastDistantAck-p.firstEdit)))
+	}
+}
+
+func (d *document) finishWorkload() {
+	d.finishPhase()
+	if d.pendingCount > 0 {
+		d.history.RecordUnavailable(fmt.Errorf("%d edits were never acknowledged", d.pendingCount))
+	}
+}

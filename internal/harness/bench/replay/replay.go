@@ -1,0 +1,189 @@
+// Package replay runs a scenario's editors and their moves on the simulator. It shows what placement
+// does over hours, or on hundreds of sites, without the noise of a shared machine.
+//
+// It models distance, syncs and handshakes, but not CPU time, and it limits bandwidth for each
+// connection and not for each node. It has no faults, no reads and no initial_edits.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/harness/bench/workload"
+	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/node/fabric"
+	"github.com/bivane/fabric/internal/placement"
+)
+
+const (
+	intraSiteRTT = 100 * time.Microsecond
+	setupTimeout = 10 * time.Minute
+	drainTime    = 10 * time.Second
+	// maxTimelineDuration is the longest run whose report has a timeline.
+	maxTimelineDuration = 6 * time.Hour
+)
+
+type run struct {
+	*world.World
+	plan         *workload.Plan
+	siteNodes    [][]*world.Node
+	documents    map[string]*document
+	checker      *checker.Checker
+	measurements result.Measurements
+	sessionCount int
+	// origin is the simulated time at which warmup ends.
+	origin time.Duration
+}
+
+// Run replays a valid scenario.
+func Run(ctx context.Context, s *scenario.Scenario, policy placement.Config) (*result.Result, error) {
+	if len(s.Faults) > 0 {
+		return nil, errors.New("a replay cannot inject [[faults]]; use `bivane-bench run`")
+	}
+	plan, err := workload.NewPlan(s)
+	if err != nil {
+		return nil, err
+	}
+	r := newRun(plan, policy)
+	if err := r.initializeCluster(ctx); err != nil {
+		return nil, err
+	}
+	documents, err := r.loadDocuments(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.origin = r.Now() + drainTime + s.Warmup.Duration
+	for _, d := range documents {
+		d.scheduleWorkload()
+	}
+	r.scheduleAt(0, r.measureTraffic)
+	r.scheduleAt(s.Duration.Duration, r.measureTraffic)
+	if err := r.waitUntil(ctx, workload.Never, func() bool { return r.getTime() > s.Duration.Duration+drainTime }); err != nil {
+		return nil, err
+	}
+	for _, d := range documents {
+		d.finishWorkload()
+	}
+	setup := result.Setup{Scenario: *s, Disk: "simulated", Placement: string(policy.Mode), HostCount: 1, Sites: plan.Sites}
+	return &result.Result{Setup: setup, HostIndexes: []int{0}, Measurements: r.measurements}, nil
+}
+
+func newRun(plan *workload.Plan, policy placement.Config) *run {
+	s := plan.Scenario
+	r := &run{plan: plan, documents: map[string]*document{}, origin: workload.Never}
+	r.measurements.Groups = make([]result.Group, len(s.Documents))
+	if s.Duration.Duration <= maxTimelineDuration {
+		r.measurements.Timeline = result.NewTimeline(s.Duration.Duration)
+	}
+	r.checker = &checker.Checker{FailureDomains: plan.FailureDomains, Report: func(violation checker.Violation) {
+		r.measurements.RecordViolation(violation, r.getTime())
+	}}
+	var nodeSites []int
+	r.World = world.New(world.Config{
+		Seed: uint64(s.Seed), Jitter: s.Topology.Jitter, BytesPerSecond: int(s.Topology.NodeMbit * 1e6 / 8),
+		RTT: func(from, to *world.Node) time.Duration {
+			return max(intraSiteRTT, plan.RTT(nodeSites[from.Index], nodeSites[to.Index]))
+		},
+	})
+	policy.CentralSite = plan.Sites[0].Name
+	config := fabric.Config{Placement: policy, Observer: fabric.Observer{OnOwnership: r.observeOwnership}}
+	config.Overlay.Seeds = []string{plan.Sites[0].FormatNodeName(0)}
+	r.siteNodes = make([][]*world.Node, len(plan.Sites))
+	for index, site := range plan.Sites {
+		for number := range plan.NodeCounts[index] {
+			nodeSites = append(nodeSites, index)
+			node := &wire.Node{Name: site.FormatNodeName(number), Site: site.Name, FailureDomain: site.FailureDomain}
+			r.siteNodes[index] = append(r.siteNodes[index], r.AddNode(node, func(env *host.Environment) world.Program {
+				return fabric.New(env, config)
+			}))
+		}
+	}
+	r.measurements.Nodes = len(nodeSites)
+	return r
+}
+
+func getFabric(node *world.Node) *fabric.Fabric { return node.Program().(*fabric.Fabric) }
+
+// getTime returns the time since the end of warmup.
+func (r *run) getTime() time.Duration { return r.Now() - r.origin }
+
+func (r *run) scheduleAt(at time.Duration, action func()) {
+	if at <= r.plan.Scenario.Duration.Duration {
+		r.AfterFunc(max(0, at-r.getTime()), action)
+	}
+}
+
+func (r *run) waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) error {
+	for start := r.Now(); ctx.Err() == nil && !condition(); r.RunFor(100 * time.Millisecond) {
+		if r.Now()-start > timeout {
+			return fmt.Errorf("the simulated cluster is not set up after %v", timeout)
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *run) initializeCluster(ctx context.Context) error {
+	isJoining := func(node *world.Node) bool { return !getFabric(node).Overlay().IsJoined() }
+	if err := r.waitUntil(ctx, setupTimeout, func() bool { return !slices.ContainsFunc(r.Nodes(), isJoining) }); err != nil {
+		return err
+	}
+	var outcomes []error
+	first := r.Nodes()[0]
+	first.Do(func() { getFabric(first).Initialize(func(err error) { outcomes = append(outcomes, err) }) })
+	if err := r.waitUntil(ctx, setupTimeout, func() bool { return len(outcomes) > 0 }); err != nil {
+		return err
+	}
+	r.RunFor(drainTime)
+	return outcomes[0]
+}
+
+func (r *run) loadDocuments(ctx context.Context) (documents []*document, err error) {
+	const maxLoadingCount = 1000
+	var loadingCount int
+	for plan := range r.plan.ListDocuments(func(int, string, int) bool { return true }) {
+		d := newDocument(r, plan)
+		documents, r.documents[location.DocumentKey(plan.ID)] = append(documents, d), d
+		loadingCount++
+		d.loadContent(plan.InitialBytes, func() { loadingCount-- })
+		if err := r.waitUntil(ctx, setupTimeout, func() bool { return loadingCount < maxLoadingCount }); err != nil {
+			return nil, err
+		}
+	}
+	r.measurements.Documents = len(documents)
+	return documents, r.waitUntil(ctx, setupTimeout, func() bool { return loadingCount == 0 })
+}
+
+func (r *run) observeOwnership(key string, record *wire.Record, cause, previousSite string) {
+	d, site := r.documents[key], location.Owner(record).Site
+	if d == nil {
+		return
+	}
+	d.owner = r.plan.SiteIndexes[site]
+	if cause != fabric.CauseMove || r.getTime() < 0 {
+		return
+	}
+	d.movedAt = r.getTime()
+	d.handoverPath = r.plan.Floor.GetHandoverPath(r.plan.SiteIndexes[previousSite], d.owner)
+	r.measurements.RecordMove(d.plan.GroupIndex, d.plan.ID, previousSite, site, r.getTime())
+}
+
+// measureTraffic leaves, after its second call, the bytes that were sent since the first.
+func (r *run) measureTraffic() {
+	cost := &r.measurements.Cost
+	var total, maintenance uint64
+	for _, node := range r.Nodes() {
+		statistics := getFabric(node).Links().Statistics()
+		total, maintenance = total+statistics.InterSiteBytes, maintenance+statistics.MaintenanceBytes
+	}
+	cost.InterSiteBytes = total - cost.InterSiteBytes
+	cost.MaintenanceBytes = maintenance - cost.MaintenanceBytes
+}

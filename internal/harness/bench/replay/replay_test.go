@@ -1,0 +1,35 @@
+package replay_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/bench/replay"
+	"github.com/bivane/fabric/internal/harness/bench/report"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/placement"
+)
+
+const offlineTravel = `
+name = "offline-travel"
+warmup = "1s"
+duration = "10s"
+topology = { edge_sites = 12, core_sites = 1, nodes_per_site = [1, 1] }
+documents = [{ name = "notes", count = 4, edits_per_second = 40, editors = [1, 1], spread_km = 0 }]
+moves = [{ documents = "notes", count = 4, over = "2s", distance_km = [5000, 20000], offline = "1s" }]
+expect = [{ key = "moves.count", min = 4, max = 4 }, { key = "moves.follow_ms.max", max = 3000 }]
+`
+
+func TestOnlyFollowPlacementMeetsTheBounds(t *testing.T) {
+	for mode, problemCount := range map[placement.Mode]int{placement.ModeFollow: 0, placement.ModeStatic: 2} {
+		parsed, err := scenario.Parse([]byte(offlineTravel))
+		require.NoError(t, err)
+		run, err := replay.Run(t.Context(), parsed, placement.Config{Mode: mode})
+		require.NoError(t, err)
+		built, err := report.Build(run)
+		require.NoError(t, err)
+		require.Len(t, built.ListProblems(), problemCount)
+		require.Equal(t, built.Edits.Offered, built.Edits.Acknowledged)
+	}
+}

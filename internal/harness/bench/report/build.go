@@ -1,0 +1,149 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/harness/bench/result"
+	"github.com/bivane/fabric/internal/harness/checker"
+)
+
+const violationTotalKey = "total"
+
+// Build computes the report of a run. While hosts are missing it evaluates no [[expect]], because
+// those bound the whole run.
+func Build(run *result.Result) (*Report, error) {
+	setup, measured := &run.Setup, &run.Measurements
+	duration := setup.Scenario.Duration.Duration
+	report := &Report{
+		Name: setup.Scenario.Name, Seed: setup.Scenario.Seed, Placement: setup.Placement, Disk: setup.Disk,
+		WarmupEndedAt: run.Origin.UTC(), DurationSeconds: duration.Seconds(),
+		Sites: len(setup.Sites), Nodes: measured.Nodes, Hosts: len(run.HostIndexes), MissingHosts: run.ListMissingHosts(),
+		Documents: measured.Documents, Sessions: measured.Sessions, Connections: measured.Connections,
+		GeneratorLagMs: newDistribution(&measured.GeneratorLag), ClientErrors: measured.ClientErrors,
+		Groups: map[string]Group{}, Routing: buildRouting(measured), Faults: buildFaults(run),
+		Violations: countViolations(measured), Failures: append([]string{}, measured.Failures...),
+		Expectations: []Verdict{}, Timeline: buildTimeline(run),
+		Samples: Samples{append([]result.Violation{}, measured.Violations...), append([]result.SlowEdit{}, measured.SlowEdits...)},
+		source:  run,
+	}
+	if setup.HostCount > 1 {
+		report.HostLayout, report.HostRTTMs = string(setup.HostLayout), Number(slices.Min(run.HostRTTsMs))
+	}
+	total := &result.Group{}
+	for index := range measured.Groups {
+		total.Merge(&measured.Groups[index])
+		report.Groups[setup.Scenario.Documents[index].Name] = buildGroup(&measured.Groups[index], duration)
+	}
+	report.Group, report.Cost = buildGroup(total, duration), buildCost(measured, total.Acknowledged, duration)
+	if len(report.MissingHosts) == 0 {
+		if err := report.evaluateExpectations(setup.Scenario.Expect); err != nil {
+			return nil, err
+		}
+	}
+	report.Passed = len(report.ListProblems()) == 0
+	return report, nil
+}
+
+// getRatio returns 0 for 0/0, and infinity for any other division by 0.
+func getRatio[T uint64 | float64](numerator, denominator T) Number {
+	if numerator == 0 {
+		return 0
+	}
+	return Number(float64(numerator) / float64(denominator))
+}
+
+func buildGroup(group *result.Group, duration time.Duration) Group {
+	moves := Moves{
+		FollowMs: newDistribution(&group.Follow), AckMs: newDistribution(&group.HandoverAck),
+		AckExcessMs: newDistribution(&group.HandoverExcess),
+	}
+	for _, count := range group.MoveCounts {
+		moves.Count += count
+		moves.MaxPerDocument = max(moves.MaxPerDocument, count)
+	}
+	moves.PerMinute = getRatio(float64(moves.Count), duration.Minutes())
+	return Group{
+		Edits: Edits{
+			Offered: group.Offered, Acknowledged: group.Acknowledged, Unacknowledged: group.Offered - group.Acknowledged,
+			PerSecond: getRatio(float64(group.Acknowledged), duration.Seconds()),
+			Retried:   group.Retried, Under50msFraction: getRatio(group.Under50ms, group.Offered),
+		},
+		AckMs: newDistribution(&group.Ack), FloorMs: newDistribution(&group.Floor), ExcessMs: newDistribution(&group.Excess),
+		OverheadMs: newDistribution(&group.Overhead), DeliveryMs: newDistribution(&group.Delivery),
+		DeliveryExcessMs: newDistribution(&group.DeliveryExcess),
+		OpenMs:           newDistribution(&group.Open), ReadMs: newDistribution(&group.Read), Moves: moves,
+	}
+}
+
+func buildRouting(measured *result.Measurements) Routing {
+	return Routing{
+		ForwardHops:              newDistribution(&measured.ForwardHops),
+		LookupHops:               newDistribution(&measured.LookupHops),
+		Redirects:                measured.Redirects,
+		MaintenanceBytesFraction: getRatio(measured.Cost.MaintenanceBytes, measured.Cost.InterSiteBytes),
+		CoordinateError:          newDistribution(&measured.Cost.CoordinateError),
+	}
+}
+
+func buildFaults(run *result.Result) Faults {
+	total, each := &result.Fault{}, []Fault{}
+	for index, injection := range run.Setup.Injections {
+		measured := &run.Measurements.Faults[index]
+		total.Merge(measured)
+		each = append(each, Fault{
+			Kind: string(injection.Kind), AtSeconds: injection.Start.Seconds(), DurationSeconds: injection.Duration.Seconds(),
+			Targets: injection.Targets, FaultFigures: buildFaultFigures(measured),
+		})
+	}
+	total.QuorumLostDocuments = run.Measurements.QuorumLostDocuments
+	total.FalseFailovers = run.Measurements.FalseFailovers
+	return Faults{FaultFigures: buildFaultFigures(total), Each: each}
+}
+
+func buildFaultFigures(fault *result.Fault) FaultFigures {
+	return FaultFigures{
+		FailoverMs: newDistribution(&fault.Failover), RecoveryMs: newDistribution(&fault.Recovery),
+		RepairMs: newDistribution(&fault.Repair), QuorumLostDocuments: fault.QuorumLostDocuments, FalseFailovers: fault.FalseFailovers,
+	}
+}
+
+func buildCost(measured *result.Measurements, editCount uint64, duration time.Duration) Cost {
+	const microsecondsPerSecond = 1e6
+	cost := &measured.Cost
+	return Cost{
+		NodeCPUMicrosecondsPerEdit:      getRatio(cost.CPUSeconds*microsecondsPerSecond, float64(editCount)),
+		GeneratorCPUMicrosecondsPerEdit: getRatio(cost.GeneratorCPUSeconds*microsecondsPerSecond, float64(editCount)),
+		WANBytesPerEdit:                 getRatio(cost.InterSiteBytes, editCount),
+		WANBytesPerNodeSecond:           getRatio(float64(cost.InterSiteBytes), float64(measured.Nodes)*duration.Seconds()),
+		SyncsPerEdit:                    getRatio(cost.Syncs, editCount),
+		NodeCPUPercent:                  newDistribution(&cost.CPUPercent),
+		NodeRSSMB:                       newDistribution(&cost.RSSMB),
+		SyncMs:                          newDistribution(&cost.Sync),
+	}
+}
+
+func countViolations(measured *result.Measurements) map[string]int {
+	counts := map[string]int{}
+	for _, kind := range checker.Kinds {
+		counts[string(kind)] = measured.ViolationCounts[kind]
+		counts[violationTotalKey] += measured.ViolationCounts[kind]
+	}
+	return counts
+}
+
+func buildTimeline(run *result.Result) []Second {
+	rows := make([]Second, len(run.Measurements.Timeline))
+	for index := range rows {
+		measured, start := &run.Measurements.Timeline[index], time.Duration(index)*time.Second
+		rows[index] = Second{
+			Second: index, Acknowledged: measured.Ack.Count(), AckMs: newDistribution(&measured.Ack), Moves: measured.Moves,
+		}
+		for _, injection := range run.Setup.Injections {
+			if injection.Start < start+time.Second && (injection.End > start || injection.Start >= start) {
+				rows[index].Faults++
+			}
+		}
+	}
+	return rows
+}

@@ -1,0 +1,69 @@
+package runner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bivane/fabric/internal/harness/bench/faults"
+	"github.com/bivane/fabric/internal/harness/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/node/admin"
+	"github.com/bivane/fabric/internal/node/fabric"
+)
+
+const maxPrintedFailovers = 5
+
+// countOwnerChanges counts the moves and the false failovers that ended on this host's nodes.
+// Clients alone would miss those that happen between two edits.
+func (r *runner) countOwnerChanges(measured *result.Measurements) {
+	s := r.plan.Scenario
+	for _, n := range r.nodes {
+		events, err := n.ReadOwnershipEvents()
+		if err != nil {
+			r.recordFailure(fmt.Errorf("read the ownership events of %s: %w", n.Name, err))
+		}
+		for _, event := range events {
+			at := event.Time.Sub(r.origin)
+			group := s.FindGroup(event.DocumentID[:max(0, strings.LastIndexByte(event.DocumentID, '/'))])
+			switch {
+			case group < 0 || at < 0 || at >= s.Duration.Duration:
+			case event.Cause == fabric.CauseFailover:
+				r.countFalseFailover(measured, event, at)
+			case event.Cause == fabric.CauseMove && event.Site != event.PreviousSite:
+				measured.RecordMove(group, event.DocumentID, event.PreviousSite, event.Site, at)
+			}
+		}
+	}
+}
+
+// countFalseFailover counts a failover if none of its old, new and handover sites has had a fault that
+// could cause one: since the fault's start, until 10 s after its heal. A closed document fails over
+// only when it is next used, so a fault that loses a disk excuses any later failover from its site.
+func (r *runner) countFalseFailover(measured *result.Measurements, event admin.OwnershipEvent, at time.Duration) {
+	from, to := r.plan.FindSite(event.PreviousSite), r.plan.FindSite(event.Site)
+	for index, injection := range r.injections {
+		isRecent := at < max(injection.End, r.healTimes[index])+checker.MaxRecoveryTime
+		isSuccessorHit := injection.HitsSite(to) || event.HandoverSite != "" && injection.HitsSite(r.plan.FindSite(event.HandoverSite))
+		if injection.Start <= at && injection.Kind != scenario.ClockSkew &&
+			(injection.HitsSite(from) && (isRecent || losesDisk(injection)) || isSuccessorHit && isRecent) {
+			return
+		}
+	}
+	measured.FalseFailovers++
+	if measured.FalseFailovers <= maxPrintedFailovers {
+		r.printf("false failover of %q from %s to %s at %.3f s, in epoch %d",
+			event.DocumentID, event.PreviousSite, event.Site, at.Seconds(), event.Epoch)
+	}
+	for index, injection := range r.injections {
+		if injection.Start <= at && at < injection.End {
+			measured.Faults[index].FalseFailovers++
+		}
+	}
+}
+
+func losesDisk(injection faults.Injection) bool {
+	return slices.Contains([]scenario.FaultKind{scenario.Destroy, scenario.Wipe, scenario.Rollback}, injection.Kind)
+}

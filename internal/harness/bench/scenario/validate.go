@@ -1,0 +1,171 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// Limits on a scenario, far above what hardware can run.
+const (
+	maxCount          = 100_000_000
+	maxSiteCount      = 3000
+	maxNodesPerSite   = 100
+	maxSessionCount   = 1_000_000
+	maxRepeatCount    = 100_000
+	maxRate           = 1e8
+	maxDelayMs        = 3_600_000
+	maxDistanceKm     = 1e6
+	maxDuration       = 7 * 24 * time.Hour
+	maxGroupNameBytes = 200
+)
+
+// validator collects the problems of a scenario, each with the path of its key.
+type validator struct {
+	prefix   string
+	problems []error
+}
+
+func (v *validator) requireCondition(condition bool, key, format string, arguments ...any) {
+	if !condition {
+		v.problems = append(v.problems, fmt.Errorf("%s%s %s", v.prefix, key, fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func checkBounds[T cmp.Ordered](v *validator, key string, value, minimum, maximum T) {
+	v.requireCondition(value >= minimum && value <= maximum, key, "is %v, expected %v to %v", value, minimum, maximum)
+}
+
+func checkRange[T int | float64](v *validator, key string, value Range[T], minimum, maximum T) {
+	v.requireCondition(len(value) == 2 && minimum <= value.Min() && value.Min() <= value.Max() && value.Max() <= maximum,
+		key, "is %v, expected [min, max] with %v <= min <= max <= %v", value, minimum, maximum)
+}
+
+func checkChoice[T ~string](v *validator, key string, value T, choices ...T) {
+	v.requireCondition(slices.Contains(choices, value), key, "is %q, expected one of %v", value, choices)
+}
+
+func (v *validator) checkDuration(key string, value Duration) {
+	checkBounds(v, key, value.Duration, 0, maxDuration)
+}
+
+func (v *validator) checkSelector(key string, selector Selector, keywords ...Selector) {
+	_, err := selector.parseMatcher()
+	v.requireCondition(err == nil || slices.Contains(keywords, selector), key, "is invalid: %v", err)
+}
+
+// checkSchedule checks the keys that moves and faults share.
+func (v *validator) checkSchedule(s *Scenario, at Duration, repeat int, every Duration) {
+	checkBounds(v, "at", at.Duration, -s.Warmup.Duration, s.Duration.Duration)
+	checkBounds(v, "repeat", repeat, 1, maxRepeatCount)
+	v.checkDuration("every", every)
+	v.requireCondition(repeat <= 1 || every.Duration > 0, "every", "is required when repeat is %d", repeat)
+}
+
+// Validate returns an error that names every key whose value is missing or out of range.
+func (s *Scenario) Validate() error {
+	v := &validator{}
+	v.requireCondition(s.Name != "", "name", "is required")
+	v.checkDuration("warmup", s.Warmup)
+	checkBounds(v, "duration", s.Duration.Duration, time.Millisecond, maxDuration)
+	v.requireCondition(len(s.Documents) > 0, "documents", "needs at least one [[documents]] group")
+	v.prefix = "topology."
+	v.checkTopology(s.Topology)
+	for index, group := range s.Documents {
+		v.prefix = fmt.Sprintf("documents[%d].", index)
+		v.requireCondition(s.FindGroup(group.Name) == index, "name", "%q is used by an earlier group", group.Name)
+		checkBounds(v, "open_at", group.OpenAt.Duration, -s.Warmup.Duration, s.Duration.Duration)
+		v.checkGroup(group)
+	}
+	for index, move := range s.Moves {
+		v.prefix = fmt.Sprintf("moves[%d].", index)
+		v.checkMove(s, move)
+	}
+	for index, fault := range s.Faults {
+		v.prefix = fmt.Sprintf("faults[%d].", index)
+		v.checkFault(s, fault)
+	}
+	for index, expectation := range s.Expect {
+		v.prefix = fmt.Sprintf("expect[%d].", index)
+		v.checkExpectation(expectation)
+	}
+	return errors.Join(v.problems...)
+}
+
+// FindGroup returns the index of the group with the given name, or -1.
+func (s *Scenario) FindGroup(name string) int {
+	return slices.IndexFunc(s.Documents, func(group Group) bool { return group.Name == name })
+}
+
+func (v *validator) checkTopology(topology Topology) {
+	checkBounds(v, "edge_sites", topology.EdgeSites, 0, maxSiteCount)
+	checkBounds(v, "core_sites", topology.CoreSites, 0, maxSiteCount)
+	checkRange(v, "nodes_per_site", topology.NodesPerSite, 1, maxNodesPerSite)
+	checkRange(v, "access_rtt_ms", topology.AccessRTTMs, 0, maxDelayMs)
+	checkBounds(v, "jitter", topology.Jitter, 0, 10)
+	checkBounds(v, "node_mbit", topology.NodeMbit, 0, maxRate)
+	checkBounds(v, "sessions_per_connection", topology.SessionsPerConnection, 1, maxSessionCount)
+}
+
+func (v *validator) checkGroup(group Group) {
+	v.requireCondition(group.Name != "" && len(group.Name) <= maxGroupNameBytes, "name", "is required, with at most %d bytes", maxGroupNameBytes)
+	v.requireCondition(group.Count >= 1 && group.Count <= maxCount, "count", "is required, from 1 to %d, but is %d", maxCount, group.Count)
+	checkBounds(v, "edits_per_second", group.EditsPerSecond, 0, maxRate)
+	checkBounds(v, "zipf", group.Zipf, 0, 20)
+	checkBounds(v, "max_editor_rate", group.MaxEditorRate, 1e-6, maxRate)
+	checkRange(v, "editors", group.Editors, 0, maxSessionCount)
+	checkRange(v, "viewers", group.Viewers, 0, maxSessionCount)
+	checkRange(v, "edit_bytes", group.EditBytes, 0, service.MaxEditBytes)
+	checkRange(v, "initial_bytes", group.InitialBytes, 0, service.MaxDocumentBytes)
+	checkBounds(v, "initial_edits", group.InitialEdits, 0, maxCount)
+	checkBounds(v, "reads_per_second", group.ReadsPerSecond, 0, maxRate)
+	v.checkSelector("read_from", group.ReadFrom, Editors)
+	v.requireCondition(len(group.Locations) > 0, "locations", "needs at least one selector")
+	for _, location := range group.Locations {
+		v.checkSelector("locations", location)
+	}
+	checkBounds(v, "spread_km", group.SpreadKm, 0, maxDistanceKm)
+	v.requireCondition(group.Turn.Duration == 0 || group.Turn.Duration >= time.Millisecond, "turn", "is %v, expected 0s or at least 1ms", group.Turn)
+	v.checkSelector("created_at", group.CreatedAt, Editors, FirstEdit)
+	v.checkDuration("open_over", group.OpenOver)
+}
+
+func (v *validator) checkMove(s *Scenario, move Move) {
+	group := s.FindGroup(move.Documents)
+	v.requireCondition(group >= 0, "documents", "is %q, which names no [[documents]] group", move.Documents)
+	v.requireCondition(group < 0 || !s.Documents[group].Idle, "documents", "is %q, an idle group, which has no users", move.Documents)
+	checkBounds(v, "count", move.Count, 0, maxCount)
+	v.checkSchedule(s, move.At, move.Repeat, move.Every)
+	v.checkDuration("over", move.Over)
+	v.checkSelector("to", move.To)
+	checkRange(v, "distance_km", move.DistanceKm, 0, maxDistanceKm)
+	checkChoice(v, "mode", move.Mode, Travel, Handoff, Join)
+	v.checkDuration("offline", move.Offline)
+	v.requireCondition(move.Offline.Duration == 0 || move.Mode == Travel, "offline", "applies to the mode travel, not to %q", move.Mode)
+}
+
+func (v *validator) checkFault(s *Scenario, fault Fault) {
+	checkChoice(v, "kind", fault.Kind, FaultKinds...)
+	v.checkSchedule(s, fault.At, fault.Repeat, fault.Every)
+	v.checkDuration("duration", fault.Duration)
+	v.checkSelector("target", fault.Target, Busiest)
+	checkChoice(v, "scope", fault.Scope, ScopeNode, ScopeSite, ScopeDomain, ScopeAll)
+	checkBounds(v, "count", fault.Count, 1, maxSiteCount*maxNodesPerSite)
+	v.checkSelector("peers", fault.Peers, Busiest)
+	checkBounds(v, "peer_fraction", fault.PeerFraction, 0, 1)
+	checkBounds(v, "delay_ms", fault.DelayMs, 0, maxDelayMs)
+	v.checkDuration("age", fault.Age)
+}
+
+func (v *validator) checkExpectation(expectation Expectation) {
+	v.requireCondition(expectation.Key != "", "key", "is required")
+	v.requireCondition(expectation.Min != nil || expectation.Max != nil, "max", "or min is required")
+	for _, bound := range []*float64{expectation.Min, expectation.Max} {
+		v.requireCondition(bound == nil || math.Abs(*bound) <= math.MaxFloat64, "max", "and min must be finite")
+	}
+}

@@ -1,0 +1,65 @@
+package launcher
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/pki"
+)
+
+const (
+	tokenKeyFileName = "token.pub"
+	tokenLifetime    = 7 * 24 * time.Hour
+)
+
+func (c *Cluster) getCertificatePath(name string) string {
+	return c.getPath("emulation", "certificates", name)
+}
+
+// writeCredentials issues new certificates on each launch, so they never expire.
+func (c *Cluster) writeCredentials() error {
+	directory, secret := c.getCertificatePath(""), c.config.Secret
+	if err := os.RemoveAll(directory); err != nil {
+		return err
+	}
+	if secret == "" {
+		secret = rand.Text()
+	} else if err := c.createToken(deriveKey(secret, "token")); err != nil {
+		return err
+	}
+	if err := pki.CreateAuthorityWithKey(directory, deriveKey(secret, "authority")); err != nil {
+		return err
+	}
+	for _, node := range c.listLocalNodes() {
+		if err := pki.IssueNodeCertificate(directory, directory, node.Site, node.Name, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func deriveKey(secret, purpose string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(purpose + "\x00" + secret))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func (c *Cluster) createToken(key ed25519.PrivateKey) error {
+	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
+	if err != nil {
+		return err
+	}
+	claims := &auth.Claims{Prefix: new(""), Permissions: []auth.Permission{auth.Admin}}
+	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(tokenLifetime))
+	if c.token, err = auth.SignToken(key, claims); err != nil {
+		return err
+	}
+	return WriteFile(c.getCertificatePath(tokenKeyFileName), pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: publicKey}), 0o644)
+}

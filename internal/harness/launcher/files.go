@@ -1,0 +1,125 @@
+package launcher
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/bivane/fabric/internal/harness/emulation"
+)
+
+const (
+	emulatedSyncDuration = 500 * time.Microsecond
+	seedCount            = 5
+	maxNodeProcessors    = 4
+)
+
+func (c *Cluster) getPath(elements ...string) string {
+	return filepath.Join(c.config.Directory, filepath.Join(elements...))
+}
+
+func (n *Node) getPath(name string) string { return n.cluster.getPath("nodes", n.Name, name) }
+
+func (c *Cluster) getEventDirectory() string { return c.getPath("emulation", "events") }
+
+func (c *Cluster) getFaultsFile() string { return c.getPath("emulation", "faults.json") }
+
+func (c *Cluster) getEmulationFile(site string) string {
+	return c.getPath("emulation", "sites", site+".json")
+}
+
+func (c *Cluster) writeNodeFiles() error {
+	localNodes := c.listLocalNodes()
+	world := emulation.Config{
+		Jitter: c.config.Jitter, NodeMbit: c.config.NodeMbit, FaultsFile: c.getFaultsFile(), EventDirectory: c.getEventDirectory(),
+		Processors: min(max(runtime.GOMAXPROCS(0)/max(len(localNodes), 1), 1), maxNodeProcessors), HostRTT: c.config.HostRTT,
+	}
+	if c.config.EmulateDisk {
+		world.SyncDuration = emulatedSyncDuration
+	}
+	for siteIndex, nodes := range c.siteNodes {
+		site := emulation.Site{Name: c.config.Map.Sites[siteIndex].Name}
+		for _, node := range nodes {
+			site.Nodes = append(site.Nodes, emulation.Node{Name: node.Name, Address: node.PeerAddress(), IsRemote: !node.IsLocal})
+		}
+		world.Sites = append(world.Sites, site)
+	}
+	for index, node := range localNodes {
+		if index == 0 || localNodes[index-1].SiteIndex != node.SiteIndex {
+			if err := c.writeEmulationFile(world, node.SiteIndex); err != nil {
+				return err
+			}
+		}
+		if err := node.writeConfig(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) writeEmulationFile(world emulation.Config, siteIndex int) error {
+	for peerIndex := range world.Sites {
+		world.Sites[peerIndex].RTT = c.config.Map.RTT(siteIndex, peerIndex)
+	}
+	return writeJSON(c.getEmulationFile(world.Sites[siteIndex].Name), world)
+}
+
+// listSeeds returns one node each of a few sites, spread evenly over the site list.
+func (c *Cluster) listSeeds() []*Node {
+	seeds := make([]*Node, min(seedCount, len(c.siteNodes)))
+	for index := range seeds {
+		seeds[index] = c.siteNodes[index*len(c.siteNodes)/len(seeds)][0]
+	}
+	return seeds
+}
+
+func (n *Node) writeConfig() error {
+	c, listenHost := n.cluster, getListenHost(n.host)
+	var seeds []string
+	for _, seed := range c.listSeeds() {
+		seeds = append(seeds, seed.PeerAddress())
+	}
+	values := map[string]any{
+		"data_dir": n.DataDirectory, "failure_domain": n.FailureDomain, "seeds": seeds, "replicas": c.config.ReplicaCount,
+		"ca_file": c.getCertificatePath("ca.crt"), "cert_file": c.getCertificatePath(n.Name + ".crt"),
+		"key_file":    c.getCertificatePath(n.Name + ".key"),
+		"peer_listen": n.formatAddress(listenHost, peerPortOffset), "peer_advertise": n.PeerAddress(),
+		"client_listen": n.formatAddress(listenHost, clientPortOffset), "client_advertise": n.ClientURL,
+		"admin_listen": n.formatAddress(listenHost, adminPortOffset), "admin_advertise": n.AdminURL,
+		"log_format": "text", "emulation_file": c.getEmulationFile(n.Site),
+	}
+	if c.config.Placement != "" {
+		values["placement"], values["central_site"] = c.config.Placement, c.config.CentralSite
+	}
+	if c.token != "" {
+		values["token_key_files"] = []string{c.getCertificatePath(tokenKeyFileName)}
+	}
+	data, err := toml.Marshal(values)
+	if err != nil {
+		return err
+	}
+	return WriteFile(n.getPath("node.toml"), data, 0o644)
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, data, 0o644)
+}
+
+// WriteFile replaces the file at path atomically, and creates its directory.
+func WriteFile(path string, data []byte, mode os.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", data, mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

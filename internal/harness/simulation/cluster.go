@@ -1,0 +1,200 @@
+// Package simulation runs the production fabric on a simulated world, with clients and faults that
+// are drawn from a seed. It checks the invariants from inside and the promises from outside.
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/harness/simulation/invariant"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/node/fabric"
+)
+
+const (
+	intraSiteRTT = 100 * time.Microsecond
+	pollInterval = 100 * time.Millisecond
+)
+
+type clusterConfig struct {
+	world  world.Config
+	fabric fabric.Config
+	sites  *geography.Map
+	// nodeCounts holds the number of nodes of each site.
+	nodeCounts  []int
+	documentIDs []string
+	trace       io.Writer
+}
+
+// cluster is a fabric on a simulated world, with its monitor and its documents' histories.
+type cluster struct {
+	*world.World
+	config    clusterConfig
+	monitor   *invariant.Monitor
+	documents []*document
+	machines  []*machine // by node index
+	// violation is the first one. The run ends soon after it.
+	violation *invariant.Violation
+	counters  Counters
+	// onStep sees each protocol step as it is sent, and drops its frame by returning false.
+	onStep func(step string, from, to *world.Node, message *wire.Message) bool
+}
+
+// machine is what the cluster knows of a node beyond its world.Node.
+type machine struct {
+	siteIndex   int
+	extraRTT    time.Duration
+	isDestroyed bool
+}
+
+func newCluster(config clusterConfig) *cluster {
+	c := &cluster{counters: Counters{}}
+	config.world.RTT, config.world.Log = c.getRTT, config.trace
+	for siteIndex := range min(3, len(config.sites.Sites)) {
+		config.fabric.Overlay.Seeds = append(config.fabric.Overlay.Seeds, config.sites.Sites[siteIndex].Name+"1")
+	}
+	c.World, c.config, c.monitor = world.New(config.world), config, invariant.NewMonitor(c.reportViolation)
+	c.OnSend, c.OnReceive = c.handleSend, c.handleReceive
+	history := &checker.Checker{FailureDomains: map[string]string{}, Report: func(violation checker.Violation) {
+		c.reportf(string(violation.Kind), "%s: %s", violation.Document, violation.Detail)
+	}}
+	for _, id := range config.documentIDs {
+		key := location.DocumentKey(id)
+		c.documents = append(c.documents, &document{
+			cluster: c, id: id, key: key, history: history.NewDocument(id), group: c.monitor.GetGroup(key),
+		})
+		if shardIndex := location.HomeShardIndex(key); !slices.Contains(c.config.fabric.InitialShards, shardIndex) {
+			c.config.fabric.InitialShards = append(c.config.fabric.InitialShards, shardIndex)
+		}
+	}
+	for siteIndex, site := range config.sites.Sites {
+		history.FailureDomains[site.Name] = site.FailureDomain
+		for number := range config.nodeCounts[siteIndex] {
+			c.machines = append(c.machines, &machine{siteIndex: siteIndex})
+			c.AddNode(&wire.Node{Name: fmt.Sprint(site.Name, number+1), Site: site.Name, FailureDomain: site.FailureDomain}, c.newProgram)
+		}
+	}
+	return c
+}
+
+func (c *cluster) newProgram(env *host.Environment) world.Program {
+	config := c.config.fabric
+	config.Observer = c.monitor.ObserveBoot(c.FindNode(env.Self.Address), env)
+	config.Observer.OnOwnership = func(key string, record *wire.Record, cause, previousSite string) {
+		c.counters["ownership."+cause]++
+		c.tracef("%s owns %s (%s from %s): %v", env.Self.Name, key, cause, previousSite, summary{record})
+	}
+	return fabric.New(env, config)
+}
+
+func (c *cluster) getRTT(from, to *world.Node) time.Duration {
+	a, b := c.machines[from.Index], c.machines[to.Index]
+	return max(intraSiteRTT, c.config.sites.RTT(a.siteIndex, b.siteIndex)) + a.extraRTT + b.extraRTT
+}
+
+func getFabric(node *world.Node) *fabric.Fabric { return node.Program().(*fabric.Fabric) }
+
+func (c *cluster) handleSend(from, to *world.Node, frame *wire.Frame) (isKept bool) {
+	isKept = true
+	for _, message := range frame.Messages {
+		c.monitor.CheckSentMessage(from, to, message)
+		if c.config.trace != nil && message.GetOverlay() == nil {
+			c.tracef("%s>%s %v", from, to, summary{message})
+		}
+	}
+	for _, message := range frame.Messages {
+		visitSteps(message, func(step string) {
+			c.counters[step]++
+			if c.onStep != nil && !c.onStep(step, from, to, message) {
+				c.tracef("%s>%s dropped the frame with %s", from, to, step)
+				isKept = false
+			}
+		})
+	}
+	return isKept
+}
+
+func (c *cluster) handleReceive(from, to *world.Node, frame *wire.Frame) {
+	for _, message := range frame.Messages {
+		c.monitor.NoteReceivedMessage(from, to, message)
+	}
+}
+
+func (c *cluster) reportViolation(violation *invariant.Violation) {
+	if c.violation == nil {
+		c.violation = &invariant.Violation{Kind: violation.Kind, Detail: fmt.Sprintf("at %v: %s", c.Now(), violation.Detail)}
+		c.tracef("VIOLATION %v", violation)
+	}
+}
+
+func (c *cluster) reportf(kind, format string, arguments ...any) {
+	c.reportViolation(&invariant.Violation{Kind: kind, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+// advanceTime runs the cluster for duration, or until a violation.
+func (c *cluster) advanceTime(duration time.Duration) {
+	c.RunUntil(duration, func() bool { return c.violation != nil })
+}
+
+// waitUntil polls check until it returns nil. After timeout it reports the error as a violation of kind.
+func (c *cluster) waitUntil(kind string, timeout time.Duration, check func() error) {
+	for start := c.Now(); c.violation == nil; {
+		err, elapsed := check(), c.Now()-start
+		if err == nil {
+			return
+		}
+		if elapsed >= timeout {
+			c.reportf(kind, "after %v: %v", timeout, err)
+		}
+		c.advanceTime(min(max(pollInterval, elapsed/10), timeout-elapsed))
+	}
+}
+
+// listNodes returns the nodes that are not destroyed and that match.
+func (c *cluster) listNodes(matches func(*world.Node) bool) []*world.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool {
+		return c.machines[node.Index].isDestroyed || !matches(node)
+	})
+}
+
+func (c *cluster) listAllNodes() []*world.Node {
+	return c.listNodes(func(*world.Node) bool { return true })
+}
+
+func (c *cluster) drawNode() *world.Node { return drawOne(c, c.listAllNodes()...) }
+
+func drawOne[T any](c *cluster, choices ...T) T { return choices[c.Random.IntN(len(choices))] }
+
+// checkEachNode returns a check that fails for the first node on which holds is false.
+func (c *cluster) checkEachNode(description string, holds func(*fabric.Fabric) bool) func() error {
+	return func() error {
+		for _, node := range c.listAllNodes() {
+			if !node.IsRunning() || !holds(getFabric(node)) {
+				return fmt.Errorf("node %s is not %s", node, description)
+			}
+		}
+		return nil
+	}
+}
+
+// initializeCluster does what an operator does: it repeats `bivane init` until that succeeds.
+func (c *cluster) initializeCluster() {
+	c.waitUntil("join", time.Minute, c.checkEachNode("joined", func(f *fabric.Fabric) bool { return f.Overlay().IsJoined() }))
+	c.advanceTime(time.Second)
+	lastError := errors.New("no node has answered")
+	c.waitUntil("init", 2*time.Minute, func() error {
+		if node := c.drawNode(); lastError != nil {
+			node.Do(func() { getFabric(node).Initialize(func(err error) { lastError = err }) })
+		}
+		return lastError
+	})
+	c.waitUntil("init", time.Minute, c.checkEachNode("ready", (*fabric.Fabric).IsReady))
+}

@@ -1,0 +1,146 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+// convergenceTimeout covers the repair of closed documents and the expiry of abandoned transfers.
+const convergenceTimeout = 2 * time.Minute
+
+// checkWritable checks P5: a new client at a random node writes to each of documents in time.
+func (c *cluster) checkWritable(documents ...*document) {
+	probes := &workload{cluster: c}
+	for _, d := range documents {
+		probe := d.addClient(httpClient, c.drawNode)
+		probe.onAck = func(elapsed time.Duration) {
+			c.counters[fmt.Sprintf("writable_within_%02ds", int(elapsed.Seconds())+1)]++
+		}
+		probe.submitEdits(1, 0)
+		probes.clients = append(probes.clients, probe)
+	}
+	c.waitUntil("P5 not writable", checker.MaxRecoveryTime, probes.checkCaughtUp)
+}
+
+// waitForConvergence waits until every group is fully replicated and published, and no node stores
+// anything else. It sends no request, so the cluster has to get there by itself.
+func (c *cluster) waitForConvergence() {
+	checks := []struct {
+		kind  string
+		check func() error
+	}{{"not fully replicated", c.checkReplication}, {"not published", c.checkPublication}, {"leak", c.checkLeaks}}
+	for isStable := false; !isStable && c.violation == nil; {
+		start := c.Now()
+		for _, step := range checks {
+			c.waitUntil(step.kind, convergenceTimeout, step.check)
+		}
+		isStable = c.Now() == start
+	}
+}
+
+func (c *cluster) listKeys() (keys []string) {
+	for _, shardIndex := range c.config.fabric.InitialShards {
+		keys = append(keys, location.ShardKey(shardIndex))
+	}
+	for _, d := range c.documents {
+		keys = append(keys, d.key)
+	}
+	return keys
+}
+
+func (c *cluster) checkReplication() error {
+	for _, key := range c.listKeys() {
+		group := c.monitor.GetGroup(key)
+		configuration := group.Configuration()
+		if configuration == nil || configuration.Deleted {
+			continue
+		}
+		if location.IsMoving(configuration) || !location.IsShardKey(key) && len(configuration.Members) != c.config.fabric.ReplicaCount {
+			return fmt.Errorf("%s has an unfinished move: %v", key, summary{configuration})
+		}
+		for _, member := range configuration.Members {
+			if !group.IsStoredBy(c.FindNode(member.Node.Address).Disk.Synced(), member) {
+				return fmt.Errorf("%s lacks entry %v of %s: %v", member.Node.Name, group.LastCommitted(), key, summary{configuration})
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cluster) checkPublication() error {
+	for _, d := range c.documents {
+		if committed := d.group.Configuration(); committed != nil && !d.group.IsPublished() {
+			return fmt.Errorf("%s lacks configuration %d of %s", location.HomeShardKey(d.key), committed.Index, d.key)
+		}
+	}
+	return nil
+}
+
+func (c *cluster) checkLeaks() error {
+	for _, node := range c.listAllNodes() {
+		if err := c.checkStore(node); err != nil {
+			return fmt.Errorf("node %s: %w", node, err)
+		}
+	}
+	return nil
+}
+
+func (c *cluster) checkStore(node *world.Node) (err error) {
+	engine := getFabric(node).Engine()
+	storageIDs := map[uint64]bool{}
+	engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
+		storageIDs[state.StorageId] = true
+		if committed := c.monitor.GetGroup(key).Configuration(); committed.GetDeleted() ||
+			location.FindMember(committed, state.ReplicaId) == nil {
+			err = fmt.Errorf("replica %d of %s is not a member: %v", state.ReplicaId, key, summary{state})
+		} else if engine.IsRecovering(state) {
+			err = fmt.Errorf("replica %d of %s has not recovered", state.ReplicaId, key)
+		}
+		return err == nil
+	})
+	for _, table := range []disk.Table{disk.TableDormant, disk.TableIncomplete, disk.TableReplicaData} {
+		start, end := table.Bounds()
+		node.Environment().Disk.Scan(start, end, func(key, _ []byte) bool {
+			if err == nil && (table != disk.TableReplicaData || !storageIDs[binary.BigEndian.Uint64(key[1:])]) {
+				err = fmt.Errorf("key %q belongs to no started replica", key)
+			}
+			return err == nil
+		})
+	}
+	return err
+}
+
+// checkContents reads each document in full at a random node. Every acknowledged edit must be there.
+func (c *cluster) checkContents() {
+	unreadCount := len(c.documents)
+	for _, d := range c.documents {
+		d.readToEnd(d.history.BeginFinalRead("the final read"), func() { unreadCount-- })
+	}
+	c.waitUntil("P5 not readable", checker.MaxRecoveryTime, func() error {
+		if unreadCount > 0 {
+			return fmt.Errorf("%d final reads have not ended", unreadCount)
+		}
+		return nil
+	})
+}
+
+func (d *document) readToEnd(reader *checker.Reader, done func()) {
+	d.readPage(d.drawNode(), reader, nil, func(response *wire.Response) {
+		switch {
+		case response.Page != nil && reader.Position() >= response.Page.Seq:
+			reader.FinishRead()
+			done()
+		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_DELETED:
+			done()
+		default:
+			d.AfterFunc(reconnectDelay, func() { d.readToEnd(reader, done) })
+		}
+	})
+}

@@ -1,0 +1,167 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/invariant"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// document compares what the clients of one document receive with each other, through the checker,
+// and with what its group has really committed.
+type document struct {
+	*cluster
+	id, key string
+	history *checker.Document
+	group   *invariant.Group
+	// isCreated is set once a response has said that its request created the document.
+	isCreated bool
+	// The snapshot at a seq is always the same. It is large at largeSnapshotSeqs.
+	largeSnapshotSeqs []uint64
+	maxSnapshotSeq    uint64
+}
+
+// connection is a client's connection to one boot of a node.
+type connection struct {
+	node *world.Node
+	env  *host.Environment // nil if the node was stopped
+}
+
+func connectTo(node *world.Node) connection {
+	if !node.IsRunning() {
+		return connection{node: node}
+	}
+	return connection{node, node.Environment()}
+}
+
+func (c connection) isOpen() bool { return c.node.IsRunning() && c.node.Environment() == c.env }
+
+// callService runs action on the node's event loop, unless the connection has ended.
+func (c connection) callService(action func(service.Service)) {
+	if c.isOpen() {
+		c.node.Do(func() { action(getFabric(c.node).Service()) })
+	}
+}
+
+func (d *document) isDeleted() bool { return d.group.Configuration().GetDeleted() }
+
+// submitRequest sends request to node. done is not called if the node stops first.
+func (d *document) submitRequest(node *world.Node, request *wire.Request, done func(*wire.Response)) {
+	through := connectTo(node)
+	through.callService(func(s service.Service) { s.Submit(d.id, request, d.wrapCallback(through, done)) })
+}
+
+// wrapCallback adds the checks that hold for every response to a request that starts now.
+func (d *document) wrapCallback(through connection, done func(*wire.Response)) func(*wire.Response) {
+	didExist, isAnswered := d.isCreated || d.group.Configuration() != nil, false
+	return func(response *wire.Response) {
+		if !through.isOpen() {
+			return
+		}
+		d.tracef("%s answers a client of %s: %v", through.node, d.key, summary{response})
+		d.history.RecordRoute(response.ForwardCount, response.LookupHops)
+		d.history.RecordPath(response.Location.GetPath())
+		switch {
+		case isAnswered:
+			d.reportf("two responses", "%s answered a request for %s twice", through.node, d.id)
+		case response.Created && d.isCreated:
+			d.reportf("I6 created twice", "two requests created %s", d.id)
+		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND && didExist:
+			d.reportf("I6 false not found", "%s did not find %s", through.node, d.id)
+		}
+		d.isCreated, isAnswered = d.isCreated || response.Created, true
+		done(response)
+	}
+}
+
+// checkError reports a terminal error that is neither allowed nor a true report of the deletion.
+func (d *document) checkError(failure *wire.Error, allowed ...wire.ErrorCode) {
+	if failure == nil {
+		return
+	}
+	d.counters["client."+failure.Code.String()]++
+	if d.isDeleted() {
+		allowed = append(allowed, wire.ErrorCode_ERROR_CODE_DELETED)
+	}
+	if !failure.IsRetryable() && !slices.Contains(allowed, failure.Code) {
+		d.reportf("unexpected "+failure.Code.String(), "%s: %s", d.id, failure.Message)
+	}
+}
+
+// beginLinearizableRead returns the check of I3 for a read that starts now.
+func (d *document) beginLinearizableRead() func(seq uint64) {
+	minimumSeq, wasDeleted := d.group.Seq(), d.isDeleted()
+	return func(seq uint64) {
+		if seq < minimumSeq || seq > d.group.Seq() || wasDeleted {
+			d.reportf("I3 read is not linearizable", "a read of %s returned seq %d; committed: %d at its start, %d now; deleted at its start: %t",
+				d.id, seq, minimumSeq, d.group.Seq(), wasDeleted)
+		}
+	}
+}
+
+// readPage reads the page that follows the position of reader.
+func (d *document) readPage(node *world.Node, reader *checker.Reader, limit *uint32, done func(*wire.Response)) {
+	checkSeq := d.beginLinearizableRead()
+	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: reader.Position(), Limit: limit}}}, func(response *wire.Response) {
+		d.checkError(response.Error, wire.ErrorCode_ERROR_CODE_NOT_FOUND)
+		if page := response.Page; page != nil {
+			d.counters["client.read"]++
+			checkSeq(page.Seq)
+			reader.RecordHead(checker.Head{Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner})
+			d.recordPage(reader, page)
+		}
+		done(response)
+	})
+}
+
+func (d *document) recordPage(reader *checker.Reader, page *wire.Page) {
+	if snapshot := page.Snapshot; snapshot != nil {
+		d.counters["client.received_snapshot"]++
+		if !bytes.Equal(snapshot.Data, d.makeSnapshot(snapshot.Seq).Data) {
+			d.reportf("wrong snapshot", "%s has %.40q at seq %d", d.id, snapshot.Data, snapshot.Seq)
+		}
+		reader.RecordSnapshot(snapshot.Seq)
+	}
+	for _, edit := range page.Edits {
+		if d.group.FindSeq(edit.ClientId, edit.ClientSeq) != edit.Seq {
+			d.reportf("I2 uncommitted edit is readable", "%s returned seq %d", d.id, edit.Seq)
+		}
+		reader.RecordEdit(checker.Edit{Seq: edit.Seq, ClientID: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data})
+	}
+}
+
+func (d *document) makeSnapshot(seq uint64) *wire.Snapshot {
+	data := fmt.Appendf(nil, "%s up to %d", d.id, seq)
+	if slices.Contains(d.largeSnapshotSeqs, seq) {
+		data = bytes.Repeat(data, largeSnapshotBytes/len(data))
+	}
+	return &wire.Snapshot{Seq: seq, Data: data}
+}
+
+func (d *document) writeSnapshot(node *world.Node, seq uint64) {
+	d.maxSnapshotSeq = max(d.maxSnapshotSeq, seq)
+	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: d.makeSnapshot(seq)}}, d.checkCommand)
+}
+
+func (d *document) requestMove(node *world.Node, site string) {
+	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}}, d.checkCommand)
+}
+
+func (d *document) requestDeletion(node *world.Node) {
+	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, func(response *wire.Response) {
+		d.checkCommand(response)
+		if response.Error == nil && !d.isDeleted() {
+			d.reportf("I6 deletion before commit", "the deletion of %s succeeded", d.id)
+		}
+	})
+}
+
+func (d *document) checkCommand(response *wire.Response) {
+	d.checkError(response.Error, wire.ErrorCode_ERROR_CODE_NOT_FOUND, wire.ErrorCode_ERROR_CODE_MOVE_REFUSED)
+}

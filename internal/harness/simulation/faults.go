@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+// fault is a failure that loses no synced data. Any number of them may overlap.
+type fault struct {
+	name string
+	// inject starts the fault on targets and returns the function that ends it.
+	inject func(n *injector, targets []*world.Node) (heal func())
+}
+
+var (
+	crashFault     = fault{"crash", onEachNode((*world.Node).Crash, (*world.Node).Start)}
+	pauseFault     = fault{"pause", onEachNode((*world.Node).Pause, (*world.Node).Resume)}
+	isolationFault = fault{"isolate", (*injector).isolateNodes}
+)
+
+var faults = []weighted[fault]{
+	{4, crashFault},
+	{4, fault{"power_loss", onEachNode((*world.Node).CutPower, (*world.Node).Start)}},
+	{3, pauseFault},
+	{3, isolationFault},
+	{2, fault{"one_way_partition", (*injector).blockOneWay}},
+	{2, fault{"partial_partition", (*injector).blockSomePeers}},
+	{2, fault{"random_partition", (*injector).splitCluster}},
+	{2, fault{"slow_link", (*injector).slowLinks}},
+	{2, fault{"slow_disk", (*injector).slowDisks}},
+	{2, fault{"hung_disk", onEachNode(func(node *world.Node) { node.Disk.SetHung(true) }, func(node *world.Node) {
+		node.Disk.SetHung(false)
+	})}},
+	{2, fault{"connection_reset", onEachNode(func(node *world.Node) { node.ResetConnections(nil) }, func(*world.Node) {})}},
+	{3, fault{"dropped_step", (*injector).dropStep}},
+	{1, fault{"clock_skew", (*injector).skewClocks}},
+	{1, fault{"planned_restart", onEachNode(handOver, func(node *world.Node) { node.Crash(); node.Start() })}},
+	{1, fault{"drain", onEachNode(func(node *world.Node) { setDraining(node, true) }, func(node *world.Node) {
+		setDraining(node, false)
+	})}},
+	{1, fault{"cluster_power_loss", (*injector).cutAllPower}},
+}
+
+func onEachNode(start, end func(*world.Node)) func(*injector, []*world.Node) func() {
+	return func(n *injector, targets []*world.Node) func() {
+		for _, node := range targets {
+			start(node)
+		}
+		return func() {
+			for _, node := range targets {
+				if !n.machines[node.Index].isDestroyed {
+					end(node)
+				}
+			}
+		}
+	}
+}
+
+func handOver(node *world.Node) { node.Do(func() { getFabric(node).HandOver() }) }
+
+func setDraining(node *world.Node, isDraining bool) {
+	node.Do(func() {
+		ring := getFabric(node).Overlay()
+		ring.SetDraining(isDraining)
+	})
+}
+
+func (n *injector) isolateNodes(targets []*world.Node) func() { return n.Isolate(targets...).Heal }
+
+func (n *injector) blockOneWay(targets []*world.Node) func() {
+	isOutbound := n.DrawBool(0.5)
+	return n.Block(func(from, to *world.Node) bool {
+		return slices.Contains(targets, from) == isOutbound && slices.Contains(targets, to) != isOutbound
+	}).Heal
+}
+
+func (n *injector) drawHalf() []*world.Node {
+	return n.listNodes(func(*world.Node) bool { return n.DrawBool(0.5) })
+}
+
+func (n *injector) blockSomePeers(targets []*world.Node) func() {
+	peers := n.drawHalf()
+	n.tracef("blocked peers: %v", peers)
+	return n.Block(func(from, to *world.Node) bool {
+		return slices.Contains(targets, from) && slices.Contains(peers, to) || slices.Contains(targets, to) && slices.Contains(peers, from)
+	}).Heal
+}
+
+func (n *injector) splitCluster(targets []*world.Node) func() {
+	side := append(n.drawHalf(), targets...)
+	n.tracef("one side: %v", side)
+	return n.isolateNodes(side)
+}
+
+func (n *injector) slowLinks(targets []*world.Node) func() {
+	extraRTT := n.drawLogUniform(10*time.Millisecond, 2*time.Second)
+	return onEachNode(
+		func(node *world.Node) { n.machines[node.Index].extraRTT = extraRTT },
+		func(node *world.Node) { n.machines[node.Index].extraRTT = 0 })(n, targets)
+}
+
+func (n *injector) slowDisks(targets []*world.Node) func() {
+	delay := n.drawLogUniform(5*time.Millisecond, time.Second)
+	return onEachNode(
+		func(node *world.Node) { node.Disk.SetExtraDelay(delay) },
+		func(node *world.Node) { node.Disk.SetExtraDelay(0) })(n, targets)
+}
+
+func (n *injector) skewClocks(targets []*world.Node) func() {
+	return onEachNode(
+		func(node *world.Node) { node.SetClockOffset(n.DrawDuration(-48*time.Hour, 48*time.Hour)) },
+		func(node *world.Node) { node.SetClockOffset(0) })(n, targets)
+}
+
+func (n *injector) cutAllPower([]*world.Node) func() {
+	return onEachNode((*world.Node).CutPower, (*world.Node).Start)(n, n.listAllNodes())
+}
+
+// dropStep drops half of the frames that carry one protocol step.
+func (n *injector) dropStep([]*world.Node) func() {
+	step := drawOne(n.cluster, triggerSteps...)
+	n.droppedSteps[step]++
+	return func() { n.droppedSteps[step]-- }
+}
+
+func (n *injector) handleStep(step string, from, to *world.Node, _ *wire.Message) bool {
+	if armed := n.triggers[step]; len(armed) > 0 && n.DrawBool(0.3) {
+		n.triggers[step] = armed[1:]
+		target := drawOne(n.cluster, from, to)
+		n.counters["fault.at_protocol_step"]++
+		// Without a delay the message is lost with its sender. With one, the fault comes around its
+		// arrival or its answer.
+		if n.DrawBool(0.3) {
+			armed[0](target)
+		} else {
+			n.scheduleFault(n.DrawDuration(0, n.getRTT(from, to)+n.config.world.SyncDuration), func() { armed[0](target) })
+		}
+	}
+	return n.droppedSteps[step] == 0 || n.DrawBool(0.5)
+}

@@ -1,0 +1,152 @@
+package invariant
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
+)
+
+// bootHistory is what one boot has stored and received. It wraps the boot's store.
+type bootHistory struct {
+	host.Store
+	monitor  *Monitor
+	node     *world.Node
+	env      *host.Environment
+	replicas map[replicaName]*replicaHistory
+	// These hold the query batches that the boot has sent and received.
+	queries, receivedQueries map[call]*wire.QueryBatch
+	// arrivals holds the received requests by their operation, which a forward shares.
+	arrivals map[any]*wire.Request
+}
+
+type replicaName struct{ groupID, replicaID uint64 }
+
+type call struct {
+	peer *world.Node
+	id   uint64
+}
+
+type replicaHistory struct {
+	isRecovering, isRemoved bool
+	// configurationCount is the number of configurations that were committed before the boot.
+	configurationCount int
+	// committed is the last entry that was committed before the boot.
+	committed replication.Position
+	// candidates holds the best log with which each replica has asked for a vote.
+	candidates map[uint64]replication.Position
+	// reporters holds the names of the nodes that have answered a query of this boot.
+	reporters []string
+}
+
+func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *bootHistory {
+	b := &bootHistory{
+		Store: env.Disk.Store, monitor: monitor, node: node, env: env,
+		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{},
+		queries: map[call]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
+	}
+	for _, table := range []disk.Table{disk.TableDormant, disk.TableReplicaState} {
+		start, end := table.Bounds()
+		b.Scan(start, end, func(storeKey, value []byte) bool {
+			key, state := b.decodeReplica(storeKey, value)
+			group := monitor.GetGroup(key)
+			b.replicas[getReplicaName(state)] = &replicaHistory{
+				isRecovering: true, configurationCount: len(group.configurations),
+				committed: group.LastCommitted(), candidates: map[uint64]replication.Position{},
+			}
+			return true
+		})
+	}
+	return b
+}
+
+func (b *bootHistory) isAlive() bool { return b.node.IsRunning() && b.node.Environment() == b.env }
+
+func getReplicaName(state *wire.ReplicaState) replicaName {
+	return replicaName{state.Record.Configuration.GroupId, state.ReplicaId}
+}
+
+// decodeReplica decodes a started or a dormant replica.
+func (b *bootHistory) decodeReplica(storeKey, value []byte) (key string, state *wire.ReplicaState) {
+	if disk.Table(storeKey[0]) == disk.TableReplicaState {
+		return string(storeKey[1:]), disk.Decode[wire.ReplicaState](value)
+	}
+	group := disk.Decode[wire.KeyedRecord](value)
+	members := group.Record.Configuration.Members
+	own := members[slices.IndexFunc(members, func(member *wire.Member) bool { return member.Node.Name == b.env.Self.Name })]
+	return group.Key, &wire.ReplicaState{ReplicaId: own.ReplicaId, Record: group.Record}
+}
+
+// Set implements host.Store. It checks the life cycle of a replica (I6, I7, I8).
+func (b *bootHistory) Set(storeKey, value []byte) {
+	b.Store.Set(storeKey, value)
+	table := disk.Table(storeKey[0])
+	if table != disk.TableReplicaState && table != disk.TableDormant || !b.isAlive() {
+		return
+	}
+	key, state := b.decodeReplica(storeKey, value)
+	name := getReplicaName(state)
+	if table == disk.TableReplicaState {
+		if group := b.monitor.getStartedGroup(key, name.groupID); group.Configuration() == nil {
+			b.monitor.startGroup(group, state.Record.Configuration)
+		}
+	}
+	switch replica := b.replicas[name]; {
+	case replica == nil:
+		b.replicas[name] = &replicaHistory{}
+		if location.FindMember(state.Record.Configuration, state.ReplicaId).GetBootId() != b.env.BootID {
+			b.monitor.reportf("I7 replica created in another boot", "%s created replica %d of %s", b.node, state.ReplicaId, key)
+		}
+	case replica.isRemoved:
+		b.monitor.reportf("I7 replica created twice", "%s created replica %d of %s after its removal", b.node, state.ReplicaId, key)
+	case replica.isRecovering && state.RecoveredBootId == b.env.BootID:
+		replica.isRecovering = false
+		b.checkReporters(key, replica)
+	}
+}
+
+// Delete implements host.Store. It checks that a replica is given up only after that has committed.
+func (b *bootHistory) Delete(storeKey []byte) {
+	if disk.Table(storeKey[0]) != disk.TableReplicaState {
+		b.Store.Delete(storeKey)
+		return
+	}
+	key := string(storeKey[1:])
+	state := ReadState(b.Store, key)
+	b.Store.Delete(storeKey)
+	// A state transfer deletes a replica and stores it again within one turn.
+	b.env.Clock.AfterFunc(0, func() {
+		if state == nil || ReadState(b.Store, key).GetReplicaId() == state.ReplicaId || !b.isAlive() {
+			return
+		}
+		b.replicas[getReplicaName(state)].isRemoved = true
+		group := b.monitor.GetGroup(key)
+		if isErased := group.Configuration().Deleted && group.IsPublished(); !isErased &&
+			!location.IsRemoved(group.Configuration(), state.ReplicaId) {
+			b.monitor.reportf("I7 member deleted", "%s deleted replica %d of %s", b.node, state.ReplicaId, key)
+		}
+	})
+}
+
+// checkReporters checks I8: the replica has heard from every other voter, retired or not, of a
+// configuration that was the newest at some time in this boot.
+func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
+	isMissing := func(member *wire.Member) bool {
+		name := member.Node.Name
+		return member.Role != wire.Role_ROLE_LEARNER && name != b.env.Self.Name &&
+			!slices.Contains(replica.reporters, name) && !b.monitor.nodes[name].isDeclaredLost
+	}
+	candidates := b.monitor.GetGroup(key).configurations[max(0, replica.configurationCount-1):]
+	for _, configuration := range candidates {
+		if !slices.ContainsFunc(configuration.Members, isMissing) {
+			return
+		}
+	}
+	if len(candidates) > 0 {
+		b.monitor.reportf("I8 recovery without every voter", "%s recovered %s with reports from %v", b.node, key, replica.reporters)
+	}
+}

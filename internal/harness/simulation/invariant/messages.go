@@ -1,0 +1,145 @@
+package invariant
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+// maxArrivalCount bounds the memory of a long run. Older requests are not checked when forwarded.
+const maxArrivalCount = 1024
+
+// CheckSentMessage checks a message as it leaves from.
+func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) {
+	boot := m.nodes[from.Self.Name].boot
+	switch body := message.Body.(type) {
+	case *wire.Message_Raft:
+		boot.checkRaftMessage(message.Key, body.Raft)
+	case *wire.Message_Request:
+		boot.checkForward(message.Key, body.Request)
+	case *wire.Message_QueryBatch:
+		boot.queries[call{to, message.CallId}] = body.QueryBatch
+	case *wire.Message_ReportBatch:
+		boot.checkReports(call{to, message.ReplyTo}, body.ReportBatch.Reports)
+	}
+}
+
+// NoteReceivedMessage precedes the delivery of a message.
+func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Message) {
+	boot := m.nodes[to.Self.Name].boot
+	if request := message.GetRequest(); request != nil && !request.FromGateway {
+		if len(boot.arrivals) >= maxArrivalCount {
+			clear(boot.arrivals)
+		}
+		boot.arrivals[request.Operation] = request
+	}
+	if request := message.GetRaft(); isVoteRequest(request) {
+		replica := boot.replicas[replicaName{request.GroupId, request.To}]
+		last := getLastPosition(request)
+		if replica != nil && replica.candidates != nil && replica.candidates[request.From].IsBefore(last) {
+			replica.candidates[request.From] = last
+		}
+	}
+	if batch := message.GetQueryBatch(); batch != nil {
+		// A duplicate, or the same call ID from the peer's next boot, makes the answer ambiguous.
+		if _, isRepeated := boot.receivedQueries[call{from, message.CallId}]; isRepeated {
+			batch = nil
+		}
+		boot.receivedQueries[call{from, message.CallId}] = batch
+	}
+	if message.GetReportBatch() == nil {
+		return
+	}
+	answered := call{from, message.ReplyTo}
+	for _, query := range boot.queries[answered].GetQueries() {
+		if state := ReadState(boot.Store, query.Key); state != nil {
+			if replica := boot.replicas[getReplicaName(state)]; !slices.Contains(replica.reporters, from.Self.Name) {
+				replica.reporters = append(replica.reporters, from.Self.Name)
+			}
+		}
+	}
+	delete(boot.queries, answered)
+}
+
+// checkReports checks that each report describes synced state (I8).
+func (b *bootHistory) checkReports(answered call, reports []*wire.Report) {
+	synced := b.node.Disk.Synced()
+	for index, query := range b.receivedQueries[answered].GetQueries() {
+		report, state := reports[index], ReadState(synced, query.Key)
+		if state.GetReplicaId() == query.ReplicaId && (state.Term < report.Term ||
+			state.Term == report.LastTerm && !replication.HasStoredEntry(synced, state, replication.Position{Index: report.LastIndex})) {
+			b.monitor.reportf("I8 report before sync", "%s reported term %d and index %d of %s",
+				b.node, report.Term, report.LastIndex, query.Key)
+		}
+	}
+}
+
+func isVoteRequest(message *wire.RaftMessage) bool {
+	messageType := raftpb.MessageType(message.GetType())
+	return messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote
+}
+
+func getLastPosition(request *wire.RaftMessage) replication.Position {
+	return replication.Position{Term: request.LogTerm, Index: request.Index}
+}
+
+// checkRaftMessage checks that a replica is silent until it has recovered and then supports no log
+// that lacks an earlier commit (I8), and that its votes and acknowledgements are on its synced disk (I2).
+func (b *bootHistory) checkRaftMessage(key string, message *wire.RaftMessage) {
+	messageType := raftpb.MessageType(message.Type)
+	replica := b.replicas[replicaName{message.GroupId, message.From}]
+	if replica.isRecovering {
+		b.monitor.reportf("I8 message before recovery", "%s sent %s for %s", b.node, messageType, key)
+	}
+	isGrant := !message.Reject && (messageType == raftpb.MsgPreVoteResp || messageType == raftpb.MsgVoteResp)
+	if isVoteRequest(message) && getLastPosition(message).IsBefore(replica.committed) ||
+		isGrant && replica.candidates[message.To].IsBefore(replica.committed) {
+		b.monitor.reportf("I8 support for a stale log",
+			"%s sent %s for %s, which had committed %v before the boot", b.node, messageType, key, replica.committed)
+	}
+	if message.Reject || messageType != raftpb.MsgAppResp && messageType != raftpb.MsgVoteResp || replica.isRemoved {
+		return
+	}
+	if messageType == raftpb.MsgAppResp && message.Index == 0 {
+		return // It only tells a stale leader of a later term.
+	}
+	synced := b.node.Disk.Synced()
+	state := ReadState(synced, key)
+	isDurable := state.GetReplicaId() == message.From && state.Term >= message.Term
+	if isDurable && state.Term == message.Term {
+		if messageType == raftpb.MsgVoteResp {
+			isDurable = state.Vote == message.To || state.Record.Epoch == state.Term
+		} else {
+			isDurable = replication.HasStoredEntry(synced, state, replication.Position{Index: message.Index})
+		}
+	}
+	if !isDurable {
+		b.monitor.reportf("I2 response before sync", "%s sent %s for %s in term %d with index %d",
+			b.node, messageType, key, message.Term, message.Index)
+	}
+}
+
+// checkForward checks I5 against the request that arrived.
+func (b *bootHistory) checkForward(key string, sent *wire.Request) {
+	if sent.ForwardCount > checker.MaxForwardCount {
+		b.monitor.reportf("I5 too many forwards", "%s sent a request for %s with forward_count %d", b.node, key, sent.ForwardCount)
+	}
+	arrived := b.arrivals[sent.Operation]
+	if arrived == nil {
+		return
+	}
+	getVersion := func(request *wire.Request) location.Version {
+		return location.Version{Epoch: request.Epoch, ConfigurationIndex: request.ConfigurationIndex}
+	}
+	isFirstRelay := getVersion(sent) == getVersion(arrived) && sent.Relayed && !arrived.Relayed
+	if sent.ForwardCount <= arrived.ForwardCount || !isFirstRelay && !getVersion(sent).IsAfter(getVersion(arrived)) {
+		b.monitor.reportf("I5 forward without progress", "%s received a request for %s at version %v with forward_count %d, and sent it at %v with %d",
+			b.node, key, getVersion(arrived), arrived.ForwardCount, getVersion(sent), sent.ForwardCount)
+	}
+}

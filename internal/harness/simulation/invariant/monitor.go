@@ -1,0 +1,87 @@
+// Package invariant checks I2 to I8 from inside a simulated cluster, at the moment each could break.
+// It watches elections, applied entries, frames and disk writes, and trusts no node's claims.
+package invariant
+
+import (
+	"fmt"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/node/fabric"
+)
+
+// Violation is a broken invariant or promise.
+type Violation struct {
+	// Kind names the check, and is the same for every instance of one failure.
+	Kind   string
+	Detail string
+}
+
+// Error implements error.
+func (v *Violation) Error() string { return v.Kind + ": " + v.Detail }
+
+// Monitor holds the true history of every group.
+type Monitor struct {
+	report func(*Violation)
+	groups map[string]*Group
+	nodes  map[string]*nodeHistory
+}
+
+type nodeHistory struct {
+	*world.Node
+	boot           *bootHistory
+	isDeclaredLost bool
+	// lostDisks holds what the disk held each time that it was wiped or rolled back.
+	lostDisks []host.Reader
+}
+
+// NewMonitor returns a monitor that passes each violation to report.
+func NewMonitor(report func(*Violation)) *Monitor {
+	return &Monitor{report: report, groups: map[string]*Group{}, nodes: map[string]*nodeHistory{}}
+}
+
+func (m *Monitor) reportf(kind, format string, arguments ...any) {
+	m.report(&Violation{kind, fmt.Sprintf(format, arguments...)})
+}
+
+// ObserveBoot starts to watch a new boot of node, and returns the observer for its fabric.
+func (m *Monitor) ObserveBoot(node *world.Node, env *host.Environment) fabric.Observer {
+	history := m.nodes[node.Self.Name]
+	if history == nil {
+		history = &nodeHistory{Node: node}
+		m.nodes[node.Self.Name] = history
+	}
+	boot := newBootHistory(m, node, env)
+	history.boot, env.Disk.Store = boot, boot
+	return fabric.Observer{OnElected: boot.checkElection, OnApplied: boot.checkAppliedEntry}
+}
+
+// NoteDiskLoss precedes a wipe or a rollback. Acknowledgements that are in flight stay valid.
+func (m *Monitor) NoteDiskLoss(node *world.Node) {
+	history := m.nodes[node.Self.Name]
+	history.lostDisks = append(history.lostDisks, node.Disk.Synced())
+}
+
+// NoteDeclaredLost notes that recovering replicas need no report from node.
+func (m *Monitor) NoteDeclaredLost(node *world.Node) { m.nodes[node.Self.Name].isDeclaredLost = true }
+
+// GetGroup returns the history of key, which is empty before its first commit.
+func (m *Monitor) GetGroup(key string) *Group {
+	group := m.groups[key]
+	if group == nil {
+		group = &Group{key: key, leaders: map[uint64]leader{}, clientSeqs: map[string][]uint64{}}
+		m.groups[key] = group
+	}
+	return group
+}
+
+// ReadState returns the metadata of the replica of key in store, or nil.
+func ReadState(store host.Reader, key string) *wire.ReplicaState {
+	value, found := store.Get(disk.TableReplicaState.Key(key))
+	if !found {
+		return nil
+	}
+	return disk.Decode[wire.ReplicaState](value)
+}

@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/harness/simulation/invariant"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/node/fabric"
+	"github.com/bivane/fabric/internal/placement"
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	Seed uint64
+	// Violation is the first one, or nil.
+	Violation *invariant.Violation
+	Counters  Counters
+	// Fingerprint is a hash of every frame and its time.
+	Fingerprint       uint64
+	SimulatedDuration time.Duration
+}
+
+// RunSeed draws a cluster, a workload and rounds of faults from seed, and runs them. After each
+// round it heals every fault and checks that the cluster recovers. trace, if not nil, receives every
+// message and fault.
+func RunSeed(seed uint64, trace io.Writer) Result {
+	config := drawClusterConfig(seed)
+	config.trace = trace
+	c := newCluster(config)
+	c.catchPanic(c.runRounds)
+	c.traceNodes()
+	return Result{seed, c.violation, c.counters, c.Fingerprint(), c.Now()}
+}
+
+func (c *cluster) catchPanic(run func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.reportf("panic", "%v\n%s", cause, debug.Stack())
+		}
+	}()
+	run()
+}
+
+func drawClusterConfig(seed uint64) clusterConfig {
+	random := rand.New(rand.NewPCG(seed, 0))
+	config := clusterConfig{
+		world: world.Config{
+			Seed: seed, Jitter: []float64{0, 0.05, 0.5}[random.IntN(3)], BytesPerSecond: 25 << 20,
+			SyncDuration: []time.Duration{100 * time.Microsecond, time.Millisecond, 10 * time.Millisecond}[random.IntN(3)],
+			MaxTurnDelay: []time.Duration{0, 200 * time.Microsecond, 3 * time.Millisecond}[random.IntN(3)],
+		},
+		fabric: fabric.Config{
+			ReplicaCount: []int{3, 3, 3, 5}[random.IntN(4)],
+			Placement:    placement.Config{Mode: []placement.Mode{placement.ModeFollow, placement.ModeStatic}[random.IntN(2)]},
+		},
+	}
+	config.fabric.Overlay.SiteCacheSize = -random.IntN(2)
+	domainCount := config.fabric.ReplicaCount + []int{0, 1, 2, 3, 3, 4, 5, 10}[random.IntN(8)]
+	areaCount, maxNodeCount := 1+random.IntN(3), []int{1, 1, 2, 3}[random.IntN(4)]
+	var sites []geography.Site
+	for index := range domainCount + random.IntN(2) {
+		centre := geography.Point{Latitude: 40, Longitude: 60 * float64(random.IntN(areaCount))}
+		sites = append(sites, geography.Site{
+			Name: getSiteName(index), FailureDomain: getSiteName(index % domainCount),
+			Point: centre.Displace(600*random.Float64(), 6*random.Float64()),
+		})
+		config.nodeCounts = append(config.nodeCounts, 1+random.IntN(maxNodeCount))
+	}
+	config.sites = geography.NewMap(sites)
+	for index := range 1 + random.IntN(4) {
+		config.documentIDs = append(config.documentIDs, fmt.Sprintf("%d-%d", index, random.IntN(1000)))
+	}
+	return config
+}
+
+func getSiteName(index int) string { return string(rune('A' + index)) }
+
+func (c *cluster) runRounds() {
+	c.initializeCluster()
+	clients, injected := newWorkload(c), newInjector(c)
+	for range 1 + c.Random.IntN(4) {
+		if c.violation == nil {
+			c.runRound(clients, injected)
+		}
+	}
+	clients.closeClients()
+	c.checkWritable(c.documents...)
+	c.checkContents()
+	c.waitForConvergence()
+	c.waitUntil("leak", convergenceTimeout, c.checkEachNode("idle", func(f *fabric.Fabric) bool {
+		statistics := f.Statistics()
+		return statistics.Sessions+statistics.Routing.PendingRequests+statistics.Migration.ActiveMoves == 0
+	}))
+}
+
+func (c *cluster) runRound(clients *workload, injected *injector) {
+	// The longest rounds close documents and start their repair.
+	duration := drawOne[time.Duration](c, 1, 2, 4, 4, 8, 8, 15, 45) * time.Second
+	clients.scheduleActions(c.documents[:1+c.Random.IntN(len(c.documents))],
+		drawOne(c, duration, duration, duration/4), drawOne(c, 5, 30, 100, 200))
+	injected.startRound(duration)
+	c.advanceTime(duration)
+	if c.violation != nil {
+		return
+	}
+	injected.healAll()
+	// A request elects an owner, which would hide a failure to repair a closed document.
+	if c.DrawBool(0.3) {
+		clients.closeClients()
+	} else {
+		c.checkWritable(c.documents[:1+c.Random.IntN(len(c.documents))]...)
+		c.waitUntil("P5 client is stuck", checker.MaxRecoveryTime, clients.checkCaughtUp)
+	}
+	c.waitForConvergence()
+	if c.DrawBool(0.15) {
+		clients.closeClients()
+		c.advanceTime(30 * time.Second)
+		c.waitForConvergence()
+	}
+}

@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/emulation/geography"
+)
+
+const fixedSeedCount = 200
+
+func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
+	total := Counters{}
+	for result := range RunSeeds(t.Context(), 1, fixedSeedCount) {
+		require.Nil(t, result.Violation, "seed %d: %v", result.Seed, result.Violation)
+		for name, count := range result.Counters {
+			total[name] += count
+		}
+	}
+	expected := append([]string{
+		"ownership.move", "ownership.failover", "ownership.reopened", "routing.relay", "routing.forward_count_2",
+		"recovery.REPLICA_STATUS_LOST", "recovery.REPLICA_STATUS_REMOVED", "recovery.pending_configuration",
+		"client.repeated_ack", "client.received_snapshot", "client.expected_seq_mismatch",
+		"client.ERROR_CODE_DELETED", "client.ERROR_CODE_NOT_FOUND", "client.ERROR_CODE_SITE_ISOLATED", "fault.at_protocol_step",
+	}, triggerSteps...)
+	for _, entry := range faults {
+		expected = append(expected, "fault."+entry.choice.name)
+	}
+	for _, loss := range diskLosses {
+		expected = append(expected, "fault."+loss.name)
+	}
+	for _, name := range expected {
+		require.Positive(t, total[name], "no seed reached %s", name)
+	}
+}
+
+func TestSeedGivesExactlyOneRun(t *testing.T) {
+	for first := range RunSeeds(t.Context(), 1, 20) {
+		require.Equal(t, first, RunSeed(first.Seed, nil))
+	}
+}
+
+func TestTraceDoesNotChangeRun(t *testing.T) {
+	var trace bytes.Buffer
+	require.Equal(t, RunSeed(1, nil), RunSeed(1, &trace))
+	require.Contains(t, trace.String(), "MsgApp")
+}
+
+func TestChurnLosesNoEdit(t *testing.T) {
+	sites, err := geography.LoadBuiltIn().Sample(geography.SampleOptions{EdgeSites: 21, CoreSites: 3, Seed: 1})
+	require.NoError(t, err)
+	result := RunChurn(t.Context(), ChurnConfig{
+		Seed: 1, Sites: sites, Duration: 20 * time.Minute, OpenDocumentCount: 10, ClosedDocumentCount: 20, OnProgress: func(ChurnResult) {},
+	})
+	require.Nil(t, result.Violation)
+	require.Positive(t, result.FaultCount)
+	require.Positive(t, result.EditCount)
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		RunSeed(seed, nil)
+	}
+}

@@ -1,0 +1,156 @@
+package simulation
+
+import (
+	"strconv"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// Counters holds how often each protocol step, fault and client outcome occurred.
+type Counters map[string]int
+
+// The protocol steps at which a fault can be injected. Each is the sending of a message.
+const (
+	stepPreVote        = "election.pre_vote"
+	stepVote           = "election.vote"
+	stepVoteResponse   = "election.vote_response"
+	stepHandover       = "election.handover"
+	stepAppend         = "log.append"
+	stepAck            = "log.ack"
+	stepRejection      = "log.rejection"
+	stepHeartbeat      = "log.heartbeat"
+	stepReserve        = "move.reserve"
+	stepAddLearners    = "move.add_learners"
+	stepChunk          = "move.chunk"
+	stepLastChunk      = "move.last_chunk"
+	stepEnterJoint     = "move.enter_joint"
+	stepLeaveJoint     = "move.leave_joint"
+	stepRemoveLearners = "move.remove_learners"
+	stepRemoval        = "move.removal"
+	stepPrepare        = "creation.prepare"
+	stepRegister       = "creation.register"
+	stepStart          = "creation.start"
+	stepAbort          = "creation.abort"
+	stepDelete         = "deletion.propose"
+	stepPublish        = "home_shard.publish"
+	stepShardRead      = "home_shard.read"
+	stepQuery          = "recovery.query"
+	stepReport         = "recovery.report"
+	stepForward        = "routing.forward"
+	stepDelivery       = "session.delivery"
+	stepOutcome        = "call.outcome"
+)
+
+var triggerSteps = []string{
+	stepPreVote, stepVote, stepVoteResponse, stepHandover, stepAppend, stepAck, stepRejection, stepHeartbeat,
+	stepReserve, stepAddLearners, stepChunk, stepLastChunk, stepEnterJoint, stepLeaveJoint, stepRemoveLearners, stepRemoval,
+	stepPrepare, stepRegister, stepAbort, stepDelete, stepPublish, stepShardRead, stepQuery, stepReport,
+	stepForward, stepDelivery, stepOutcome,
+}
+
+// visitSteps visits the steps that message performs, and further names that are only counted.
+func visitSteps(message *wire.Message, visit func(step string)) {
+	switch body := message.Body.(type) {
+	case *wire.Message_Raft:
+		visitRaftSteps(body.Raft, visit)
+	case *wire.Message_Request:
+		visitRequestSteps(body.Request, visit)
+	case *wire.Message_Signal:
+		visit("signal." + body.Signal.Kind.String())
+	case *wire.Message_Reserve:
+		visit(stepReserve)
+	case *wire.Message_Chunk:
+		if body.Chunk.Header == nil {
+			visit(stepChunk)
+		} else {
+			visit(stepLastChunk)
+		}
+	case *wire.Message_Removal:
+		visit(stepRemoval)
+	case *wire.Message_Prepare:
+		visit(stepPrepare)
+	case *wire.Message_Start:
+		visit(stepStart)
+	case *wire.Message_QueryBatch:
+		visit(stepQuery)
+	case *wire.Message_ReportBatch:
+		visit(stepReport)
+		for _, report := range body.ReportBatch.Reports {
+			visit("recovery." + report.Status.String())
+			if len(report.Pending) > 0 {
+				visit("recovery.pending_configuration")
+			}
+		}
+	case *wire.Message_Delivery:
+		visit(stepDelivery)
+	case *wire.Message_Outcome:
+		visit(stepOutcome)
+	}
+}
+
+func visitRaftSteps(message *wire.RaftMessage, visit func(step string)) {
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgPreVote:
+		visit(stepPreVote)
+	case raftpb.MsgVote:
+		visit(stepVote)
+	case raftpb.MsgVoteResp:
+		visit(stepVoteResponse)
+	case raftpb.MsgTimeoutNow:
+		visit(stepHandover)
+	case raftpb.MsgHeartbeat:
+		visit(stepHeartbeat)
+	case raftpb.MsgAppResp:
+		if message.Reject {
+			visit(stepRejection)
+		} else {
+			visit(stepAck)
+		}
+	case raftpb.MsgApp:
+		visit(stepAppend)
+		for _, entry := range message.Entries {
+			if entry.IsConfiguration {
+				visit(getConfigurationStep(replication.DecodeConfiguration(entry)))
+			}
+		}
+	}
+}
+
+func getConfigurationStep(configuration *wire.Configuration) string {
+	switch {
+	case configuration.Deleted:
+		return stepDelete
+	case location.IsJoint(configuration):
+		return stepEnterJoint
+	case location.HasRole(configuration, wire.Role_ROLE_RETIRED):
+		return stepLeaveJoint
+	case location.IsMoving(configuration):
+		return stepAddLearners
+	default:
+		return stepRemoveLearners
+	}
+}
+
+func visitRequestSteps(request *wire.Request, visit func(step string)) {
+	switch command := request.GetShardCommand(); {
+	case command.GetCreate() != nil:
+		visit(stepRegister)
+	case command.GetAbort() != nil:
+		visit(stepAbort)
+	case command != nil:
+		visit(stepPublish)
+	case request.GetShardRead() != nil:
+		visit(stepShardRead)
+	}
+	if request.ForwardCount > 0 {
+		visit(stepForward)
+		visit("routing.forward_count_" + strconv.Itoa(int(request.ForwardCount)))
+	}
+	if request.Relayed {
+		visit("routing.relay")
+	}
+}

@@ -1,0 +1,157 @@
+package world
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/storage/memory"
+)
+
+var calendarStart = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Program is the state machine of one boot of a node.
+type Program interface {
+	Connections() host.ConnectionHandler
+	// Flush ends a turn. It calls Environment.Disk.Flush if the program uses the disk.
+	Flush()
+}
+
+// Node is a machine with a disk, on which a program runs.
+type Node struct {
+	Self *wire.Node
+	// Index is the node's index in World.Nodes.
+	Index int
+	Disk  *Disk
+	// SentBytes counts the encoded frames of all boots.
+	SentBytes int
+	// Uplink limits the packets that the node sends. Nil is unlimited.
+	Uplink *Uplink
+
+	world        *World
+	newProgram   func(*host.Environment) Program
+	boot         *boot // nil while the node is stopped
+	isPoweredOff bool
+	clockOffset  time.Duration
+}
+
+// AddNode adds a node and starts it. Each start calls newProgram. An empty self.Address is set to
+// self.Name.
+func (w *World) AddNode(self *wire.Node, newProgram func(*host.Environment) Program) *Node {
+	if self.Address == "" {
+		self.Address = self.Name
+	}
+	node := &Node{Self: self, Index: len(w.nodes), world: w, newProgram: newProgram}
+	node.Disk = &Disk{node: node, store: memory.New(nil)}
+	w.nodes = append(w.nodes, node)
+	w.byAddress[self.Address] = node
+	node.Start()
+	return node
+}
+
+// String returns the node's name.
+func (n *Node) String() string { return n.Self.Name }
+
+// IsRunning reports whether the node has a process, paused or not.
+func (n *Node) IsRunning() bool { return n.boot != nil }
+
+// IsPaused reports whether the node's process is paused.
+func (n *Node) IsPaused() bool { return n.boot != nil && n.boot.isPaused }
+
+// Program returns the program of the running node.
+func (n *Node) Program() Program { return n.boot.program }
+
+// Environment returns the environment of the running node.
+func (n *Node) Environment() *host.Environment { return n.boot.environment }
+
+// Start starts a new boot, unless the node is running.
+func (n *Node) Start() {
+	if n.IsRunning() {
+		return
+	}
+	w := n.world
+	b := &boot{node: n, startedAt: w.now, endpoints: map[host.ConnectionID]*endpoint{}}
+	b.wakeCallback = b.handleWake
+	clock := host.NewClock(calendarStart.Add(w.now + n.clockOffset))
+	b.environment = &host.Environment{
+		Self:    n.Self,
+		BootID:  w.Random.Uint64() | 1,
+		Clock:   clock,
+		Random:  rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
+		Network: b,
+		Disk:    host.NewDisk(n.Disk.openStore(b), clock),
+		Logger:  w.newLogger(n),
+	}
+	n.boot, n.isPoweredOff = b, false
+	b.program = n.newProgram(b.environment)
+	b.scheduleTurn(w.now)
+}
+
+// Do runs action in a turn of the node: before it returns, or as soon as possible if a turn is in
+// progress or the node is paused. A stopped node ignores it.
+func (n *Node) Do(action func()) {
+	b := n.boot
+	if b == nil {
+		return
+	}
+	b.postAction(action)
+	if !n.world.isInTurn && !b.isPaused {
+		b.runTurn()
+	}
+}
+
+// Crash kills the process. Peers see its connections close and their dials refused. The disk keeps
+// a random prefix of the unsynced commits.
+func (n *Node) Crash() {
+	b := n.boot
+	if b == nil {
+		return
+	}
+	n.Disk.closeStore(n.world.Random.IntN(n.Disk.store.CountUnsyncedCommits() + 1))
+	b.closeConnections()
+	n.boot = nil
+}
+
+// CutPower stops the machine. Peers hear nothing until it starts, and every unsynced write is lost.
+func (n *Node) CutPower() {
+	n.Disk.closeStore(0)
+	n.boot, n.isPoweredOff = nil, true
+}
+
+// Pause freezes the process. Its events queue up, and its clock continues.
+func (n *Node) Pause() {
+	if n.IsRunning() {
+		n.boot.isPaused = true
+	}
+}
+
+// Resume ends a pause.
+func (n *Node) Resume() {
+	if n.IsPaused() {
+		n.boot.isPaused = false
+		n.boot.scheduleTurn(n.world.now)
+	}
+}
+
+// SetClockOffset makes the node's calendar time wrong by offset.
+func (n *Node) SetClockOffset(offset time.Duration) {
+	n.clockOffset = offset
+	b := n.boot
+	n.Do(func() { b.environment.Clock.SetWallTime(calendarStart.Add(n.world.now + offset)) })
+}
+
+func (w *World) newLogger(node *Node) *slog.Logger {
+	if w.config.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			attribute.Value = slog.DurationValue(w.now)
+		}
+		return attribute
+	}
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
+	return slog.New(slog.NewTextHandler(w.config.Log, options)).With("node", node.Self.Name)
+}

@@ -1,0 +1,140 @@
+package link
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+)
+
+// The errors of a call. After each, the peer may or may not have received the request.
+var (
+	ErrTimeout     = errors.New("no reply within the timeout")
+	ErrReset       = errors.New("link was reset")
+	ErrSuspected   = errors.New("peer is unreachable")
+	ErrDiskStalled = errors.New("peer's disk does not complete syncs")
+)
+
+// Call IDs count up from the top callIDBits of the random boot ID, so a reply to an earlier boot
+// matches no call of this one. 49 bits take 7 bytes on the wire.
+const callIDBits = 49
+
+// Call is a request that waits for its reply.
+type Call struct {
+	peer *Peer
+	id   uint64
+	// connection carried the request. It is nil on the loopback peer.
+	connection *connection
+	timer      *host.Timer
+	// needsDisk is set if the peer replies after a sync.
+	needsDisk bool
+	// done is nil once the call has ended.
+	done func(*wire.Message, error)
+}
+
+// Call sends the key and body of request, which it does not modify, and runs done exactly once
+// unless the call is cancelled. The call fails after timeout, when its request or reply may have
+// been lost, and when the peer is or becomes suspected.
+func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
+	return p.startCall(request, timeout, done, false)
+}
+
+// CallBulk is Call on the bulk connection.
+func (p *Peer) CallBulk(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
+	return p.startCall(request, timeout, done, true)
+}
+
+// CallDurable is Call for a request that the peer answers after a sync. It also fails when the
+// peer's disk is or becomes stalled.
+func (p *Peer) CallDurable(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
+	call := p.Call(request, timeout, done)
+	call.needsDisk = true
+	if p.health.isDiskStalled {
+		call.fail(ErrDiskStalled)
+	}
+	return call
+}
+
+// Reply answers request with the body of reply. It does nothing if request is not a call.
+func (p *Peer) Reply(request, reply *wire.Message) {
+	if request.CallId == 0 {
+		return
+	}
+	message := &wire.Message{ReplyTo: request.CallId, Body: reply.GetBody()}
+	// The key keeps a reply behind the key's earlier pages, which an ack has no need to wait for.
+	if request.GetRequest().GetAppend() == nil {
+		message.Key = request.Key
+	}
+	p.enqueueMessage(message, false)
+}
+
+// HasID reports whether c is the call that peer knows by id. It accepts a nil call.
+func (c *Call) HasID(peer *Peer, id uint64) bool { return c != nil && c.peer == peer && c.id == id }
+
+// Cancel ends the call without running its callback. It accepts a nil or finished call.
+func (c *Call) Cancel() {
+	if c == nil || c.done == nil {
+		return
+	}
+	c.done = nil
+	c.timer.Stop()
+	delete(c.peer.calls, c.id)
+	if !c.peer.isAwaited() {
+		c.peer.detector.Stop()
+	}
+}
+
+func (p *Peer) startCall(request *wire.Message, timeout time.Duration, done func(*wire.Message, error), useBulk bool) *Call {
+	p.lastCallID++
+	call := &Call{peer: p, id: p.lastCallID, done: done}
+	if !p.IsSuspected() {
+		call.connection = p.enqueueMessage(&wire.Message{Key: request.Key, CallId: call.id, Body: request.Body}, useBulk)
+	}
+	// enqueueMessage suspects a peer that fails the admission check.
+	if p.health.isSuspected {
+		p.demandRedial()
+		call.fail(ErrSuspected)
+		return call
+	}
+	if p.calls == nil {
+		p.calls = map[uint64]*Call{}
+	}
+	p.calls[call.id] = call
+	call.timer = p.manager.env.Clock.AfterFunc(timeout, func() { call.finish(nil, ErrTimeout) })
+	p.awaitAcknowledgement()
+	return call
+}
+
+func (c *Call) finish(reply *wire.Message, err error) {
+	if done := c.done; done != nil {
+		c.Cancel()
+		done(reply, err)
+	}
+}
+
+func (c *Call) fail(err error) {
+	c.timer.Stop()
+	delete(c.peer.calls, c.id)
+	c.peer.manager.deferCallback(func() { c.finish(nil, err) })
+}
+
+// failCalls fails, in call order, the calls that isAffected selects.
+func (p *Peer) failCalls(err error, isAffected func(*Call) bool) {
+	for _, id := range slices.Sorted(maps.Keys(p.calls)) {
+		if call := p.calls[id]; isAffected(call) {
+			call.fail(err)
+		}
+	}
+}
+
+func (p *Peer) failAllCalls(err error) {
+	p.failCalls(err, func(*Call) bool { return true })
+}
+
+// resetCalls fails the calls whose request used c.
+func (p *Peer) resetCalls(c *connection) {
+	p.failCalls(ErrReset, func(call *Call) bool { return call.connection == c })
+}

@@ -1,0 +1,181 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/liveness"
+)
+
+const (
+	// frameTargetBytes is the size at which a frame leaves before the end of the turn.
+	frameTargetBytes = 256 << 10
+	// maxTrackedFrames bounds the send times that a control connection keeps for RTT samples.
+	maxTrackedFrames = 64
+)
+
+// connection is this end's state of one transport connection.
+type connection struct {
+	id host.ConnectionID
+	// peer is nil on an accepted or seed connection until its hello arrives.
+	peer *Peer
+	// address is the dialled address, or empty on an accepted connection.
+	address   string
+	rank      uint64
+	handshake host.Handshake
+	seedDone  func(*Peer, error)
+	dialState dialState
+	// helloTimer closes the connection unless it becomes established.
+	helloTimer *host.Timer
+	// acknowledgementTimer is pending while a received awaited frame is unacknowledged.
+	acknowledgementTimer *host.Timer
+	// challenge is set while the connection's boot waits to replace one that may be alive.
+	challenge *bootChallenge
+
+	isBulk bool
+	// isOpen follows the transport's handshake, and isEstablished the acceptance of the hello.
+	isOpen, isEstablished, isClosed       bool
+	isInFlushQueue, needsFrame, needsPing bool
+
+	outbox               []*wire.Message
+	outboxBytes          int
+	outboxPayloadBytes   int
+	bulkAcknowledgements []*wire.BulkAcknowledgement
+
+	// Numbers of outgoing frames: the last one sent and the last one acknowledged; the first with
+	// the current hello; the last with a message; the last that something waits on.
+	sentNumber, acknowledgedNumber                uint64
+	helloNumber, lastMessageNumber, awaitedNumber uint64
+	unacknowledged                                []sentFrame
+	unacknowledgedBytes                           int
+	// pinnedKeys maps a key to the last frame of this bulk connection that carries it.
+	pinnedKeys map[string]uint64
+
+	// Numbers of incoming frames: the highest received, and the highest acknowledged to the peer.
+	receivedNumber, reportedNumber uint64
+	// sweptNumber is receivedNumber at the last sweep.
+	sweptNumber uint64
+
+	openedAt, receivedAt time.Duration
+	// progressAt is when a round trip last completed.
+	progressAt time.Duration
+	// newSample is reported after the piggyback of its frame, which holds the peer's coordinate.
+	newSample    time.Duration
+	hasNewSample bool
+}
+
+type sentFrame struct {
+	number uint64
+	sentAt time.Duration
+	size   int
+	// backlogBytes is size plus the bytes that were unacknowledged before the frame.
+	backlogBytes int
+	isAwaited    bool
+}
+
+func (c *connection) isCarryingKey(key string) bool {
+	return c != nil && c.pinnedKeys[key] > c.acknowledgedNumber
+}
+
+// getBacklogBytes accepts a nil connection.
+func (c *connection) getBacklogBytes() int {
+	if c == nil {
+		return 0
+	}
+	return c.outboxBytes + c.unacknowledgedBytes
+}
+
+func (c *connection) pinKey(key string) {
+	if key == "" {
+		return
+	}
+	if c.pinnedKeys == nil {
+		c.pinnedKeys = map[string]uint64{}
+	}
+	c.pinnedKeys[key] = c.sentNumber + 1
+}
+
+func (c *connection) hasUnacknowledgedMessages() bool {
+	return c.lastMessageNumber > c.acknowledgedNumber
+}
+
+// acknowledgeFrames records that frame number arrived, and returns its send time if that is tracked.
+func (c *connection) acknowledgeFrames(number uint64, now time.Duration) (sentAt time.Duration, isTracked bool) {
+	c.acknowledgedNumber, c.progressAt = number, now
+	count := 0
+	for ; count < len(c.unacknowledged) && c.unacknowledged[count].number <= number; count++ {
+		frame := c.unacknowledged[count]
+		sentAt, isTracked = max(frame.sentAt, c.openedAt), frame.number == number
+		c.unacknowledgedBytes -= frame.size
+		if c.isBulk {
+			c.peer.observeBulkTransfer(frame.backlogBytes, now-sentAt)
+		}
+	}
+	c.unacknowledged = slices.Delete(c.unacknowledged, 0, count)
+	return sentAt, isTracked
+}
+
+func (m *Manager) scheduleFrame(c *connection) {
+	c.needsFrame = true
+	if !c.isInFlushQueue {
+		c.isInFlushQueue = true
+		m.flushQueue = append(m.flushQueue, c)
+	}
+}
+
+func (m *Manager) scheduleAcknowledgement(c *connection) {
+	if c.acknowledgementTimer == nil {
+		c.acknowledgementTimer = m.env.Clock.NewTimer(func() { m.scheduleFrame(c) })
+	}
+	c.acknowledgementTimer.RunWithin(liveness.AcknowledgementDelay)
+}
+
+func (m *Manager) schedulePing(c *connection) {
+	c.needsPing = true
+	m.scheduleFrame(c)
+}
+
+func (m *Manager) flushConnection(c *connection) {
+	if c.needsFrame && !c.isClosed && c.dialState != dialQueued {
+		var piggyback *wire.Piggyback
+		if c.peer != nil && !c.isBulk {
+			piggyback = m.handler.FillPiggyback(c.peer)
+		}
+		m.sendFrame(c, piggyback)
+	}
+	c.isInFlushQueue = false
+}
+
+func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
+	now := m.env.Clock.Now()
+	c.sentNumber++
+	frame := &wire.Frame{
+		Number: c.sentNumber, Messages: c.outbox, Piggyback: piggyback,
+		Ping: c.needsPing, BulkAcknowledgements: c.bulkAcknowledgements,
+	}
+	frame.Awaited = c.awaitedNumber == c.sentNumber && len(c.outbox) > 0 && c.isEstablished && c.peer.isDistant()
+	if c.receivedNumber > c.reportedNumber {
+		c.acknowledgementTimer.Stop()
+		c.reportedNumber = c.receivedNumber
+		frame.Acknowledged = c.receivedNumber
+		frame.HoldMicroseconds = uint64((now - c.receivedAt).Microseconds())
+	}
+	if c.acknowledgedNumber < c.helloNumber {
+		frame.Hello = m.buildHello(c)
+	}
+	size := m.env.Network.Send(c.id, frame)
+	m.countFrame(c, frame, size)
+	if c.isBulk && len(c.outbox) > 0 || !c.isBulk && len(c.unacknowledged) < maxTrackedFrames {
+		c.unacknowledgedBytes += size
+		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, c.unacknowledgedBytes, frame.Awaited})
+	}
+	clear(c.outbox)
+	c.outbox = c.outbox[:0]
+	c.outboxBytes = 0
+	c.outboxPayloadBytes = 0
+	c.needsFrame = false
+	c.needsPing = false
+	c.bulkAcknowledgements = nil
+}

@@ -1,0 +1,133 @@
+package link_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+func TestCrashOfWatchedPeerIsKnownWithinTwoRTTs(t *testing.T) {
+	n, a, b := startPair(t)
+	a.runTurn(a.getLink(b).Watch)
+	b.crash()
+	n.waitUntil(2*rtt, a.getLink(b).IsSuspected)
+	n.runFor(time.Minute)
+	require.Equal(t, time.Minute, a.getLink(b).DownDuration().Round(5*time.Second))
+	b = n.startNode("b")
+	n.waitUntil(1200*time.Millisecond, a.getLink(b).IsAvailable)
+	require.Equal(t, 1, a.restartCount)
+}
+
+func TestPartitionIsFoundAndHeals(t *testing.T) {
+	for _, direction := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		n, a, b := startPair(t)
+		n.blocked[direction] = true
+		result := a.startCall(b, "")
+		n.waitUntil(2*rtt+130*time.Millisecond, a.getLink(b).IsOverdue)
+		require.False(t, a.getLink(b).IsSuspected())
+		n.waitUntil(210*time.Millisecond, result.isDone)
+		require.ErrorIs(t, result.err, link.ErrSuspected)
+		n.runFor(time.Minute)
+		clear(n.blocked)
+		n.waitUntil(3*time.Second, a.getLink(b).IsAvailable)
+		require.NoError(t, a.runCall(b))
+		require.NoError(t, b.runCall(a))
+	}
+}
+
+func TestSlowReplyIsNotSuspicionButAPauseIs(t *testing.T) {
+	n, a, b := startPair(t)
+	b.holdsCalls = true
+	require.ErrorIs(t, a.runCall(b), link.ErrTimeout)
+	require.Zero(t, a.Statistics().SuspicionCount)
+	result := a.startCall(b, "")
+	n.runFor(5 * time.Second)
+	b.pauseFor(time.Second)
+	n.waitUntil(3*rtt+330*time.Millisecond, result.isDone)
+	require.ErrorIs(t, result.err, link.ErrSuspected)
+	n.waitUntil(time.Second, a.getLink(b).IsAvailable)
+	require.Zero(t, a.resetCount)
+}
+
+func TestLocalPauseCausesNoSuspicion(t *testing.T) {
+	for pause := 100 * time.Millisecond; pause < time.Minute; pause += pause / 3 {
+		n, a, b := startPair(t)
+		c := n.startNode("c")
+		a.runTurn(a.getLink(b).Probe)
+		a.runTurn(a.getLink(c).Probe)
+		a.pauseFor(pause)
+		n.runFor(pause + 5*time.Second)
+		require.Zero(t, a.Statistics().SuspicionCount, "pause=%v", pause)
+	}
+}
+
+func TestDiskStallReachesPeers(t *testing.T) {
+	n, a, b := startPair(t)
+	b.holdsCalls = true
+	b.runTurn(func() { b.env.Disk.AfterSync(func() {}) })
+	a.startCall(b, "")
+	elapsed := n.waitUntil(time.Second, func() bool { return !a.getLink(b).IsAvailable() })
+	require.Equal(t, 500*time.Millisecond+rtt/2, elapsed)
+	require.False(t, a.getLink(b).IsSuspected())
+	require.False(t, b.Self().IsAvailable())
+	b.runTurn(func() { b.env.Disk.HandleSynced(b.lastSyncID) })
+	n.waitUntil(rtt, a.getLink(b).IsAvailable)
+}
+
+func TestIsolationIsDistinguishedFromPeerFailure(t *testing.T) {
+	n, a, b := startPair(t)
+	var others []*process
+	for index := range 8 {
+		others = append(others, n.startNode(fmt.Sprint("other", index)))
+		require.NoError(t, a.runCall(others[index]))
+	}
+	n.blocked[[2]string{"a", "b"}] = true
+	require.Error(t, a.runCall(b))
+	require.False(t, a.IsIsolated())
+	n.runFor(time.Second)
+	for _, other := range others {
+		n.blocked[[2]string{"a", other.env.Self.Name}] = true
+	}
+	require.Error(t, a.runCall(others[0]))
+	require.True(t, a.IsIsolated())
+	n.runFor(20 * time.Second)
+	clear(n.blocked)
+	n.waitUntil(3*time.Second, func() bool { return !a.IsIsolated() })
+}
+
+func TestOldAcknowledgementDoesNotEndASuspicion(t *testing.T) {
+	n, a, b := startPair(t)
+	require.NoError(t, b.runCall(a)) // b does not acknowledge the reply yet.
+	n.blocked[[2]string{"a", "b"}] = true
+	require.ErrorIs(t, a.runCall(b), link.ErrSuspected)
+	b.startCall(a, "")
+	n.runFor(rtt)
+	require.True(t, a.getLink(b).IsSuspected())
+}
+
+func TestBusyLinkThatFallsSilentIsSuspectedWithoutARequest(t *testing.T) {
+	n, a, b := startPair(t)
+	a.runTurn(a.getLink(b).Watch)
+	for range 100 {
+		b.startCall(a, "")
+		n.runFor(20 * time.Millisecond)
+	}
+	b.pauseFor(time.Second)
+	n.waitUntil(2*rtt+400*time.Millisecond, a.getLink(b).IsSuspected)
+}
+
+func TestIsolationDoesNotWaitForASlowFirstPeer(t *testing.T) {
+	n, a, b := startPair(t)
+	require.NoError(t, a.runCall(n.startNode("c")))
+	a.runTurn(a.getLink(b).Probe)
+	b.pauseFor(200 * time.Millisecond) // The late answer lengthens the timeouts of b.
+	n.runFor(300 * time.Millisecond)
+	n.blocked[[2]string{"a", "b"}], n.blocked[[2]string{"a", "c"}] = true, true
+	a.startCall(b, "")
+	n.waitUntil(time.Second, a.IsIsolated)
+	require.False(t, a.getLink(b).IsSuspected())
+}

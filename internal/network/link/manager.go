@@ -1,0 +1,198 @@
+// Package link turns connections into one link for each peer: batched messages, calls, boot IDs,
+// RTT samples and health.
+//
+// Messages may be lost, duplicated or reordered; normally those with one key stay in order. No
+// method of Manager or Peer that a protocol package calls runs a callback before it returns.
+package link
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/liveness"
+)
+
+// Handler receives the events of all links.
+type Handler interface {
+	// HandleMessage receives every message except replies to calls.
+	HandleMessage(from *Peer, message *wire.Message)
+	// HandleReset reports that messages to or from peer may have been lost. If either end watches
+	// the link, both ends get it.
+	HandleReset(peer *Peer)
+	// HandleHealthChange reports a change of IsOverdue, IsSuspected or IsAvailable.
+	HandleHealthChange(peer *Peer)
+	// HandleRestart reports that a boot ID replaced an earlier one. It precedes that boot's messages.
+	HandleRestart(peer *Peer)
+	// FillPiggyback returns the piggyback for an outgoing frame, or nil.
+	FillPiggyback(to *Peer) *wire.Piggyback
+	// HandlePiggyback precedes the messages of the frame that carried piggyback.
+	HandlePiggyback(from *Peer, piggyback *wire.Piggyback)
+	// HandleRTT receives unfiltered round-trip samples, less the peer's hold time.
+	HandleRTT(peer *Peer, sample time.Duration)
+}
+
+// Manager owns a node's links. It implements host.ConnectionHandler.
+type Manager struct {
+	env       *host.Environment
+	handler   Handler
+	clusterID uint64
+	admission func(*wire.Node) error
+
+	self        *Peer
+	peers       []*Peer
+	peersByName map[string]*Peer
+	connections map[host.ConnectionID]*connection
+	// flushQueue holds the connections that send a frame at the end of this turn.
+	flushQueue []*connection
+
+	// redialQueue holds the suspected peers that are redialled in the background, each at most once.
+	redialQueue []*Peer
+	redialTimer *host.Timer
+	dials       dialWindow
+
+	localMessages []*wire.Message
+	callbacks     []func()
+	localTimer    *host.Timer
+
+	lag          liveness.LagEstimator
+	overdueCount int
+	congestion   liveness.CongestionEstimator
+	disk         *liveness.DiskMonitor
+	isolation    isolationCheck
+	sweepTimer   *host.Timer
+	sweepDueAt   time.Duration
+	busyLinks    []busyLink
+	busyTimer    *host.Timer
+
+	statistics       Statistics
+	nextRefusalLogAt time.Duration
+	lastRefusal      string
+	lastRefusalAt    time.Duration
+}
+
+// NewManager returns a manager without connections.
+func NewManager(env *host.Environment, handler Handler) *Manager {
+	m := &Manager{
+		env:         env,
+		handler:     handler,
+		admission:   func(*wire.Node) error { return nil },
+		dials:       dialWindow{size: initialDialWindow},
+		peersByName: map[string]*Peer{},
+		connections: map[host.ConnectionID]*connection{},
+	}
+	m.self = m.GetPeer(env.Self)
+	m.self.bootID = env.BootID
+	m.self.rtt.AddSample(0, 0)
+	m.localTimer = env.Clock.NewTimer(func() { m.DeliverLocal() })
+	m.disk = liveness.NewDiskMonitor(env.Clock, env.Disk, m.handleDiskChange)
+	m.redialTimer = env.Clock.NewTimer(m.redialNext)
+	m.sweepTimer = env.Clock.NewTimer(m.sweepLinks)
+	m.busyTimer = env.Clock.NewTimer(m.probeSilentLinks)
+	m.scheduleSweep()
+	return m
+}
+
+// GetPeer returns the one Peer for the name of node. It does not dial. An address that differs
+// from the known one is tried when that one fails.
+func (m *Manager) GetPeer(node *wire.Node) *Peer {
+	peer := m.peersByName[node.GetName()]
+	if peer == nil {
+		peer = newPeer(m, node)
+		m.peersByName[node.GetName()] = peer
+		m.peers = append(m.peers, peer)
+	} else if node.GetAddress() != peer.node.GetAddress() {
+		peer.addAddress(node.GetAddress())
+	}
+	return peer
+}
+
+// FindPeer returns the peer with the given node name, or nil if it is unknown.
+func (m *Manager) FindPeer(name string) *Peer { return m.peersByName[name] }
+
+// Self returns the loopback peer.
+func (m *Manager) Self() *Peer { return m.self }
+
+// Peers returns all peers in order of first use, the loopback peer first. The slice is read-only.
+func (m *Manager) Peers() []*Peer { return m.peers }
+
+// SetClusterID sets the node's cluster. Nodes with different IDs refuse each other, unless one is 0.
+func (m *Manager) SetClusterID(id uint64) {
+	if id != m.clusterID {
+		m.clusterID = id
+		m.recheckPeers()
+		m.announceState()
+	}
+}
+
+// SetRecovering tells the peers whether some of this node's replicas have not recovered.
+func (m *Manager) SetRecovering(isRecovering bool) {
+	if isRecovering != m.self.isRecovering {
+		m.self.isRecovering = isRecovering
+		m.announceState()
+	}
+}
+
+// SetAdmission refuses every node for which check returns an error, on open connections too.
+func (m *Manager) SetAdmission(check func(*wire.Node) error) {
+	m.admission = check
+	m.recheckPeers()
+}
+
+// IsDiskStalled reports whether the node's oldest unfinished sync is older than about 500 ms.
+func (m *Manager) IsDiskStalled() bool { return m.disk.IsStalled() }
+
+// DeliverLocal runs deferred callbacks and delivers the queued loopback messages. It reports
+// whether there were any.
+func (m *Manager) DeliverLocal() bool {
+	if !m.hasLocalWork() {
+		return false
+	}
+	m.runCallbacks()
+	messages := m.localMessages
+	m.localMessages = nil
+	for _, message := range messages {
+		m.self.deliverMessage(message)
+	}
+	return true
+}
+
+// Flush ends a turn: it sends one frame on each connection that has something to send.
+func (m *Manager) Flush() {
+	m.disk.Poll()
+	// FillPiggyback may append to flushQueue.
+	for index := 0; index < len(m.flushQueue); index++ {
+		m.flushConnection(m.flushQueue[index])
+	}
+	clear(m.flushQueue)
+	m.flushQueue = m.flushQueue[:0]
+	if m.hasLocalWork() {
+		m.localTimer.RunWithin(0)
+	}
+}
+
+func (m *Manager) hasLocalWork() bool { return len(m.callbacks)+len(m.localMessages) > 0 }
+
+func (m *Manager) deferCallback(callback func()) { m.callbacks = append(m.callbacks, callback) }
+
+// runCallbacks leaves the callbacks that these defer for the next call.
+func (m *Manager) runCallbacks() {
+	callbacks := m.callbacks
+	m.callbacks = nil
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (m *Manager) handleDiskChange() {
+	m.env.Logger.Warn("disk progress changed", "stalled", m.disk.IsStalled())
+	m.self.setHealth(health{isDiskStalled: m.disk.IsStalled()})
+	m.announceState()
+}
+
+func (m *Manager) announceState() {
+	m.self.stateVersion++
+	for _, peer := range m.peers {
+		peer.announceState()
+	}
+}

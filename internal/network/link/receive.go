@@ -1,0 +1,143 @@
+package link
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+)
+
+const (
+	// maxSampleHold bounds the error that different clock rates add to an RTT sample.
+	maxSampleHold = 3 * time.Second
+	// An acknowledgement that was held for longer than maxProgressHold says nothing about the present:
+	// through a one-way partition, a peer still acknowledges what it received before.
+	maxProgressHold = 100 * time.Millisecond
+)
+
+// HandleOpen implements host.ConnectionHandler.
+func (m *Manager) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
+	c := m.connections[id]
+	if c == nil {
+		c = m.registerConnection(&connection{}, id, helloTimeout)
+	} else if c.peer != nil && !c.isBulk {
+		c.helloTimer.Reset(c.peer.computeDialTimeout())
+	}
+	c.isOpen = true
+	c.handshake = handshake
+	c.openedAt = m.env.Clock.Now()
+	if c.peer != nil && c == c.peer.control {
+		c.peer.restartDetector()
+	}
+}
+
+// HandleClose implements host.ConnectionHandler.
+func (m *Manager) HandleClose(id host.ConnectionID, cause error) {
+	if c := m.connections[id]; c != nil {
+		m.removeConnection(c, cause)
+	}
+}
+
+// HandleFrame implements host.ConnectionHandler.
+func (m *Manager) HandleFrame(id host.ConnectionID, frame *wire.Frame) {
+	c := m.connections[id]
+	switch {
+	case c == nil:
+	case frame.Refusal != "":
+		m.logRefusal("peer refused the connection", c, frame.Refusal)
+		m.lastRefusal, m.lastRefusalAt = frame.Refusal, m.env.Clock.Now()
+		m.env.Network.Close(id)
+		m.removeRefusedConnection(c, fmt.Errorf("node %q refused the connection: %s", c.handshake.Node, frame.Refusal))
+	case c.challenge != nil:
+		c.challenge.holdFrame(frame)
+	default:
+		if frame.Hello != nil && frame.Number > c.receivedNumber {
+			m.handleHello(c, frame)
+		}
+		if c.isEstablished && !c.isClosed {
+			m.handleHeader(c, frame)
+			m.deliverFrame(c, frame)
+		}
+	}
+}
+
+func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
+	if frame.Number <= c.receivedNumber {
+		return
+	}
+	p := c.peer
+	if frame.Number > c.receivedNumber+1 {
+		p.gapCount++
+		p.failAllCalls(ErrReset)
+		p.resetLink()
+	}
+	c.receivedNumber, c.receivedAt = frame.Number, m.env.Clock.Now()
+	if c.isBulk && len(frame.Messages) > 0 && p.IsConnected() {
+		p.control.bulkAcknowledgements = append(p.control.bulkAcknowledgements,
+			&wire.BulkAcknowledgement{Rank: c.rank, Number: frame.Number})
+		m.scheduleFrame(p.control)
+	} else if frame.Ping || c.isBulk && len(frame.Messages) > 0 {
+		m.scheduleFrame(c)
+	} else if frame.Awaited {
+		m.scheduleAcknowledgement(c)
+	}
+	if !c.isBulk && c != p.control {
+		// The peer may use this connection because the one that this end prefers is dead.
+		p.awaitAcknowledgement()
+	}
+	if frame.Ping && p.node.Name < m.env.Self.Name {
+		p.isKeepaliveResponder = true
+	}
+	for _, acknowledgement := range frame.BulkAcknowledgements {
+		for _, bulk := range p.connections {
+			if bulk.isBulk && bulk.rank == acknowledgement.Rank && acknowledgement.Number > bulk.acknowledgedNumber {
+				bulk.acknowledgeFrames(acknowledgement.Number, c.receivedAt)
+			}
+		}
+	}
+	if frame.Acknowledged > c.acknowledgedNumber {
+		m.handleAcknowledgement(c, frame)
+	}
+}
+
+func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
+	p, now := c.peer, m.env.Clock.Now()
+	sentAt, isTracked := c.acknowledgeFrames(frame.Acknowledged, now)
+	hold := time.Duration(frame.HoldMicroseconds) * time.Microsecond
+	if c == p.control {
+		p.refuseChallengers()
+		if hold <= maxProgressHold {
+			p.handleProgress()
+		} else if !p.health.isOverdue && !p.isAwaited() {
+			p.detector.Stop()
+		}
+	}
+	sample := now - sentAt - hold
+	if !isTracked || c.isBulk || hold > maxSampleHold || sample < 0 {
+		return
+	}
+	if p.rtt.AddSample(now, sample) {
+		c.newSample, c.hasNewSample = sample, true
+	}
+	m.congestion.Observe(now, p.node.FailureDomain, sample-p.rtt.Minimum())
+}
+
+// deliverFrame runs the handler, which may close c at any point.
+func (m *Manager) deliverFrame(c *connection, frame *wire.Frame) {
+	p := c.peer
+	m.runCallbacks()
+	if frame.Piggyback != nil && !c.isClosed {
+		m.handler.HandlePiggyback(p, frame.Piggyback)
+	}
+	if c.hasNewSample {
+		c.hasNewSample = false
+		m.handler.HandleRTT(p, c.newSample)
+	}
+	for _, message := range frame.Messages {
+		if c.isClosed {
+			return
+		}
+		p.deliverMessage(message)
+	}
+}

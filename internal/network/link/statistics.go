@@ -1,0 +1,59 @@
+package link
+
+import "github.com/bivane/fabric/internal/format/wire"
+
+// Statistics holds the counters of one boot and the current link counts.
+type Statistics struct {
+	// InterSiteBytes and InterSiteFrames count the encoded frames sent to other sites.
+	InterSiteBytes, InterSiteFrames uint64
+	// MaintenanceBytes is the part of InterSiteBytes that no request, move or repair caused:
+	// keepalives, probes, piggybacks, and overlay and cluster-state messages.
+	MaintenanceBytes          uint64
+	DialCount, SuspicionCount uint64
+	// Each connected or suspected peer is in one of these counts.
+	HealthyLinks, OverdueLinks, SuspectedLinks, DiskStalledLinks int
+	ConnectionCount                                              int
+}
+
+// Statistics returns the current statistics.
+func (m *Manager) Statistics() Statistics {
+	statistics := m.statistics
+	statistics.ConnectionCount = len(m.connections)
+	for _, p := range m.peers {
+		switch {
+		case p.IsSelf():
+		case p.health.isSuspected:
+			statistics.SuspectedLinks++
+		case p.health.isDiskStalled:
+			statistics.DiskStalledLinks++
+		case p.health.isOverdue:
+			statistics.OverdueLinks++
+		case p.IsConnected():
+			statistics.HealthyLinks++
+		}
+	}
+	return statistics
+}
+
+func isMaintenance(message *wire.Message) bool {
+	switch body := message.GetBody().(type) {
+	case *wire.Message_Overlay, *wire.Message_ClusterState:
+		return true
+	case *wire.Message_Routed:
+		return isMaintenance(body.Routed.GetPayload())
+	default:
+		return false
+	}
+}
+
+func (m *Manager) countFrame(c *connection, frame *wire.Frame, size int) {
+	if c.peer != nil && c.peer.node.Site == m.env.Self.Site {
+		return
+	}
+	m.statistics.InterSiteFrames++
+	m.statistics.InterSiteBytes += uint64(size)
+	if c.outboxPayloadBytes > 0 || c.isBulk || len(frame.BulkAcknowledgements) > 0 {
+		size = c.outboxBytes - c.outboxPayloadBytes + frame.Piggyback.SizeVT()
+	}
+	m.statistics.MaintenanceBytes += uint64(size)
+}

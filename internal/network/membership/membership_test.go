@@ -1,0 +1,128 @@
+package membership_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/network/overlay/overlaytest"
+)
+
+const clusterID = 0xb1
+
+func checkEachNode(nodes []*overlaytest.Node, isSatisfied func(*overlaytest.Node) bool) func() error {
+	return func() error {
+		for _, node := range nodes {
+			if !isSatisfied(node) {
+				return fmt.Errorf("the condition is false at node %s", node)
+			}
+		}
+		return nil
+	}
+}
+
+func hasClusterID(node *overlaytest.Node) bool { return node.Membership.State().ClusterId == clusterID }
+
+// createCluster starts siteCount sites of 2 nodes on a map that has one more site.
+func createCluster(t *testing.T, siteCount int) *overlaytest.Cluster {
+	sites, err := geography.LoadBuiltIn().SelectDevelopmentSites(siteCount + 1)
+	require.NoError(t, err)
+	cluster := overlaytest.NewCluster(sites, 1, overlay.Config{})
+	cluster.StartSites(0, siteCount, 2)
+	require.NoError(t, cluster.WaitUntil(10*time.Second, cluster.CheckConverged))
+	first := cluster.Sites[0][0]
+	first.Do(func() { first.Membership.SetClusterID(clusterID) })
+	require.NoError(t, cluster.WaitUntil(time.Second, checkEachNode(cluster.ListLiveNodes(), hasClusterID)))
+	return cluster
+}
+
+func TestNewAndWipedNodesAdoptClusterID(t *testing.T) {
+	cluster := createCluster(t, 60)
+	cluster.Sites[0][0].Disk.Wipe()
+	cluster.Sites[0][0].Start()
+	cluster.StartNode(60)
+	require.NoError(t, cluster.WaitUntil(2*time.Second, checkEachNode(cluster.ListLiveNodes(), hasClusterID)))
+}
+
+func TestNodeOfOtherClusterIsRefused(t *testing.T) {
+	cluster := createCluster(t, 4)
+	foreign := cluster.StartNode(4)
+	foreign.Do(func() { foreign.Membership.SetClusterID(clusterID + 1) })
+	cluster.RunFor(10 * time.Second)
+	require.False(t, foreign.IsJoined())
+	require.Nil(t, cluster.Sites[0][0].PeekSite(foreign.Self.Site))
+}
+
+func TestNodeIsLostOnlyAfterSync(t *testing.T) {
+	cluster := createCluster(t, 4)
+	declarer, lost := cluster.Sites[0][0], cluster.Sites[3][0]
+	isDone := false
+	declarer.Disk.SetHung(true)
+	declarer.Do(func() { declarer.Membership.DeclareLost(lost.Self.Site, lost.Self.Name, func() { isDone = true }) })
+	cluster.RunFor(5 * time.Second)
+	require.False(t, isDone)
+	for _, node := range cluster.ListLiveNodes() {
+		require.False(t, node.Membership.IsLost(lost.Self))
+	}
+
+	declarer.Disk.SetHung(false)
+	require.True(t, cluster.RunUntil(time.Second, func() bool { return isDone }))
+	declarer.CutPower()
+	declarer.Start()
+	require.True(t, declarer.Membership.IsLost(lost.Self))
+	require.False(t, declarer.Membership.IsLost(cluster.Sites[3][1].Self))
+}
+
+func TestLostNamesLeaveEveryTableAndCannotReturn(t *testing.T) {
+	cluster := createCluster(t, 20)
+	lostNode, lostSite := cluster.Sites[5][0], cluster.Sites[6]
+	removed := append([]*overlaytest.Node{lostNode}, lostSite...)
+	for _, node := range removed {
+		node.Crash()
+	}
+	remaining := cluster.ListLiveNodes()
+	// Each side of a partition declares one name.
+	first, second := cluster.Sites[0][0], cluster.Sites[10][0]
+	partition := cluster.Isolate(second.Node)
+	first.Do(func() { first.Membership.DeclareLost(lostNode.Self.Site, lostNode.Self.Name, nil) })
+	second.Do(func() { second.Membership.DeclareLost(lostSite[0].Self.Site, "", nil) })
+	cluster.RunFor(time.Minute)
+	partition.Heal()
+	hasRemovedBoth := checkEachNode(remaining, func(node *overlaytest.Node) bool {
+		return node.Membership.IsLost(lostNode.Self) && node.Membership.IsLost(lostSite[1].Self) &&
+			node.PeekSite(lostSite[0].Self.Site) == nil && node.PeekSite(lostNode.Self.Site).FindNode(lostNode.Self.Name) == nil
+	})
+	require.NoError(t, cluster.WaitUntil(5*time.Second, hasRemovedBoth))
+
+	for _, node := range removed {
+		node.Start()
+	}
+	for range 1000 {
+		cluster.RunFor(10 * time.Millisecond)
+		require.NoError(t, hasRemovedBoth())
+		for _, node := range removed {
+			for _, member := range remaining {
+				peer := member.Links.FindPeer(node.Self.Name)
+				require.False(t, peer != nil && peer.IsConnected(), "node %s accepts node %s", member, node)
+			}
+		}
+	}
+}
+
+func TestNodeWithChangedFailureDomainIsRefused(t *testing.T) {
+	cluster := createCluster(t, 5)
+	expected := cluster.Map.Sites[4]
+	members := cluster.ListLiveNodes()
+	cluster.Map.Sites[4].FailureDomain = "other"
+	misconfigured := cluster.StartNode(4)
+	cluster.RunFor(10 * time.Second)
+	require.False(t, misconfigured.IsJoined())
+	for _, node := range members {
+		require.Equal(t, expected.FailureDomain, node.PeekSite(expected.Name).FailureDomain())
+		require.Len(t, node.PeekSite(expected.Name).Nodes(), 2)
+	}
+}

@@ -1,0 +1,73 @@
+package overlay
+
+import (
+	"math/bits"
+
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// selectNode returns the first accepted node, starting at the one whose range holds position. The
+// n nodes of a site cut the key space into n equal ranges, so ranges line up between sites.
+func (s *Site) selectNode(position uint64, accept func(*Node) bool) *Node {
+	first, _ := bits.Mul64(position, uint64(len(s.nodes)))
+	for offset := range s.nodes {
+		if node := s.nodes[(int(first)+offset)%len(s.nodes)]; accept(node) {
+			return node
+		}
+	}
+	return nil
+}
+
+// RangePeer returns the site's node for position, or the next one if it is suspected. It returns
+// nil if all are.
+func (o *Overlay) RangePeer(site *Site, position uint64) *link.Peer {
+	return o.getPeer(site.selectNode(position, func(node *Node) bool { return !node.isSuspected() }))
+}
+
+// RouterPeer returns the node that routes position for the local site. It avoids one that is still
+// recovering from a restart, which has neither routes nor connections yet.
+func (o *Overlay) RouterPeer(position uint64) *link.Peer {
+	isReady := func(node *Node) bool { return !node.isSuspected() && !o.getPeer(node).IsRecovering() }
+	if node := o.local.selectNode(position, isReady); node != nil {
+		return o.getPeer(node)
+	}
+	return o.RangePeer(o.local, position)
+}
+
+// SuccessorPeer returns the node of the local site that has position without this node, or nil.
+func (o *Overlay) SuccessorPeer(position uint64) *link.Peer {
+	return o.getPeer(o.local.selectNode(position, func(node *Node) bool {
+		return !node.isSuspected() && node.Node.Name != o.env.Self.Name
+	}))
+}
+
+// HostPeer is RangePeer for a new replica: it skips nodes that are unavailable, draining or full.
+func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
+	host := o.getPeer(site.selectNode(position, (*Node).canHost))
+	if suspected := site.selectNode(position, (*Node).isSuspected); host == nil && suspected != nil {
+		// The caller needs the site, so a background redial would be too slow.
+		o.getPeer(suspected).Probe()
+	}
+	return host
+}
+
+// CounterpartPeer is RangePeer for the middle of this node's own range.
+func (o *Overlay) CounterpartPeer(site *Site) *link.Peer {
+	return o.RangePeer(site, o.computeRangeMiddle())
+}
+
+func (o *Overlay) computeRangeMiddle() uint64 {
+	index, _ := o.local.searchNode(o.env.Self.Name)
+	middle, _ := bits.Div64(uint64(2*index+1), 0, uint64(2*len(o.local.nodes)))
+	return middle
+}
+
+func (o *Overlay) getPeer(node *Node) *link.Peer {
+	if node == nil {
+		return nil
+	}
+	if node.peer == nil {
+		node.peer = o.links.GetPeer(node.Node)
+	}
+	return node.peer
+}

@@ -1,0 +1,176 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const (
+	// MaxHopCount bounds the inter-site hops of a route.
+	MaxHopCount = 16
+	// greedyHopCount is the hop from which a route ignores latency, to arrive within MaxHopCount.
+	greedyHopCount = 8
+	// maxAttemptCount bounds the next hops that one node tries for one route.
+	maxAttemptCount = 16
+)
+
+// route is one node's part in forwarding a call.
+type route struct {
+	request  *wire.Routed
+	deadline time.Duration
+	// failed holds the peers that declined the call or became suspected during it.
+	failed       []*link.Peer
+	attemptCount int
+	finish       func(*wire.Routed)
+}
+
+func (r *route) canUse(node *Node) bool {
+	return node.peer == nil || !node.peer.IsSuspected() && !slices.Contains(r.failed, node.peer)
+}
+
+func (r *route) fail(format string, arguments ...any) {
+	r.finish(&wire.Routed{HopCount: r.request.HopCount, Failure: fmt.Sprintf(format, arguments...)})
+}
+
+func wrapRouted(routed *wire.Routed) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Routed{Routed: routed}}
+}
+
+// Route delivers payload to the range node of the live site closest to position, and calls done
+// exactly once, in a later event. The reply returns by the reverse path. A hop that fails is
+// retried on another entry, so payload may be delivered more than once.
+func (o *Overlay) Route(
+	position uint64, payload *wire.Message, timeout time.Duration, done func(reply *wire.Message, hopCount int, err error),
+) {
+	current := &route{request: &wire.Routed{Position: position, Payload: payload}, deadline: o.env.Clock.Now() + timeout}
+	current.finish = func(reply *wire.Routed) {
+		o.statistics.RouteCount++
+		if reply.Failure != "" {
+			o.statistics.RouteFailureCount++
+			done(nil, int(reply.HopCount), errors.New(reply.Failure))
+			return
+		}
+		done(reply.Payload, int(reply.HopCount), nil)
+	}
+	// The local range node goes first: it has the links to the other sites' nodes for position.
+	o.sendHop(current, o.RangePeer(o.local, position), false)
+}
+
+func (o *Overlay) handleRouted(from *link.Peer, message *wire.Message, request *wire.Routed) {
+	current := &route{
+		request:  request,
+		deadline: o.env.Clock.Now() + time.Duration(request.TimeoutMs)*time.Millisecond,
+		finish:   func(reply *wire.Routed) { from.Reply(message, wrapRouted(reply)) },
+	}
+	if request.Final {
+		o.deliverRoute(current)
+	} else {
+		o.advanceRoute(current)
+	}
+}
+
+func (o *Overlay) advanceRoute(current *route) {
+	position := current.request.Position
+	next := o.selectNextHop(current)
+	switch {
+	case next != nil && current.request.HopCount >= MaxHopCount:
+		current.fail("route to position %#x exceeded %d hops", position, MaxHopCount)
+	case next != nil:
+		o.sendHop(current, o.getPeer(next.selectNode(position, current.canUse)), false)
+	case !o.upkeep.isOnRing && !o.isOnlySite():
+		current.finish(&wire.Routed{Declined: true, Failure: fmt.Sprintf("node %s has not joined the overlay", o.env.Self.Name)})
+	default:
+		if node := o.local.selectNode(position, current.canUse); node != nil && node != o.self {
+			o.sendHop(current, o.getPeer(node), true)
+		} else {
+			o.deliverRoute(current)
+		}
+	}
+}
+
+// selectNextHop returns the usable site with the lowest Koala cost among those that are strictly
+// closer to the position than the local site, or nil if there is none.
+func (o *Overlay) selectNextHop(current *route) *Site {
+	position, alpha := current.request.Position, o.config.Alpha
+	if current.request.HopCount >= greedyHopCount {
+		alpha = 1
+	}
+	localDistance := float64(computeRingDistance(o.local.ringID, position)) + 1
+	var best *Site
+	bestCost := math.Inf(1)
+	for _, site := range o.ring {
+		if !isCloser(site, o.local, position) || site.name == current.request.ExcludedSite {
+			continue
+		}
+		cost := alpha*float64(computeRingDistance(site.ringID, position))/localDistance +
+			(1-alpha)*float64(site.rtt)/float64(unknownRTT)
+		if slices.ContainsFunc(current.failed, func(peer *link.Peer) bool { return peer.Node().Site == site.name }) {
+			// The site's other nodes have probably failed too.
+			cost++
+		}
+		if cost >= bestCost {
+			continue
+		}
+		node := site.selectNode(position, current.canUse)
+		if node != nil && !site.isInTable && !node.isConnected() {
+			// A handshake takes two RTTs, which is more than the detour through the table.
+			cost++
+		}
+		if node != nil && cost < bestCost {
+			best, bestCost = site, cost
+		}
+	}
+	if best != nil {
+		best.usedAt = o.env.Clock.Now()
+	}
+	return best
+}
+
+func (o *Overlay) sendHop(current *route, peer *link.Peer, isFinal bool) {
+	request, timeout := current.request, current.deadline-o.env.Clock.Now()
+	forwarded := &wire.Routed{
+		Position: request.Position, HopCount: request.HopCount, Payload: request.Payload,
+		TimeoutMs: uint32(max(0, timeout.Milliseconds())), Final: isFinal, ExcludedSite: request.ExcludedSite,
+	}
+	if peer.Node().Site != o.local.name {
+		forwarded.HopCount++
+	}
+	current.attemptCount++
+	peer.Call(wrapRouted(forwarded), timeout, func(message *wire.Message, _ error) {
+		reply := message.GetRouted()
+		switch {
+		case reply != nil && !reply.Declined:
+			current.finish(reply)
+		case o.env.Clock.Now() >= current.deadline:
+			current.fail("route to position %#x timed out at node %s", request.Position, peer.Node().Name)
+		case current.attemptCount == maxAttemptCount:
+			current.fail("route to position %#x failed on %d next hops of node %s", request.Position, maxAttemptCount, o.env.Self.Name)
+		default:
+			// After a mere connection reset the same peer is still the right next hop.
+			if reply != nil || peer.IsSuspected() {
+				current.failed = append(current.failed, peer)
+			}
+			o.advanceRoute(current)
+		}
+	})
+}
+
+func (o *Overlay) deliverRoute(current *route) {
+	payload := current.request.Payload
+	reply := func(message *wire.Message) {
+		current.finish(&wire.Routed{HopCount: current.request.HopCount, Payload: message})
+	}
+	if payload == nil {
+		current.fail("routed message has no payload")
+	} else if request := payload.GetOverlay(); request != nil {
+		reply(wrapMessage(&wire.OverlayMessage{Sites: o.answerQuery(request.Query, nil)}))
+	} else {
+		o.handler.HandleRouted(payload, reply)
+	}
+}

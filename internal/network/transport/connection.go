@@ -1,0 +1,216 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/security/pki"
+)
+
+const (
+	headerBytes = 4
+	// maxInlineBytes is the largest frame that the event loop writes itself.
+	maxInlineBytes = 128 << 10
+	// writeBatchBytes is how much the writer goroutine encrypts for each system call.
+	writeBatchBytes = 64 << 10
+	// maxPooledBytes is the largest read buffer that is kept for reuse.
+	maxPooledBytes = 1 << 20
+)
+
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+type connection struct {
+	transport *Transport
+	id        host.ConnectionID
+	// The cause of ctx is why the connection ended; context.Canceled means a local close.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	socket *bufferedSocket
+	stream *tls.Conn
+
+	// mutex guards the fields below. Nothing blocks while it is held.
+	mutex             sync.Mutex
+	isOpen, isWriting bool
+	queue             [][]byte
+	queuedBytes       int
+	largestFrameBytes int
+}
+
+func (c *connection) runHandshake(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn) error {
+	t := c.transport
+	context.AfterFunc(c.ctx, func() { raw.Close() })
+	startedAt := t.config.Now()
+	c.socket = newBufferedSocket(raw)
+	c.stream = wrap(c.socket, t.config.Credentials.PeerConfig())
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	defer cancel()
+	if err := c.stream.HandshakeContext(ctx); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	identity, err := pki.ReadIdentity(c.stream.ConnectionState().PeerCertificates[0])
+	if err != nil {
+		return err
+	}
+	handshake := host.Handshake{Site: identity.Site, Node: identity.Node, StartedAt: startedAt}
+	t.config.Post(func() { t.handler.HandleOpen(c.id, handshake) })
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isOpen, c.socket.isHandshakeComplete = true, true
+	if len(c.queue) > 0 {
+		c.startWriter()
+	}
+	return nil
+}
+
+func (c *connection) readFrames() error {
+	var header [headerBytes]byte
+	for {
+		if _, err := io.ReadFull(c.stream, header[:]); err != nil {
+			return err
+		}
+		frame, err := readFrame(c.stream, int(binary.BigEndian.Uint32(header[:])))
+		if err != nil {
+			return err
+		}
+		c.transport.config.Post(func() { c.transport.handler.HandleFrame(c.id, frame) })
+	}
+}
+
+func checkFrameSize(size int) error {
+	if size < 0 || size > host.MaxFrameBytes {
+		return fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, host.MaxFrameBytes)
+	}
+	return nil
+}
+
+func readFrame(reader io.Reader, size int) (*wire.Frame, error) {
+	if err := checkFrameSize(size); err != nil {
+		return nil, err
+	}
+	buffer := readBuffers.Get().(*[]byte)
+	if cap(*buffer) < size {
+		*buffer = make([]byte, size)
+	}
+	if cap(*buffer) <= maxPooledBytes {
+		defer readBuffers.Put(buffer)
+	}
+	if _, err := io.ReadFull(reader, (*buffer)[:size]); err != nil {
+		return nil, err
+	}
+	frame := &wire.Frame{}
+	if err := frame.UnmarshalVT((*buffer)[:size]); err != nil {
+		return nil, fmt.Errorf("decode a frame of %d bytes: %w", size, err)
+	}
+	return frame, nil
+}
+
+func encodeFrame(buffer []byte, frame *wire.Frame) error {
+	binary.BigEndian.PutUint32(buffer, uint32(len(buffer)-headerBytes))
+	_, err := frame.MarshalToSizedBufferVT(buffer)
+	return err
+}
+
+// sendFrame writes or queues frame, whose encoding with its header has size bytes.
+func (c *connection) sendFrame(frame *wire.Frame, size int) error {
+	if err := checkFrameSize(size - headerBytes); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.ctx.Err(); err != nil {
+		return err
+	}
+	if !c.isOpen || c.isWriting || size > maxInlineBytes {
+		return c.enqueueFrame(frame, size)
+	}
+	buffer := c.transport.encodeBuffer[:size]
+	if err := encodeFrame(buffer, frame); err != nil {
+		return err
+	}
+	if _, err := c.stream.Write(buffer); err != nil {
+		return err
+	}
+	if c.socket.countBufferedBytes() > 0 {
+		c.startWriter()
+	}
+	return nil
+}
+
+func (c *connection) enqueueFrame(frame *wire.Frame, size int) error {
+	c.queuedBytes += size
+	c.largestFrameBytes = max(c.largestFrameBytes, size)
+	if c.queuedBytes-c.largestFrameBytes > host.MaxQueuedBytes {
+		return fmt.Errorf("write queue exceeds %d bytes", host.MaxQueuedBytes)
+	}
+	buffer := make([]byte, size)
+	if err := encodeFrame(buffer, frame); err != nil {
+		return err
+	}
+	c.queue = append(c.queue, buffer)
+	if c.isOpen && !c.isWriting {
+		c.startWriter()
+	}
+	return nil
+}
+
+func (c *connection) startWriter() {
+	c.isWriting = true
+	go func() {
+		if err := c.writeQueue(); err != nil {
+			c.cancel(err)
+		}
+	}()
+}
+
+func (c *connection) writeQueue() error {
+	for {
+		c.socket.startBuffering()
+		for c.socket.countBufferedBytes() < writeBatchBytes {
+			part := c.dequeueBytes()
+			if part == nil {
+				break
+			}
+			if _, err := c.stream.Write(part); err != nil {
+				return err
+			}
+		}
+		if err := c.socket.flushBuffer(); err != nil {
+			return err
+		}
+		if c.stopIdleWriter() {
+			return nil
+		}
+	}
+}
+
+// dequeueBytes returns up to writeBatchBytes from the head of the queue, or nil if it is empty.
+func (c *connection) dequeueBytes() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) == 0 {
+		return nil
+	}
+	part := c.queue[0][:min(len(c.queue[0]), writeBatchBytes)]
+	if c.queue[0] = c.queue[0][len(part):]; len(c.queue[0]) == 0 {
+		c.queue[0], c.queue = nil, c.queue[1:]
+	}
+	c.queuedBytes -= len(part)
+	return part
+}
+
+func (c *connection) stopIdleWriter() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) == 0 {
+		c.isWriting, c.queue, c.largestFrameBytes = false, nil, 0
+	}
+	return !c.isWriting
+}

@@ -1,0 +1,195 @@
+// Package transport carries frames between nodes over TCP with mutual TLS 1.3. On the wire a frame
+// is its length as 4 big-endian bytes and then its protobuf encoding.
+//
+// An idle connection has one goroutine, which reads and decodes. A small frame is encrypted and
+// written by the event loop itself, in one non-blocking system call and with no wake-up. A writer
+// goroutine exists only while a frame is large or the socket is full.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/security/pki"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+	warningInterval  = 10 * time.Second
+)
+
+// Config configures a Transport. Every field is required.
+type Config struct {
+	Listener    net.Listener
+	Dial        func(ctx context.Context, address string) (net.Conn, error)
+	Credentials *pki.Credentials
+	// MaxInboundHandshakes bounds the resources that unauthenticated connections hold.
+	MaxInboundHandshakes int
+	// Now returns the current time on the scale of host.Clock. It is safe for concurrent use.
+	Now func() time.Duration
+	// Post runs an event on the event loop, in order. It may block while the loop's queue is full,
+	// but must return once the loop has stopped.
+	Post   func(event func())
+	Logger *slog.Logger
+}
+
+// Transport implements host.Network.
+type Transport struct {
+	config  Config
+	handler host.ConnectionHandler
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	goroutines     sync.WaitGroup
+	handshakeSlots chan struct{}
+	warnings       rate.Sometimes
+
+	mutex       sync.Mutex
+	connections map[host.ConnectionID]*connection
+	lastID      host.ConnectionID
+
+	// encodeBuffer belongs to the event loop.
+	encodeBuffer [maxInlineBytes]byte
+}
+
+// New returns a transport that delivers no event before Start.
+func New(config Config) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		config: config, ctx: ctx, cancel: cancel,
+		handshakeSlots: make(chan struct{}, config.MaxInboundHandshakes),
+		warnings:       rate.Sometimes{Interval: warningInterval},
+		connections:    map[host.ConnectionID]*connection{},
+	}
+}
+
+// Start accepts connections. It must precede the first event that the event loop runs.
+func (t *Transport) Start(handler host.ConnectionHandler) {
+	t.handler = handler
+	t.goroutines.Go(t.acceptConnections)
+}
+
+// Shutdown closes the listener and every connection, and waits for their readers.
+func (t *Transport) Shutdown() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.config.Listener.Close()
+	t.goroutines.Wait()
+}
+
+// Dial implements host.Network.
+func (t *Transport) Dial(address string) host.ConnectionID {
+	return t.startConnection(func(c *connection) error {
+		ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+		defer cancel()
+		raw, err := t.config.Dial(ctx, address)
+		if err != nil {
+			return err
+		}
+		return c.runHandshake(raw, tls.Client)
+	})
+}
+
+// Send implements host.Network.
+func (t *Transport) Send(id host.ConnectionID, frame *wire.Frame) int {
+	size := headerBytes + frame.SizeVT()
+	if c := t.findConnection(id); c != nil {
+		if err := c.sendFrame(frame, size); err != nil {
+			c.cancel(err)
+		}
+	}
+	return size
+}
+
+// Close implements host.Network.
+func (t *Transport) Close(id host.ConnectionID) {
+	if c := t.findConnection(id); c != nil {
+		c.cancel(context.Canceled)
+	}
+}
+
+func (t *Transport) findConnection(id host.ConnectionID) *connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.connections[id]
+}
+
+func (t *Transport) startConnection(open func(*connection) error) host.ConnectionID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lastID++
+	c := &connection{transport: t, id: t.lastID}
+	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
+	t.connections[c.id] = c
+	run := func() {
+		if err := open(c); err != nil {
+			t.endConnection(c, err)
+			return
+		}
+		// A new goroutine releases the stack that the handshake has grown.
+		t.goroutines.Go(func() { t.endConnection(c, c.readFrames()) })
+	}
+	if t.ctx.Err() == nil {
+		t.goroutines.Go(run)
+	} else {
+		// Shutdown may be waiting already. open fails at once, and closes an accepted socket.
+		go run()
+	}
+	return c.id
+}
+
+func (t *Transport) endConnection(c *connection, err error) {
+	c.cancel(err)
+	t.mutex.Lock()
+	delete(t.connections, c.id)
+	t.mutex.Unlock()
+	if cause := context.Cause(c.ctx); !errors.Is(cause, context.Canceled) {
+		t.warnOnTLSError(c, cause)
+		t.config.Post(func() { t.handler.HandleClose(c.id, cause) })
+	}
+}
+
+// warnOnTLSError logs a certificate that either end rejected, which only an operator can fix.
+func (t *Transport) warnOnTLSError(c *connection, cause error) {
+	_, isRejected := errors.AsType[*tls.CertificateVerificationError](cause)
+	alert, isOpError := errors.AsType[*net.OpError](cause)
+	if isRejected || isOpError && alert.Op == "remote error" {
+		t.warnings.Do(func() {
+			t.config.Logger.Warn("TLS handshake with a peer failed", "address", c.socket.RemoteAddr().String(), "error", cause)
+		})
+	}
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		raw, err := t.config.Listener.Accept()
+		if err != nil {
+			if t.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+				return
+			}
+			t.warnings.Do(func() { t.config.Logger.Warn("accepting a peer connection failed", "error", err) })
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		select {
+		case t.handshakeSlots <- struct{}{}:
+			t.startConnection(func(c *connection) error {
+				defer func() { <-t.handshakeSlots }()
+				return c.runHandshake(raw, tls.Server)
+			})
+		default:
+			raw.Close()
+		}
+	}
+}

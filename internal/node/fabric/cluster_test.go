@@ -1,0 +1,175 @@
+package fabric_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/node/fabric"
+	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+const (
+	documentID   = "notes"
+	sitesPerArea = 4
+	nodesPerSite = 2
+	nearRTT      = 10 * time.Millisecond
+	farRTT       = 100 * time.Millisecond
+)
+
+// cluster is two distant areas of four sites each. Documents move only on command.
+type cluster struct {
+	*world.World
+	t testing.TB
+	// rttStep makes the RTTs within an area differ.
+	rttStep time.Duration
+}
+
+func newCluster(t *testing.T) *cluster {
+	t.Parallel()
+	return startCluster(t)
+}
+
+func startCluster(t testing.TB) *cluster { return startClusterWithRTT(t, farRTT) }
+
+func startClusterWithRTT(t testing.TB, areaRTT time.Duration) *cluster {
+	c := &cluster{t: t}
+	c.World = world.New(world.Config{Seed: 1, RTT: func(from, to *world.Node) time.Duration {
+		switch {
+		case from.Self.Site == to.Self.Site:
+			return 100 * time.Microsecond
+		case from.Index/(sitesPerArea*nodesPerSite) == to.Index/(sitesPerArea*nodesPerSite):
+			return nearRTT + c.rttStep*time.Duration(from.Index+to.Index)
+		default:
+			return areaRTT
+		}
+	}})
+	for index := range 2 * sitesPerArea * nodesPerSite {
+		site := getSiteName(index / nodesPerSite)
+		c.AddNode(&wire.Node{Name: fmt.Sprintf("%s-%d", site, index%nodesPerSite), Site: site, FailureDomain: site}, func(env *host.Environment) world.Program {
+			return fabric.New(env, fabric.Config{
+				Overlay:   overlay.Config{Seeds: []string{"site0-0", "site4-0"}},
+				Placement: placement.Config{Mode: placement.ModeStatic},
+			})
+		})
+	}
+	c.RunFor(5 * time.Second)
+	c.Nodes()[0].Do(func() { getFabric(c.Nodes()[0]).Initialize(func(err error) { require.NoError(t, err) }) })
+	c.RunFor(5 * time.Second)
+	return c
+}
+
+func getSiteName(siteIndex int) string { return fmt.Sprintf("site%d", siteIndex) }
+
+func getFabric(node *world.Node) *fabric.Fabric { return node.Program().(*fabric.Fabric) }
+
+func (c *cluster) getSiteNodes(siteIndex int) []*world.Node {
+	return c.Nodes()[siteIndex*nodesPerSite:][:nodesPerSite]
+}
+
+func (c *cluster) submitRequest(siteIndex int, request *wire.Request) (response *wire.Response) {
+	c.t.Helper()
+	node := c.getSiteNodes(siteIndex)[0]
+	node.Do(func() {
+		getFabric(node).Service().Submit(documentID, request, func(result *wire.Response) { response = result })
+	})
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	return response
+}
+
+func newAppend(clientSeq uint64, edits ...string) *wire.Append {
+	request := &wire.Append{ClientId: "writer", FirstClientSeq: clientSeq}
+	for _, edit := range edits {
+		request.Edits = append(request.Edits, []byte(edit))
+	}
+	return request
+}
+
+func (c *cluster) submitAppend(siteIndex int, request *wire.Append) *wire.Response {
+	c.t.Helper()
+	return c.submitRequest(siteIndex, &wire.Request{Operation: &wire.Request_Append{Append: request}})
+}
+
+func (c *cluster) appendEdits(siteIndex int, clientSeq uint64, edits ...string) []*wire.Ack {
+	c.t.Helper()
+	response := c.submitAppend(siteIndex, newAppend(clientSeq, edits...))
+	require.Nil(c.t, response.Error)
+	return response.Acks
+}
+
+func (c *cluster) submitRead(siteIndex int, after uint64) *wire.Response {
+	c.t.Helper()
+	return c.submitRequest(siteIndex, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: after}}})
+}
+
+func (c *cluster) readEdits(siteIndex int, after uint64) []string {
+	c.t.Helper()
+	response := c.submitRead(siteIndex, after)
+	require.Nil(c.t, response.Error)
+	return listContents(response.Page)
+}
+
+func listContents(page *wire.Page) (contents []string) {
+	if page.Snapshot != nil {
+		contents = append(contents, string(page.Snapshot.Data))
+	}
+	for _, edit := range page.Edits {
+		contents = append(contents, string(edit.Data))
+	}
+	return contents
+}
+
+func (c *cluster) moveDocument(siteIndex int) {
+	c.t.Helper()
+	response := c.submitRequest(siteIndex, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(siteIndex)}}})
+	require.Nil(c.t, response.Error)
+	require.Equal(c.t, getSiteName(siteIndex), location.Owner(response.Location.Record).Site)
+}
+
+// listHolders returns the running nodes that store a replica of the document.
+func (c *cluster) listHolders() []*world.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool {
+		return !node.IsRunning() || getFabric(node).Engine().FindState(location.DocumentKey(documentID)) == nil
+	})
+}
+
+// recorder is a listener that keeps what it receives.
+type recorder struct {
+	service.Session
+	node     *world.Node
+	isOpened bool
+	isFull   bool
+	contents []string
+	failure  *wire.Error
+	presenceRecorder
+}
+
+func (c *cluster) openSession(siteIndex int, options service.OpenOptions) *recorder {
+	c.t.Helper()
+	r := &recorder{node: c.getSiteNodes(siteIndex)[1]}
+	options.DocumentID, options.ClientID = documentID, cmp.Or(options.ClientID, r.node.Self.Name)
+	r.node.Do(func() { r.Session = getFabric(r.node).Service().Open(options, r) })
+	require.True(c.t, c.RunUntil(10*time.Second, func() bool { return r.isOpened }))
+	return r
+}
+
+func (r *recorder) HandleOpened(uint64, uint64, string, service.RouteStatistics) { r.isOpened = true }
+
+func (r *recorder) HandlePage(page *wire.Page) bool {
+	r.contents = append(r.contents, listContents(page)...)
+	return !r.isFull
+}
+
+func (r *recorder) HandleRouteToken([]byte) {}
+
+func (r *recorder) HandleError(failure *wire.Error) { r.failure = failure }

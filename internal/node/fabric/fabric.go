@@ -1,0 +1,219 @@
+// Package fabric composes the protocol packages into the state machine of one node.
+//
+// A host runs it in turns: it sets the clock, delivers a batch of events, runs the timers, and calls
+// Flush. The node package does so on real sockets and disks, and the simulation package from a seed.
+package fabric
+
+import (
+	"cmp"
+
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/consensus/recovery"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/directory/bootstrap"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/membership"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/operations"
+	"github.com/bivane/fabric/internal/operations/maintenance"
+	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/placement/repair"
+	"github.com/bivane/fabric/internal/serving/routing"
+	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/serving/session"
+)
+
+const (
+	defaultReplicaCount = 3
+	// DefaultMaxReplicas is the default of Config.MaxReplicas.
+	DefaultMaxReplicas = 1_000_000
+)
+
+// Config configures a node's fabric. Zero values are the defaults.
+type Config struct {
+	Overlay   overlay.Config
+	Placement placement.Config
+	// ReplicaCount is the number of voters of a document, 3 or 5.
+	ReplicaCount           int
+	TransferBytesPerSecond int
+	// MaxReplicas is the number of stored replicas at which the node is full.
+	MaxReplicas int
+	// InitialShards restricts the home shards that Initialize creates. It is for simulations.
+	InitialShards []int
+	Observer      Observer
+}
+
+// The causes that Observer.OnOwnership reports.
+const (
+	CauseCreated  = "created"
+	CauseReopened = "reopened"
+	CauseMove     = "move"
+	CauseFailover = "failover"
+)
+
+// Observer holds optional callbacks, which run on the event loop.
+type Observer struct {
+	OnElected func(key string, groupID, replicaID, term uint64)
+	// OnApplied receives the configuration that is in force before the entry.
+	OnApplied   func(key string, configuration *wire.Configuration, replicaID uint64, entry *wire.Entry)
+	OnOwnership func(key string, record *wire.Record, cause, previousSite string)
+}
+
+// Statistics holds the counts of a node's protocol packages.
+type Statistics struct {
+	Replication        replication.Statistics
+	Routing            routing.Statistics
+	Migration          migration.Statistics
+	Sessions           int
+	Repairs, Failovers uint64
+	// Moves counts the documents that moved here from another site, and Reversals the moves that
+	// this node planned back toward a previous site.
+	Moves, Reversals uint64
+}
+
+// Fabric is the state machine of one node.
+type Fabric struct {
+	env    *host.Environment
+	config Config
+
+	links       *link.Manager
+	overlay     *overlay.Overlay
+	membership  *membership.Membership
+	engine      *replication.Engine
+	recovery    *recovery.Recovery
+	migrator    *migration.Migrator
+	router      *routing.Router
+	sessions    *session.Manager
+	placer      *placement.Placer
+	directory   *directory.Directory
+	repairer    *repair.Repairer
+	initializer *bootstrap.Initializer
+	maintenance *maintenance.Executor
+	operations  *operations.Manager
+
+	// health is the state of each peer that the protocol packages last heard of.
+	health        map[*link.Peer]peerHealth
+	failoverCount uint64
+	moveCount     uint64
+	isDiskLow     bool
+}
+
+// wiring implements the Handler interfaces of the protocol packages without exporting their methods.
+type wiring struct{ *Fabric }
+
+// New starts a node from the contents of its store.
+func New(env *host.Environment, config Config) *Fabric {
+	config.ReplicaCount = cmp.Or(config.ReplicaCount, defaultReplicaCount)
+	config.MaxReplicas = cmp.Or(config.MaxReplicas, DefaultMaxReplicas)
+	f := &Fabric{env: env, config: config, health: map[*link.Peer]peerHealth{}}
+	handler := wiring{f}
+	f.links = link.NewManager(env, handler)
+	f.overlay = overlay.New(env, f.links, config.Overlay, handler)
+	f.membership = membership.New(env, f.links, f.overlay, handler.handleMembershipChange)
+	f.engine = replication.NewEngine(env, f.links, handler)
+	f.recovery = recovery.New(env, f.links, f.engine, handler)
+	f.migrator = migration.New(env, f.links, f.engine, migration.Config{BytesPerSecond: config.TransferBytesPerSecond}, handler)
+	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
+	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
+	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
+	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers)
+	f.repairer = repair.New(repair.Dependencies{
+		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership,
+		Engine: f.engine, Recovery: f.recovery, Router: f.router, Migrator: f.migrator, Placer: f.placer, ReplicaCount: config.ReplicaCount,
+	})
+	f.maintenance = &maintenance.Executor{
+		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership,
+		Engine: f.engine, Router: f.router, Directory: f.directory,
+	}
+	f.operations = operations.NewManager(operations.Dependencies{
+		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine,
+		Migrator: f.migrator, Sessions: f.sessions, Repairer: f.repairer, ReplicaCount: config.ReplicaCount,
+	})
+	f.initializer = &bootstrap.Initializer{
+		Env: env, Overlay: f.overlay, Membership: f.membership, Migrator: f.migrator, Placer: f.placer,
+		Directory: f.directory, ReplicaCount: config.ReplicaCount, ShardIndexes: config.InitialShards,
+	}
+	f.initializer.Resume()
+	return f
+}
+
+// Flush ends a turn: it finishes the local work, sends one frame to each peer, and commits the writes.
+func (f *Fabric) Flush() {
+	for hasWork := true; hasWork; {
+		f.env.Clock.RunTimers()
+		hasWork = f.links.DeliverLocal() || f.engine.Flush() || f.recovery.Flush()
+	}
+	f.updateLocalState()
+	f.env.Disk.Flush()
+	f.links.Flush()
+}
+
+func (f *Fabric) updateLocalState() {
+	f.links.SetRecovering(f.engine.Statistics().RecoveringReplicas > 0)
+	f.overlay.SetFull(f.isFull())
+}
+
+func (f *Fabric) isFull() bool {
+	return f.isDiskLow || f.engine.Statistics().StoredReplicas >= f.config.MaxReplicas
+}
+
+// SetDiskLow makes the node refuse new replicas while its disk is nearly full.
+func (f *Fabric) SetDiskLow(isLow bool) { f.isDiskLow = isLow }
+
+// Initialize creates the cluster unless it exists.
+func (f *Fabric) Initialize(done func(error)) { f.initializer.Initialize(done) }
+
+// IsReady reports whether the node has joined an initialized cluster.
+func (f *Fabric) IsReady() bool { return f.overlay.IsJoined() && f.membership.ClusterID() != 0 }
+
+// TakeCensus counts the groups of the node. It is safe to stop while AtRiskGroups is 0.
+func (f *Fabric) TakeCensus(done func(repair.Census)) { f.repairer.TakeCensus(done) }
+
+// HandOver gives up every group that the node owns and takes no new replica, before a planned stop.
+// It is complete when Statistics().Replication.OwnedGroups is 0.
+func (f *Fabric) HandOver() {
+	f.HandOverRoutes()
+	f.engine.Stop()
+}
+
+// HandOverRoutes gives the current routes to the site's other nodes. Repeat it just before the stop.
+func (f *Fabric) HandOverRoutes() { f.sessions.HandOverRoutes() }
+
+// Statistics returns the current counts.
+func (f *Fabric) Statistics() Statistics {
+	return Statistics{
+		Replication: f.engine.Statistics(), Routing: f.router.Statistics(), Migration: f.migrator.Statistics(),
+		Sessions: f.sessions.SessionCount(), Repairs: f.repairer.CompletedCount(), Failovers: f.failoverCount,
+		Moves: f.moveCount, Reversals: f.placer.ReversalCount(),
+	}
+}
+
+// Connections returns the receiver of the transport's events.
+func (f *Fabric) Connections() host.ConnectionHandler { return f.links }
+
+// Service returns the clients' entry point, for use on the event loop.
+func (f *Fabric) Service() service.Service { return f.sessions }
+
+// Links returns the node's links.
+func (f *Fabric) Links() *link.Manager { return f.links }
+
+// Overlay returns the node's overlay.
+func (f *Fabric) Overlay() *overlay.Overlay { return f.overlay }
+
+// Membership returns the cluster-wide state.
+func (f *Fabric) Membership() *membership.Membership { return f.membership }
+
+// Operations returns the entry point of operators' commands.
+func (f *Fabric) Operations() *operations.Manager { return f.operations }
+
+// Engine returns the node's replicas.
+func (f *Fabric) Engine() *replication.Engine { return f.engine }
+
+// Maintenance returns the entry point of backup, restore and revival.
+func (f *Fabric) Maintenance() *maintenance.Executor { return f.maintenance }
+
+// Migrator returns the driver of the node's moves.
+func (f *Fabric) Migrator() *migration.Migrator { return f.migrator }

@@ -1,0 +1,141 @@
+package fabric
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// HandleMessage implements link.Handler.
+func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
+	switch body := message.Body.(type) {
+	case *wire.Message_Raft:
+		w.engine.HandleRaftMessage(from, message.Key, body.Raft)
+	case *wire.Message_Request:
+		if body.Request.FromGateway {
+			w.sessions.HandleGatewayRequest(from, message)
+		} else {
+			w.router.HandleRequest(from, message)
+		}
+	case *wire.Message_Delivery:
+		w.sessions.HandleDelivery(from, message.Key, body.Delivery)
+	case *wire.Message_Interest:
+		w.sessions.HandleInterest(from, message.Key, body.Interest)
+	case *wire.Message_PresenceUpdate:
+		w.sessions.HandlePresenceUpdate(from, message.Key, body.PresenceUpdate)
+	case *wire.Message_Revive:
+		w.maintenance.HandleRevive(from, message)
+	case *wire.Message_Signal:
+		w.engine.HandleSignal(from, message.Key, body.Signal)
+	case *wire.Message_Removal:
+		w.engine.HandleRemoval(message.Key, body.Removal.Record)
+		from.Reply(message, wire.NewOutcome(nil))
+	case *wire.Message_Prepare:
+		w.directory.HandlePrepare(from, message)
+	case *wire.Message_Start:
+		w.directory.HandleStart(from, message)
+	case *wire.Message_QueryBatch:
+		w.recovery.HandleQueries(from, message)
+	case *wire.Message_ComparisonRequest:
+		w.recovery.HandleReset(from)
+	case *wire.Message_Reserve:
+		w.migrator.HandleReserve(from, message)
+	case *wire.Message_Chunk:
+		w.migrator.HandleChunk(from, message)
+	case *wire.Message_Reservation:
+		w.migrator.HandleOffer(from, message)
+	case *wire.Message_Survey:
+		w.placer.HandleSurvey(from, message)
+	case *wire.Message_LargeResponse:
+		w.router.HandleLargeResponse(from, body.LargeResponse)
+	case *wire.Message_Suspicion:
+		w.router.HandleSuspicion(from, message)
+	case *wire.Message_ReachabilityCheck:
+		w.router.HandleReachabilityCheck(from, message)
+	case *wire.Message_Routed, *wire.Message_Overlay:
+		w.overlay.HandleMessage(from, message)
+	case *wire.Message_OperatorRequest:
+		w.operations.HandleRequest(from, message)
+	case *wire.Message_ClusterState:
+		w.membership.HandleMessage(from, message)
+	default:
+		w.HandleRouted(message, func(reply *wire.Message) { from.Reply(message, reply) })
+	}
+}
+
+// HandleRouted implements overlay.Handler. These messages may also arrive directly.
+func (w wiring) HandleRouted(message *wire.Message, reply func(*wire.Message)) {
+	switch body := message.Body.(type) {
+	case *wire.Message_Lookup:
+		w.router.HandleLookup(message, reply)
+	case *wire.Message_Hint:
+		if body.Hint.IsRoute {
+			w.router.HandleSharedRoute(message.Key, body.Hint.Record)
+		} else {
+			w.router.HandleHint(message.Key, body.Hint.Record)
+		}
+		reply(wire.NewOutcome(nil))
+	case *wire.Message_Initialize:
+		w.initializer.HandleInitialize(func(err error) { reply(wire.NewOutcome(err)) })
+	}
+}
+
+// HandleReset implements link.Handler.
+func (w wiring) HandleReset(peer *link.Peer) {
+	w.membership.HandleReset(peer)
+	w.engine.HandleReset(peer)
+	w.recovery.HandleReset(peer)
+	w.sessions.HandleLinkFailure(peer)
+}
+
+// HandleHealthChange implements link.Handler.
+func (w wiring) HandleHealthChange(peer *link.Peer) {
+	w.overlay.HandleHealthChange(peer)
+	w.router.HandleHealthChange(peer)
+	// Being overdue is frequent and cheap to report, and concerns none of the packages below.
+	health := peerHealth{isSuspected: peer.IsSuspected(), isUnavailable: !peer.IsAvailable()}
+	if w.health[peer] == health {
+		return
+	}
+	w.health[peer] = health
+	w.engine.HandleHealthChange(peer)
+	w.recovery.HandleHealthChange(peer)
+	w.repairer.HandleHealthChange(peer)
+	if health.isSuspected {
+		w.sessions.HandleLinkFailure(peer)
+	}
+}
+
+type peerHealth struct {
+	isSuspected, isUnavailable bool
+}
+
+// HandleRestart implements link.Handler.
+func (w wiring) HandleRestart(peer *link.Peer) {
+	w.overlay.HandleRestart(peer)
+	w.recovery.HandleRestart(peer)
+	w.sessions.HandleRestart(peer)
+}
+
+// FillPiggyback implements link.Handler.
+func (w wiring) FillPiggyback(to *link.Peer) *wire.Piggyback {
+	return w.membership.FillPiggyback(to, w.overlay.FillPiggyback(to))
+}
+
+// HandlePiggyback implements link.Handler.
+func (w wiring) HandlePiggyback(from *link.Peer, piggyback *wire.Piggyback) {
+	w.overlay.HandlePiggyback(from, piggyback)
+	w.membership.HandlePiggyback(from, piggyback)
+}
+
+// HandleRTT implements link.Handler.
+func (w wiring) HandleRTT(peer *link.Peer, sample time.Duration) { w.overlay.HandleRTT(peer, sample) }
+
+// HandleTopologyChange implements overlay.Handler.
+func (w wiring) HandleTopologyChange() { w.repairer.HandleTopologyChange() }
+
+func (w wiring) handleMembershipChange() {
+	w.recovery.Resume()
+	w.repairer.HandleMembershipChange()
+}

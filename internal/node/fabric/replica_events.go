@@ -1,0 +1,148 @@
+package fabric
+
+import (
+	"errors"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// NewStateMachine implements replication.Handler.
+func (w wiring) NewStateMachine(replica *replication.Replica) replication.StateMachine {
+	if location.IsShardKey(replica.Key()) {
+		return directory.NewShard(replica)
+	}
+	return document.New(replica, w.env.Clock, w.env.Self.Site, func(page *wire.Page) { w.sessions.Publish(replica.Key(), page) })
+}
+
+// HandleElected implements replication.Handler.
+func (w wiring) HandleElected(replica *replication.Replica) {
+	if observe := w.config.Observer.OnElected; observe != nil {
+		observe(replica.Key(), replica.Configuration().GroupId, replica.ID(), replica.Term())
+	}
+}
+
+// HandleApply implements replication.Handler.
+func (w wiring) HandleApply(replica *replication.Replica, entry *wire.Entry) {
+	if observe := w.config.Observer.OnApplied; observe != nil {
+		observe(replica.Key(), replica.Configuration(), replica.ID(), entry)
+	}
+}
+
+// HandleOwnershipStart implements replication.Handler.
+func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wire.Record) {
+	cause, previousSite := findOwnershipCause(replica, previous), location.Owner(previous).Site
+	if cause == CauseFailover {
+		w.failoverCount++
+	}
+	if observe := w.config.Observer.OnOwnership; observe != nil {
+		observe(replica.Key(), replica.Record(), cause, previousSite)
+	}
+	if location.IsShardKey(replica.Key()) {
+		// Its voters are far apart, so an election would add much to each creation.
+		replica.Pin()
+		w.repairer.HandleShardOwnership()
+	} else {
+		w.startDocumentOwnership(replica, cause, previousSite)
+	}
+}
+
+func findOwnershipCause(replica *replication.Replica, previous *wire.Record) string {
+	switch {
+	case previous.Epoch == 1:
+		return CauseCreated
+	case previous.OwnerId == replica.ID():
+		return CauseReopened
+	case replica.Configuration().TargetOwnerId == replica.ID():
+		return CauseMove
+	default:
+		return CauseFailover
+	}
+}
+
+func (w wiring) startDocumentOwnership(replica *replication.Replica, cause, previousSite string) {
+	if replica.IsPublished() {
+		w.directory.DeferPublication(replica)
+	}
+	if previousSite != w.env.Self.Site && cause != CauseCreated {
+		w.operations.RecordOwnerChange(location.DocumentID(replica.Key()), previousSite, cause == CauseFailover)
+		if cause == CauseMove {
+			w.moveCount++
+		}
+	}
+	w.placer.HandleOwnershipStart(replica, previousSite, cause == CauseMove, cause == CauseFailover)
+}
+
+// HandleOwnershipStop implements replication.Handler.
+func (w wiring) HandleOwnershipStop(replica *replication.Replica) {
+	w.migrator.HandleOwnershipStop(replica)
+	if location.IsShardKey(replica.Key()) {
+		replica.Unpin()
+		return
+	}
+	w.sessions.ReleaseSites(replica.Key())
+	w.placer.HandleOwnershipStop(replica)
+}
+
+// HandleOwnerChange implements replication.Handler.
+func (w wiring) HandleOwnerChange(replica *replication.Replica) {
+	if !location.IsShardKey(replica.Key()) {
+		w.directory.HandleOwnerChange(replica)
+	} else if !replica.IsPublished() && !location.IsMoving(replica.Configuration()) {
+		w.router.PushRecord(replica.Key(), replica.Record())
+		replica.MarkPublished(replica.Record())
+	}
+	if replica.Configuration().Deleted {
+		w.sessions.ReleaseSites(replica.Key())
+	}
+	w.migrator.HandleOwnerChange(replica)
+	w.repairer.HandleOwnerChange(replica)
+}
+
+// HandleLeaderChange implements replication.Handler. The first commit may need a member that only
+// a state transfer can bring up to date.
+func (w wiring) HandleLeaderChange(replica *replication.Replica) { w.migrator.UpdateTransfers(replica) }
+
+// HandleRecord implements replication.Handler.
+func (w wiring) HandleRecord(key string, record *wire.Record) {
+	w.router.HandleLocalRecord(key, record)
+}
+
+// HandleRecoveryDemand implements replication.Handler.
+func (w wiring) HandleRecoveryDemand(key string) { w.recovery.Prioritize(key) }
+
+// HandleUnrepairedLoss implements replication.Handler.
+func (w wiring) HandleUnrepairedLoss(peer *link.Peer) { w.recovery.VerifyAgain(peer) }
+
+// HandleUnrecovered implements replication.Handler.
+func (w wiring) HandleUnrecovered() { w.recovery.RequestPass() }
+
+// HandleUnload implements replication.Handler.
+func (w wiring) HandleUnload(state *wire.ReplicaState) {
+	w.recovery.HandleUnload(state)
+	w.repairer.HandleUnload(state)
+}
+
+// IsLost implements recovery.Handler.
+func (w wiring) IsLost(node *wire.Node) bool { return w.membership.IsLost(node) }
+
+// CheckCapacity implements migration.Handler.
+func (w wiring) CheckCapacity() error {
+	switch {
+	case w.isFull():
+		return errors.New("it is full")
+	case w.overlay.LocalNode().Draining || w.engine.IsStopping():
+		return errors.New("it is draining or stopping")
+	default:
+		return nil
+	}
+}
+
+// ChooseCompanions implements migration.Handler.
+func (w wiring) ChooseCompanions(key string, count int, holders []*wire.Node) []*wire.Node {
+	return w.placer.ChooseCompanions(key, count, holders)
+}

@@ -1,0 +1,147 @@
+package fabric
+
+import (
+	"errors"
+
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/routing"
+)
+
+// ServeRequest implements routing.Handler.
+func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
+	if !replica.IsInService() {
+		reply(replication.NewRedirect())
+		return
+	}
+	switch machine := replica.StateMachine().(type) {
+	case *document.Split:
+		w.serveDocument(replica, machine, from, request, reply)
+	case *directory.Shard:
+		w.serveShard(replica, machine, request, reply)
+	}
+}
+
+func (w wiring) serveDocument(
+	replica *replication.Replica, split *document.Split, from *link.Peer, request *wire.Request, reply func(*wire.Response),
+) {
+	switch operation := request.Operation.(type) {
+	case *wire.Request_Append:
+		split.Append(operation.Append, reply)
+		w.operations.RecordEdits(len(operation.Append.Edits))
+		w.placer.HandleEdits(replica, routing.GetEntrySite(from, request), operation.Append.ClientId, len(operation.Append.Edits))
+	case *wire.Request_Read:
+		if interest := operation.Read.Subscribe; interest != nil && request.ForwardCount == 0 {
+			reply = w.sessions.SubscribeSite(replica, from, interest, reply)
+		}
+		split.Read(operation.Read, reply)
+	case *wire.Request_Snapshot:
+		split.WriteSnapshot(operation.Snapshot, reply)
+	case *wire.Request_Backup:
+		split.Backup(operation.Backup, reply)
+	case *wire.Request_Restore:
+		split.Restore(operation.Restore, reply)
+	case *wire.Request_Create:
+		replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{} })
+	case *wire.Request_Locate, *wire.Request_Move:
+		if move := request.GetMove(); move != nil && move.Site != w.env.Self.Site {
+			// A redirect during another move would make the router resend every pending request of the document.
+			w.migrator.AwaitMoveEnd(replica, func() { w.moveDocument(replica, move.Site, reply) })
+		} else {
+			w.locateGroup(replica, w.placer.DescribeReason(replica), split.ContentBytes(), reply)
+		}
+	case *wire.Request_Delete:
+		w.migrator.AwaitMoveEnd(replica, func() { w.deleteDocument(replica, reply) })
+	default:
+		reply(newUnknownOperation())
+	}
+}
+
+func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard, request *wire.Request, reply func(*wire.Response)) {
+	switch operation := request.Operation.(type) {
+	case *wire.Request_ShardCommand:
+		shard.Write(operation.ShardCommand, reply)
+	case *wire.Request_ShardList:
+		shard.List(operation.ShardList.AfterKey, reply)
+	case *wire.Request_ShardRead:
+		shard.Read(operation.ShardRead.Key, reply)
+	case *wire.Request_Locate:
+		w.locateGroup(replica, "", shard.SizeBytes(), reply)
+	default:
+		reply(newUnknownOperation())
+	}
+}
+
+func newUnknownOperation() *wire.Response {
+	return wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the owner does not know the operation")
+}
+
+func (w wiring) locateGroup(replica *replication.Replica, reason string, sizeBytes uint64, reply func(*wire.Response)) {
+	replica.ReplyWhenConfirmed(reply, func() *wire.Response {
+		return &wire.Response{
+			Location: &wire.Location{Record: replica.Record(), Path: []string{w.env.Self.Site}, Reason: reason, SizeBytes: sizeBytes},
+		}
+	})
+}
+
+// moveDocument redirects after a move, so that the new owner answers the repeated request.
+func (w wiring) moveDocument(replica *replication.Replica, site string, reply func(*wire.Response)) {
+	w.placer.MoveToSite(replica, site, func(err error) {
+		if err == nil || errors.Is(err, migration.ErrBusy) || errors.Is(err, migration.ErrAbandoned) {
+			reply(replication.NewRedirect())
+		} else {
+			reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, "the document cannot move to site %q: %v", site, err))
+		}
+	})
+}
+
+func (w wiring) deleteDocument(replica *replication.Replica, reply func(*wire.Response)) {
+	if !w.migrator.CanMove(replica) {
+		reply(replication.NewRedirect())
+		return
+	}
+	replica.ProposeConfiguration(func(next *wire.Configuration) { next.Deleted = true }, func(isApplied bool) {
+		if isApplied {
+			reply(&wire.Response{})
+		} else {
+			reply(replication.NewRedirect())
+		}
+	})
+}
+
+// FindRegistered implements routing.Handler.
+func (w wiring) FindRegistered(key string) *wire.Record { return w.directory.FindRegistered(key) }
+
+// ReadHomeShard implements routing.Handler and recovery.Handler.
+func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) {
+	w.directory.ReadHomeShard(key, done)
+}
+
+// CreateDocument implements routing.Handler.
+func (w wiring) CreateDocument(key string, creator *wire.Request, done func(*wire.Record, bool, *wire.Error)) {
+	w.directory.CreateDocument(key, creator, done)
+}
+
+// HandleEditorOpen implements routing.Handler.
+func (w wiring) HandleEditorOpen(key string, target *link.Peer) { w.placer.OfferOwnership(key, target) }
+
+// HandleRoute implements routing.Handler.
+func (w wiring) HandleRoute(key string, record *wire.Record) { w.sessions.HandleRoute(key, record) }
+
+// CheckReady implements session.Handler.
+func (w wiring) CheckReady() *wire.Error {
+	if w.membership.ClusterID() != 0 {
+		return nil
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
+		"node %q is in no cluster yet: it is joining, or `bivane init` has not run", w.env.Self.Name)
+}
+
+// HandleEditorChange implements session.Handler.
+func (w wiring) HandleEditorChange(replica *replication.Replica) {
+	w.placer.HandleEditorChange(replica)
+}

@@ -1,0 +1,124 @@
+package fabric_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+// startInspection runs at the last node, which holds no replica of the test's document.
+func (c *cluster) startInspection(key string, revive bool, done func(*wire.Diagnosis)) {
+	node := c.Nodes()[len(c.Nodes())-1]
+	call := &wire.MaintenanceCall{Key: key, Operation: &wire.MaintenanceCall_Inspection{Inspection: &wire.Inspection{Revive: revive}}}
+	node.Do(func() {
+		getFabric(node).Maintenance().Execute(call, func(result *wire.MaintenanceResult) { done(result.Diagnosis) })
+	})
+}
+
+func (c *cluster) inspectGroup(key string, revive bool) (diagnosis *wire.Diagnosis) {
+	c.startInspection(key, revive, func(result *wire.Diagnosis) { diagnosis = result })
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return diagnosis != nil }))
+	return diagnosis
+}
+
+func (c *cluster) declareNodesLost(lost []*world.Node) {
+	node := c.Nodes()[len(c.Nodes())-1]
+	for _, target := range lost {
+		node.Do(func() { getFabric(node).Membership().DeclareLost(target.Self.Site, target.Self.Name, func() {}) })
+	}
+	c.RunFor(3 * time.Second)
+}
+
+func TestSplitIsRevivedOnlyAfterItsQuorumIsDeclaredLost(t *testing.T) {
+	c, key := newCluster(t), location.DocumentKey(documentID)
+	epoch := c.appendEdits(0, 1, "a", "b")[0].Epoch
+	c.RunFor(time.Second)
+	require.Equal(t, wire.Condition_CONDITION_INTACT, c.inspectGroup(key, true).Condition)
+
+	lost, survivor := c.listHolders()[:2], c.listHolders()[2]
+	survivor.Crash()
+	c.appendEdits(0, 3, "only on the lost replicas")
+	for _, node := range lost {
+		node.Crash()
+	}
+	survivor.Start()
+	require.Equal(t, wire.Condition_CONDITION_UNDECIDED, c.inspectGroup(key, true).Condition)
+
+	c.declareNodesLost(lost)
+	c.inspectGroup(location.HomeShardKey(key), true) // It may have had replicas on the same nodes.
+	require.Equal(t, wire.Condition_CONDITION_REVIVABLE, c.inspectGroup(key, false).Condition)
+	require.True(t, c.submitRead(7, 0).Error.IsRetryable())
+	diagnosis := c.inspectGroup(key, true)
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, diagnosis.Condition)
+	require.EqualValues(t, 2, diagnosis.Seq)
+	require.Len(t, diagnosis.LostNodes, 2)
+
+	survivor.Crash()
+	survivor.Start()
+	c.RunFor(10 * time.Second)
+	require.Len(t, c.listHolders(), 3, "repair finishes without a request, also after a restart")
+	require.EqualValues(t, 2, c.appendEdits(7, 2, "b")[0].FirstSeq)
+	ack := c.appendEdits(7, 3, "c")[0]
+	require.Greater(t, ack.Epoch, epoch)
+	require.GreaterOrEqual(t, len(ack.StoredAt), 2)
+	require.Equal(t, []string{"a", "b", "c"}, c.readEdits(6, 0))
+}
+
+func TestHomeShardIsRevivedAfterMostOfItsDisksAreWiped(t *testing.T) {
+	c, key := newCluster(t), location.HomeShardKey(location.DocumentKey(documentID))
+	var holders []*world.Node
+	for _, node := range c.Nodes() {
+		if getFabric(node).Engine().FindState(key) != nil {
+			holders = append(holders, node)
+		}
+	}
+	require.Len(t, holders, 5)
+	for _, node := range holders[:3] {
+		node.Crash()
+		node.Disk.Wipe()
+		node.Start()
+	}
+	c.RunFor(10 * time.Second)
+	require.True(t, c.submitAppend(0, newAppend(1, "a")).Error.IsRetryable())
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	c.RunFor(20 * time.Second)
+	c.appendEdits(0, 1, "a")
+	holderCount := 0
+	for _, node := range c.Nodes() {
+		if state := getFabric(node).Engine().FindState(key); state != nil {
+			require.Greater(t, state.Term, uint64(1000), "the other survivor gives up its old replica")
+			holderCount++
+		}
+	}
+	require.Equal(t, 5, holderCount)
+}
+
+// The survivor commits the joint configuration alone, so that does not prove a second copy.
+func TestRevivedSplitAcknowledgesRetryOnlyWithSecondCopy(t *testing.T) {
+	c, key := newCluster(t), location.DocumentKey(documentID)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Second)
+	lost, survivor := c.listHolders()[:2], c.listHolders()[2]
+	for _, node := range lost {
+		node.Crash()
+	}
+	c.declareNodesLost(lost)
+	c.inspectGroup(location.HomeShardKey(key), true)
+	c.startInspection(key, true, func(*wire.Diagnosis) {})
+	require.True(t, c.RunUntil(time.Minute, func() bool {
+		return location.IsJoint(getFabric(survivor).Engine().FindRecord(key).Configuration)
+	}))
+	var response *wire.Response
+	retry := &wire.Request{Operation: &wire.Request_Append{Append: newAppend(1, "a")}}
+	survivor.Do(func() {
+		getFabric(survivor).Service().Submit(documentID, retry, func(result *wire.Response) { response = result })
+	})
+	require.True(t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	require.Nil(t, response.Error)
+	require.GreaterOrEqual(t, len(response.Acks[0].StoredAt), 2)
+}

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/operations/backup/archive"
+)
+
+const (
+	// largeDocumentConcurrency bounds the documents of several pages that are in memory at a time.
+	largeDocumentConcurrency = 8
+	maxCopyAttempts          = 5
+)
+
+var errCompacted = errors.New("the document was compacted during each attempt to copy it")
+
+// WriteBackup copies the documents of partition to output. Each is a consistent prefix with every
+// edit that was acknowledged before the call. The summary lists those that could not be read.
+func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, partition Partition) error {
+	summary := &archive.Summary{StartedAt: time.Now().UTC().Format(time.RFC3339)}
+	largeDocuments := semaphore.NewWeighted(largeDocumentConcurrency)
+	var outputMutex sync.Mutex
+	err := c.visitDocuments(ctx, partition, func(ctx context.Context, listed *wire.KeyedRecord) error {
+		document, err := c.copyDocument(ctx, listed, largeDocuments)
+		if err != nil {
+			return c.recordFailure(listed.Key, err)
+		}
+		c.Progress.DocumentCount.Add(1)
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
+		return output.WriteDocument(document)
+	})
+	if err != nil {
+		return err
+	}
+	summary.DocumentCount = c.Progress.DocumentCount.Load()
+	summary.FailureCount, summary.Failures = c.Progress.FailureCount.Load(), c.ListFailures()
+	return output.Finish(summary)
+}
+
+func (c *Cluster) copyDocument(
+	ctx context.Context, listed *wire.KeyedRecord, largeDocuments *semaphore.Weighted,
+) (*archive.Document, error) {
+	documentID := location.DocumentID(listed.Key)
+	for attemptCount := 1; !listed.Record.Configuration.Deleted; attemptCount++ {
+		attempt := documentCopy{cluster: c, key: listed.Key, largeDocuments: largeDocuments, document: &archive.Document{Id: documentID}}
+		err := attempt.readParts(ctx)
+		if client.GetErrorCode(err) == protocol.CodeDeleted {
+			break
+		}
+		if !errors.Is(err, errCompacted) || attemptCount == maxCopyAttempts {
+			return attempt.document, err
+		}
+	}
+	return &archive.Document{Id: documentID, Deleted: true}, nil
+}
+
+// documentCopy is one attempt to copy a document that is being edited, without state at its owner.
+//
+// It reads the client windows first and the edits afterwards. Each window is then as of some seq
+// between the first read and the last edit, and restoring the edits brings it up to date. That fails
+// only if a snapshot has replaced edits after the first read.
+type documentCopy struct {
+	cluster        *Cluster
+	key            string
+	document       *archive.Document
+	largeDocuments *semaphore.Weighted
+	requestCount   int
+	isLarge        bool
+}
+
+func (d *documentCopy) readParts(ctx context.Context) error {
+	defer func() {
+		if d.isLarge {
+			d.largeDocuments.Release(1)
+		}
+	}()
+	response, err := d.submitRequest(ctx, &wire.Request{Operation: &wire.Request_Backup{Backup: &wire.Backup{}}})
+	firstSeq := response.GetPage().GetSeq()
+	for err == nil && response.MoreClients {
+		d.addPart(response)
+		next := &wire.Backup{AfterClientId: &response.Clients[len(response.Clients)-1].ClientId}
+		response, err = d.submitRequest(ctx, &wire.Request{Operation: &wire.Request_Backup{Backup: next}})
+	}
+	for endSeq := response.GetPage().GetSeq(); err == nil; {
+		if snapshot := response.Page.Snapshot; snapshot != nil && (snapshot.Seq > firstSeq || d.document.Seq > 0) {
+			return errCompacted
+		}
+		d.addPart(response)
+		if d.document.Seq >= endSeq {
+			break
+		}
+		response, err = d.submitRequest(ctx, newRead(d.document.Seq))
+	}
+	return err
+}
+
+func newRead(after uint64) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: after}}}
+}
+
+func (d *documentCopy) submitRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	d.requestCount++
+	if d.requestCount == 2 {
+		if err := d.largeDocuments.Acquire(ctx, 1); err != nil {
+			return nil, callError{err}
+		}
+		d.isLarge = true
+	}
+	return d.cluster.submitRequest(ctx, "", d.key, request)
+}
+
+func (d *documentCopy) addPart(response *wire.Response) {
+	page := response.Page
+	part := disk.Encode(&wire.DocumentPart{Clients: response.Clients, Snapshot: page.Snapshot, Edits: page.Edits})
+	d.document.Parts, d.document.OwnerSite = append(d.document.Parts, part), page.Owner
+	d.document.Seq += page.Snapshot.GetSeq() + uint64(len(page.Edits))
+	d.cluster.Progress.ByteCount.Add(uint64(len(part)))
+}

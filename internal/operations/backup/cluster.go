@@ -1,0 +1,144 @@
+// Package backup implements the backup, restore and revive commands. They run in the command's own
+// process, and send one step at a time to a node's admin port.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/problem"
+)
+
+const (
+	// retryTimeout is how long a step is repeated after retryable errors. It covers a failover and P5.
+	retryTimeout = 15 * time.Second
+	retryDelay   = 250 * time.Millisecond
+	// maxListedFailures bounds the errors that are kept; all are counted.
+	maxListedFailures = 1000
+	shardConcurrency  = 128
+)
+
+// Cluster is the target of one command.
+type Cluster struct {
+	// Call sends one step. An error means that the node cannot be used, and ends the command.
+	Call func(context.Context, *wire.MaintenanceCall) (*wire.MaintenanceResult, error)
+	// Concurrency is the number of documents in progress at a time.
+	Concurrency int
+	Progress    Progress
+
+	mutex    sync.Mutex
+	failures []string
+}
+
+// Progress counts the finished work. It may be read at any time.
+type Progress struct {
+	ShardCount, DocumentCount, ByteCount, FailureCount atomic.Uint64
+}
+
+// callError is an error of Cluster.Call.
+type callError struct{ error }
+
+func (e callError) Unwrap() error { return e.error }
+
+// submitRequest runs request at the owner of key. A refusal is a *protocol.Error.
+func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, request *wire.Request) (*wire.Response, error) {
+	call := &wire.MaintenanceCall{Key: key, EntrySite: entrySite, Operation: &wire.MaintenanceCall_Request{Request: request}}
+	for deadline := time.Now().Add(retryTimeout); ; {
+		result, err := c.Call(ctx, call)
+		if err != nil {
+			return nil, callError{err}
+		}
+		failure := result.Response.GetError()
+		if failure == nil {
+			return result.Response, nil
+		}
+		if !failure.IsRetryable() || time.Now().After(deadline) {
+			return nil, problem.FromWire(failure)
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// recordFailure notes that one document or home shard has failed, so that the command continues with
+// the others. It returns err if that must end the command instead.
+func (c *Cluster) recordFailure(key string, err error) error {
+	if _, isFatal := errors.AsType[callError](err); err == nil || isFatal {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.Progress.FailureCount.Add(1) <= maxListedFailures {
+		c.failures = append(c.failures, fmt.Sprintf("%s: %v", describeKey(key), err))
+	}
+	return nil
+}
+
+// ListFailures returns the first errors of the documents and home shards that have failed.
+func (c *Cluster) ListFailures() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.failures
+}
+
+func describeKey(key string) string {
+	if location.IsShardKey(key) {
+		return "home shard " + key[1:]
+	}
+	return fmt.Sprintf("document %q", location.DocumentID(key))
+}
+
+// Partition selects the home shards whose index modulo Count is Index. Count is at least 1.
+type Partition struct {
+	Index, Count int
+}
+
+// CountShards returns the number of home shards in p.
+func (p Partition) CountShards() int { return (location.ShardCount-p.Index-1)/p.Count + 1 }
+
+// visitDocuments runs visit, concurrently, for each document that is registered when its shard is read.
+func (c *Cluster) visitDocuments(ctx context.Context, partition Partition, visit func(context.Context, *wire.KeyedRecord) error) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(c.Concurrency)
+	var listings errgroup.Group
+	listings.SetLimit(shardConcurrency)
+	for index := partition.Index; index < location.ShardCount; index += partition.Count {
+		listings.Go(func() error {
+			defer c.Progress.ShardCount.Add(1)
+			return c.recordFailure(location.ShardKey(index), c.listShard(ctx, index, func(listed *wire.KeyedRecord) {
+				visits.Go(func() error { return visit(ctx, listed) })
+			}))
+		})
+	}
+	listingErr := listings.Wait()
+	if err := visits.Wait(); err != nil {
+		return err
+	}
+	return listingErr
+}
+
+func (c *Cluster) listShard(ctx context.Context, index int, visit func(*wire.KeyedRecord)) error {
+	for afterKey, hasMore := "", true; hasMore; {
+		request := &wire.Request{Operation: &wire.Request_ShardList{ShardList: &wire.ShardList{AfterKey: afterKey}}}
+		response, err := c.submitRequest(ctx, "", location.ShardKey(index), request)
+		if err != nil {
+			return err
+		}
+		for _, listed := range response.Listing.GetRecords() {
+			afterKey = listed.Key
+			visit(listed)
+		}
+		hasMore = response.Listing.GetMore()
+	}
+	return nil
+}

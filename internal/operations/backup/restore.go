@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/operations/backup/archive"
+)
+
+// maxRestoringBytes bounds the documents that are in progress. A larger one runs alone.
+const maxRestoringBytes = 64 << 20
+
+// RestoreOptions selects and renames documents. The zero value restores all under their own IDs.
+type RestoreOptions struct {
+	DocumentIDs []string
+	AddedPrefix string
+}
+
+// RestoreBackup writes the documents of a backup to the cluster, and reads each back to verify it. It
+// never changes a document that has other content, and may be repeated.
+func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options RestoreOptions) error {
+	listed, err := c.Call(ctx, &wire.MaintenanceCall{Operation: &wire.MaintenanceCall_ListSites{ListSites: true}})
+	if err != nil {
+		return err
+	}
+	if len(listed.Sites) == 0 {
+		return errors.New("no site can take documents: all are draining or full")
+	}
+	restores, ctx := errgroup.WithContext(ctx)
+	restores.SetLimit(c.Concurrency)
+	memory := semaphore.NewWeighted(maxRestoringBytes)
+	_, scanErr := archive.Scan(file, func(document *archive.Document) error {
+		if len(options.DocumentIDs) > 0 && !slices.Contains(options.DocumentIDs, document.Id) {
+			return nil
+		}
+		document.Id = options.AddedPrefix + document.Id
+		weight := int64(min(document.SizeVT(), maxRestoringBytes))
+		if err := memory.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		restores.Go(func() error {
+			defer memory.Release(weight)
+			return c.restoreDocument(ctx, document, chooseSite(document, listed.Sites))
+		})
+		return nil
+	})
+	if err := restores.Wait(); err != nil {
+		return err
+	}
+	return scanErr
+}
+
+// chooseSite returns the document's former owner site if that exists, and spreads the others evenly.
+func chooseSite(document *archive.Document, sites []string) string {
+	if slices.Contains(sites, document.OwnerSite) {
+		return document.OwnerSite
+	}
+	return sites[xxhash.Sum64String(document.Id)%uint64(len(sites))]
+}
+
+type documentRestore struct {
+	cluster   *Cluster
+	document  *archive.Document
+	key, site string
+}
+
+func (c *Cluster) restoreDocument(ctx context.Context, document *archive.Document, site string) error {
+	restore := documentRestore{cluster: c, document: document, key: location.DocumentKey(document.Id), site: site}
+	if err := restore.writeAndVerify(ctx); err != nil {
+		return c.recordFailure(restore.key, err)
+	}
+	c.Progress.DocumentCount.Add(1)
+	return nil
+}
+
+func (r *documentRestore) writeAndVerify(ctx context.Context) error {
+	if failure := protocol.ValidateDocumentID(r.document.Id); failure != nil {
+		return failure
+	}
+	if r.document.Deleted {
+		return r.restoreDeletion(ctx)
+	}
+	expected, err := r.writeParts(ctx, r.document.Parts)
+	if err != nil {
+		return err
+	}
+	return r.verifyContent(ctx, expected)
+}
+
+// restoreDeletion first restores an empty document, which fails if one with content has the ID.
+func (r *documentRestore) restoreDeletion(ctx context.Context) error {
+	_, err := r.writeParts(ctx, [][]byte{nil})
+	if err == nil {
+		_, err = r.cluster.submitRequest(ctx, r.site, r.key, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}})
+	}
+	if client.GetErrorCode(err) == protocol.CodeDeleted {
+		return nil
+	}
+	return err
+}
+
+func (r *documentRestore) writeParts(ctx context.Context, parts [][]byte) (*contentDigest, error) {
+	identity := xxhash.New()
+	content := newContentDigest()
+	partCount := uint32(len(parts))
+	for _, encoded := range parts {
+		_, _ = identity.Write(encoded) // A hash does not fail.
+	}
+	if r.document.Deleted {
+		// The restore stays unfinished, so that no client can write before the deletion.
+		_, _ = identity.WriteString("deleted")
+		partCount++
+	}
+	for index, encoded := range parts {
+		request := &wire.Restore{RestoreId: identity.Sum64(), PartIndex: uint32(index), PartCount: partCount, Part: &wire.DocumentPart{}}
+		if err := request.Part.UnmarshalVT(encoded); err != nil {
+			return nil, fmt.Errorf("part %d is malformed: %w", index, err)
+		}
+		content.addContent(request.Part.Snapshot, request.Part.Edits, r.document.Seq)
+		if _, err := r.cluster.submitRequest(ctx, r.site, r.key,
+			&wire.Request{Operation: &wire.Request_Restore{Restore: request}}); err != nil {
+			return nil, err
+		}
+		r.cluster.Progress.ByteCount.Add(uint64(len(encoded)))
+	}
+	return content, nil
+}
+
+func (r *documentRestore) verifyContent(ctx context.Context, expected *contentDigest) error {
+	actual := newContentDigest()
+	for hasMore := true; hasMore && actual.seq < expected.seq; {
+		response, err := r.cluster.submitRequest(ctx, r.site, r.key, newRead(actual.seq))
+		if err != nil {
+			return err
+		}
+		if response.Page.Snapshot.GetSeq() > expected.snapshotSeq {
+			return nil // A client has compacted the restored document.
+		}
+		actual.addContent(response.Page.Snapshot, response.Page.Edits, expected.seq)
+		hasMore = actual.seq < response.Page.Seq
+	}
+	if actual.hash.Sum64() != expected.hash.Sum64() {
+		return fmt.Errorf("the content up to seq %d differs from the backup", expected.seq)
+	}
+	return nil
+}
+
+// contentDigest hashes a snapshot and edits, however they are divided into pages.
+type contentDigest struct {
+	hash             *xxhash.Digest
+	snapshotSeq, seq uint64
+}
+
+func newContentDigest() *contentDigest { return &contentDigest{hash: xxhash.New()} }
+
+func (d *contentDigest) addContent(snapshot *wire.Snapshot, edits []*wire.Edit, endSeq uint64) {
+	if snapshot != nil {
+		_, _ = d.hash.Write(disk.Encode(snapshot))
+		d.snapshotSeq, d.seq = snapshot.Seq, snapshot.Seq
+	}
+	for _, edit := range edits {
+		if edit.Seq <= endSeq {
+			_, _ = d.hash.Write(disk.Encode(edit))
+			d.seq = edit.Seq
+		}
+	}
+}

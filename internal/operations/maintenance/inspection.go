@@ -1,0 +1,149 @@
+package maintenance
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// inspection asks every member of a group's newest and pending configurations for its state.
+type inspection struct {
+	*Executor
+	key          string
+	shouldRevive bool
+	done         func(*wire.Diagnosis)
+
+	newest           *wire.Record
+	pending          []*wire.Configuration
+	answers          []*answer
+	outstandingCount int
+}
+
+type answer struct {
+	member *wire.Member
+	// report is nil if the member has not answered.
+	report *wire.Report
+}
+
+func (a *answer) isPresent() bool {
+	return a.report != nil && a.report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT
+}
+
+func (a *answer) getLastPosition() replication.Position {
+	return replication.Position{Term: a.report.LastTerm, Index: a.report.LastIndex}
+}
+
+func newUndecided(format string, arguments ...any) *wire.Diagnosis {
+	return &wire.Diagnosis{Condition: wire.Condition_CONDITION_UNDECIDED, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(*wire.Diagnosis)) {
+	start := func(record *wire.Record, lookupFailure string) {
+		if record == nil {
+			done(newUndecided("no location record was found: %s", lookupFailure))
+			return
+		}
+		started := &inspection{Executor: e, key: key, shouldRevive: request.Revive, done: done, newest: record}
+		started.queryMembers()
+	}
+	switch {
+	case request.Record != nil:
+		start(request.Record, "")
+	case location.IsShardKey(key):
+		lookup := wire.NewLookupMessage(key, true)
+		e.Overlay.Route(location.Position(key), lookup, callTimeout, func(reply *wire.Message, _ int, _ error) {
+			result := reply.GetLookupResult()
+			start(location.Newest(result.GetRecord(), result.GetShardRecord()), "the sites at the home shard's position have none")
+		})
+	default:
+		e.Directory.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
+			start(registered, cmp.Or(failure.GetMessage(), "the document does not exist"))
+		})
+	}
+}
+
+func (i *inspection) findAnswer(member *wire.Member) *answer {
+	for _, known := range i.answers {
+		if known.member.ReplicaId == member.ReplicaId && known.member.Node.Name == member.Node.Name {
+			return known
+		}
+	}
+	return nil
+}
+
+// queryMembers queries the members that it has not asked yet, and concludes when all have answered.
+func (i *inspection) queryMembers() {
+	var required []*answer
+	for _, configuration := range location.ListCurrentConfigurations(i.newest.Configuration, i.pending) {
+		for _, member := range configuration.Members {
+			if i.findAnswer(member) == nil {
+				i.queryMember(member)
+			}
+			if found := i.findAnswer(member); !slices.Contains(required, found) {
+				required = append(required, found)
+			}
+		}
+	}
+	if i.outstandingCount == 0 {
+		i.evaluateAnswers(required)
+	}
+}
+
+func (i *inspection) queryMember(member *wire.Member) {
+	added := &answer{member: member}
+	i.answers = append(i.answers, added)
+	if i.Membership.IsLost(member.Node) {
+		added.report = &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}
+		return
+	}
+	i.outstandingCount++
+	queries := &wire.QueryBatch{Queries: []*wire.Query{{Key: i.key, GroupId: i.newest.Configuration.GroupId, ReplicaId: member.ReplicaId}}}
+	message := &wire.Message{Body: &wire.Message_QueryBatch{QueryBatch: queries}}
+	i.Links.GetPeer(member.Node).Call(message, callTimeout, func(reply *wire.Message, _ error) {
+		i.outstandingCount--
+		for _, report := range reply.GetReportBatch().GetReports() {
+			added.report = report
+			i.newest = location.Newest(i.newest, report.Record)
+			i.pending = append(i.pending, report.Pending...)
+		}
+		i.queryMembers()
+	})
+}
+
+func (i *inspection) evaluateAnswers(answers []*answer) {
+	configuration := i.newest.Configuration
+	isPresent := func(member *wire.Member) bool { return i.findAnswer(member).isPresent() }
+	// A restarted replica of a home shard never recovers while two others are lost (I8).
+	absent := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool { return a.report == nil || a.isPresent() })
+	if location.HasQuorum(configuration, isPresent) && (!location.IsShardKey(i.key) || len(absent) < 2) {
+		i.done(&wire.Diagnosis{})
+		return
+	}
+	diagnosis := &wire.Diagnosis{Condition: wire.Condition_CONDITION_DESTROYED}
+	var survivor *answer
+	for _, candidate := range answers {
+		switch node := candidate.member.Node; {
+		case candidate.report == nil:
+			i.done(newUndecided("node %q at site %q does not answer: start it, or declare it lost", node.Name, node.Site))
+			return
+		case !candidate.isPresent():
+			diagnosis.LostNodes = append(diagnosis.LostNodes, node.Name)
+		case survivor == nil || survivor.getLastPosition().IsBefore(candidate.getLastPosition()):
+			survivor = candidate
+		}
+	}
+	switch {
+	case survivor != nil:
+		diagnosis.Condition = wire.Condition_CONDITION_REVIVABLE
+		diagnosis.Survivor = survivor.member.Node.Name
+		i.confirmUnavailable(survivor, diagnosis)
+	case configuration.Deleted:
+		i.done(&wire.Diagnosis{})
+	default:
+		i.confirmUnavailable(nil, diagnosis)
+	}
+}

@@ -1,0 +1,121 @@
+// Package maintenance runs, inside a node, the steps of the backup, restore and revive commands.
+package maintenance
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/membership"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/serving/routing"
+)
+
+const callTimeout = 5 * time.Second
+
+// Executor runs maintenance calls on the event loop.
+type Executor struct {
+	Env        *host.Environment
+	Links      *link.Manager
+	Overlay    *overlay.Overlay
+	Membership *membership.Membership
+	Engine     *replication.Engine
+	Router     *routing.Router
+	Directory  *directory.Directory
+}
+
+// Execute runs call, and calls done exactly once.
+func (e *Executor) Execute(call *wire.MaintenanceCall, done func(*wire.MaintenanceResult)) {
+	respond := func(response *wire.Response) { done(&wire.MaintenanceResult{Response: response}) }
+	if err := validateCall(call); err != nil {
+		respond(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "%v", err))
+		return
+	}
+	switch {
+	case call.GetListSites():
+		e.listSites(done)
+	case call.GetInspection() != nil:
+		e.inspectGroup(call.Key, call.GetInspection(), func(diagnosis *wire.Diagnosis) {
+			done(&wire.MaintenanceResult{Diagnosis: diagnosis})
+		})
+	case call.EntrySite == "":
+		e.Router.Submit(call.Key, call.GetRequest(), func(response *wire.Response, _ *link.Peer) { respond(response) })
+	default:
+		e.submitAtSite(call, respond)
+	}
+}
+
+func validateCall(call *wire.MaintenanceCall) error {
+	switch inspection := call.GetInspection(); {
+	case call.GetListSites():
+		return nil
+	case !location.IsValidKey(call.Key):
+		return fmt.Errorf("key %.64q names no document and no home shard", call.Key)
+	case inspection == nil && !isAllowed(call.GetRequest()):
+		return errors.New("the call is not a maintenance operation")
+	case inspection.GetRecord() != nil && !hasMemberNodes(inspection.Record):
+		return errors.New("the inspection's record has no members, or a member without a node")
+	default:
+		return nil
+	}
+}
+
+func hasMemberNodes(record *wire.Record) bool {
+	members := record.Configuration.GetMembers()
+	return len(members) > 0 && !slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Node.GetName() == "" })
+}
+
+func isAllowed(request *wire.Request) bool {
+	switch request.GetOperation().(type) {
+	case *wire.Request_ShardList, *wire.Request_Backup, *wire.Request_Restore, *wire.Request_Delete, *wire.Request_Read:
+		return request.GetRead().GetSubscribe() == nil
+	default:
+		return false
+	}
+}
+
+func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
+	e.Overlay.CrawlSites(func(sites, _ []*overlay.Site) {
+		result := &wire.MaintenanceResult{}
+		for _, site := range sites {
+			if site.CanHost() {
+				result.Sites = append(result.Sites, site.Name())
+			}
+		}
+		done(result)
+	})
+}
+
+// submitAtSite has another site route the request, so that a document that it creates is owned there.
+func (e *Executor) submitAtSite(call *wire.MaintenanceCall, done func(*wire.Response)) {
+	fail := func(cause any) {
+		done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "site %q did not answer: %v", call.EntrySite, cause))
+	}
+	e.Overlay.ResolveSite(call.EntrySite, func(site *overlay.Site, err error) {
+		if err != nil {
+			fail(err)
+			return
+		}
+		peer := e.Overlay.RangePeer(site, location.Position(call.Key))
+		if peer == nil {
+			fail(link.ErrSuspected)
+			return
+		}
+		request := &wire.Request{FromGateway: true, Operation: call.GetRequest().Operation}
+		message := wire.NewRequestMessage(call.Key, request)
+		peer.Call(message, 2*routing.GetTimeout(request.SizeVT()), func(reply *wire.Message, err error) {
+			if err != nil {
+				fail(err)
+			} else {
+				done(reply.GetResponse())
+			}
+		})
+	})
+}

@@ -1,0 +1,118 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// Census is the health of the groups that a node holds a replica of.
+type Census struct {
+	// A group is counted by its first healthy voter only, so these add up over the nodes.
+	Splits, UnderReplicatedSplits, UnavailableSplits int
+	// BlockedReplicas have restarted and wait for a voter that is down (I8).
+	BlockedReplicas int
+	// AtRiskGroups would be unavailable while or after this node restarts.
+	AtRiskGroups int
+}
+
+// censusSweep counts in slices, so that a large node keeps serving meanwhile.
+type censusSweep struct {
+	repairer        *Repairer
+	sweep           *replication.Sweep
+	census          Census
+	waiting, served []func(Census)
+}
+
+// TakeCensus counts the node's groups. Concurrent calls share one pass.
+func (r *Repairer) TakeCensus(done func(Census)) {
+	r.census.waiting = append(r.census.waiting, done)
+	r.census.sweep.RequestPass(0)
+}
+
+// StartPass implements replication.SweepHandler.
+func (c *censusSweep) StartPass() { c.census, c.served, c.waiting = Census{}, c.waiting, nil }
+
+// EndPass implements replication.SweepHandler.
+func (c *censusSweep) EndPass() {
+	for _, done := range c.served {
+		done(c.census)
+	}
+}
+
+// memberHealth is what this node knows of one replica of a group, from worst to best.
+type memberHealth int
+
+const (
+	memberUnreachable memberHealth = iota
+	memberDiskStalled
+	// memberDeficient is lost, or behind in a closed group.
+	memberDeficient
+	// memberUnverified is on a node that may have restarted with an old or empty disk.
+	memberUnverified
+	memberHealthy
+)
+
+func (r *Repairer) assessMember(key string, member *wire.Member) memberHealth {
+	peer, replica := r.Links.GetPeer(member.Node), r.Engine.Find(key)
+	switch {
+	case !r.isReachable(member):
+		return memberUnreachable
+	case !peer.IsAvailable():
+		return memberDiskStalled
+	case r.Recovery.IsDeficient(key, member.ReplicaId),
+		replica != nil && replica.IsOwner() && replica.MemberStatus(member.ReplicaId).IsLost:
+		return memberDeficient
+	case r.Recovery.IsUnverified(peer):
+		return memberUnverified
+	default:
+		return memberHealthy
+	}
+}
+
+// VisitReplica implements replication.SweepHandler.
+func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
+	defer done()
+	r := c.repairer
+	configuration := state.Record.Configuration
+	voters := location.RankMembers(state.Record)
+	isServing := func(member *wire.Member, minimum memberHealth) bool {
+		if member.ReplicaId == state.ReplicaId {
+			return !r.Engine.IsRecovering(state)
+		}
+		return r.assessMember(key, member) >= minimum && !r.Links.GetPeer(member.Node).IsRecovering()
+	}
+	isFirst := func(minimum memberHealth) bool {
+		index := slices.IndexFunc(voters, func(member *wire.Member) bool { return r.assessMember(key, member) >= minimum })
+		return index >= 0 && voters[index].ReplicaId == state.ReplicaId
+	}
+	worst := memberHealthy
+	for _, member := range voters {
+		worst = min(worst, r.assessMember(key, member))
+	}
+	if worst <= memberDiskStalled && r.Engine.IsRecovering(state) {
+		c.census.BlockedReplicas++
+	}
+	if !location.HasQuorum(configuration, func(member *wire.Member) bool {
+		return member.ReplicaId != state.ReplicaId && isServing(member, memberHealthy)
+	}) {
+		c.census.AtRiskGroups++
+	}
+	// A recovering replica has not compared itself with any other yet.
+	isDegraded := worst < memberHealthy || r.Engine.IsRecovering(state)
+	if isDegraded && isFirst(memberHealthy) {
+		c.census.UnderReplicatedSplits++
+	}
+	if !isFirst(memberUnverified) {
+		return
+	}
+	if !location.IsShardKey(key) {
+		c.census.Splits++
+	}
+	if worst <= memberDeficient &&
+		!location.HasQuorum(configuration, func(member *wire.Member) bool { return isServing(member, memberUnverified) }) {
+		c.census.UnavailableSplits++
+	}
+}

@@ -1,0 +1,117 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+const (
+	sweepRetryDelay = 3 * time.Second
+	// rankDelay is how much longer each replica waits than the one ranked before it.
+	rankDelay = 20 * time.Second
+	// pollInterval is how often a visit checks whether its wait has ended.
+	pollInterval = 25 * time.Millisecond
+	// replacementTimeout is how long a draining node waits for one replacement before it asks for the next.
+	replacementTimeout = 3 * time.Second
+)
+
+// closedSweep finds the groups that need an owner although no request asks for one.
+type closedSweep struct {
+	repairer   *Repairer
+	sweep      *replication.Sweep
+	isRetryDue bool
+}
+
+func hasOwnDuties(state *wire.ReplicaState) bool {
+	return state.Record.OwnerId == state.ReplicaId && replication.HasOwnerDuties(state) ||
+		location.IsMoving(state.Record.Configuration) || state.Record.Configuration.Deleted
+}
+
+// StartPass implements replication.SweepHandler.
+func (c *closedSweep) StartPass() { c.isRetryDue = false }
+
+// EndPass implements replication.SweepHandler.
+func (c *closedSweep) EndPass() {
+	c.sweep.DelayNextPass()
+	if c.isRetryDue {
+		c.sweep.RequestPass(sweepRetryDelay)
+	}
+}
+
+// VisitReplica implements replication.SweepHandler.
+func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
+	r := c.repairer
+	downDuration, rank := c.inspectMembers(key, state)
+	c.isRetryDue = c.isRetryDue || downDuration > 0 || hasOwnDuties(state) || r.isDraining()
+	switch {
+	case !location.HasQuorum(state.Record.Configuration, r.isReachable):
+		done()
+	case r.isDraining():
+		c.requestReplacement(key, state)
+		clock := r.Env.Clock
+		deadline, pause := clock.Now()+replacementTimeout, maxRepairCount*clock.BackgroundPause()
+		clock.AfterFunc(pause, func() {
+			c.waitUntil(func() bool { return r.Engine.FindState(key) == nil || clock.Now() >= deadline }, done)
+		})
+	case hasOwnDuties(state) || downDuration >= closedRepairDelay+time.Duration(rank)*rankDelay:
+		c.electOwner(key, func() { c.waitUntil(func() bool { return len(r.queue) < maxRepairCount }, done) })
+	default:
+		done()
+	}
+}
+
+func (r *Repairer) isReachable(member *wire.Member) bool {
+	return !r.Links.GetPeer(member.Node).IsSuspected() && !r.Membership.IsLost(member.Node)
+}
+
+// inspectMembers returns the longest absence of a voter, and this replica's rank among the others.
+func (c *closedSweep) inspectMembers(key string, state *wire.ReplicaState) (downDuration time.Duration, rank int) {
+	availableCount := 0
+	for _, member := range location.RankMembers(state.Record) {
+		peer := c.repairer.Links.GetPeer(member.Node)
+		switch {
+		case member.ReplicaId == state.ReplicaId:
+			rank = availableCount
+		case c.repairer.Membership.IsLost(member.Node):
+			downDuration = max(downDuration, closedRepairDelay, peer.DownDuration())
+		case peer.IsAvailable():
+			availableCount++
+		default:
+			downDuration = max(downDuration, peer.DownDuration(), time.Nanosecond)
+		}
+	}
+	if !c.repairer.isReachable(location.FindMember(state.Record.Configuration, state.Record.OwnerId)) {
+		// The key rotates the ranks, so that the remaining replicas share the lost owner's groups.
+		rank = int((location.Position(key) + uint64(rank)) % uint64(availableCount+1))
+	}
+	return downDuration, rank
+}
+
+func (c *closedSweep) electOwner(key string, done func()) {
+	if replica := c.repairer.Engine.Load(key); replica != nil {
+		replica.AwaitOwner(done)
+	} else {
+		done()
+	}
+}
+
+// waitUntil keeps the sweep from loading groups faster than they are repaired.
+func (c *closedSweep) waitUntil(condition func() bool, done func()) {
+	if condition() {
+		done()
+		return
+	}
+	c.repairer.Env.Clock.AfterFunc(pollInterval, func() { c.waitUntil(condition, done) })
+}
+
+func (c *closedSweep) requestReplacement(key string, state *wire.ReplicaState) {
+	owner := location.FindMember(state.Record.Configuration, state.Record.OwnerId)
+	if owner.ReplicaId != state.ReplicaId && location.IsVoter(owner) && c.repairer.isReachable(owner) {
+		c.repairer.Engine.SendSignal(key, state, owner, wire.SignalKind_SIGNAL_KIND_DRAINING)
+	} else {
+		c.electOwner(key, func() {})
+	}
+}

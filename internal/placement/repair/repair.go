@@ -1,0 +1,189 @@
+// Package repair replaces the replicas that are lost, down for long, or on a draining node, and keeps
+// the home shards at the ring successors of their positions.
+//
+// Only an owner repairs. For a closed group, a sweep over the replica metadata elects one first.
+package repair
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/consensus/recovery"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/membership"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/serving/routing"
+)
+
+const (
+	// A member is replaced after it has been unavailable for this long.
+	openRepairDelay   = 5 * time.Second
+	closedRepairDelay = 25 * time.Second
+	reviewInterval    = time.Second
+	// maxRepairCount bounds the repairs that a node drives at a time. Admission bounds their bytes.
+	maxRepairCount   = 128
+	minStartInterval = 500 * time.Microsecond
+	maxStartBurst    = 2 * time.Millisecond
+	// A site failure starts repairs on all its neighbours at once, before any of them has measured the
+	// effect. So after an idle slowStartPeriod the interval starts long, and each repair shortens it.
+	slowStartPeriod   = 5 * time.Second
+	slowStartInterval = 20 * time.Millisecond
+	slowStartDivisor  = 64
+)
+
+// Dependencies are the parts of the node that repair uses.
+type Dependencies struct {
+	Env        *host.Environment
+	Links      *link.Manager
+	Overlay    *overlay.Overlay
+	Membership *membership.Membership
+	Engine     *replication.Engine
+	Recovery   *recovery.Recovery
+	Router     *routing.Router
+	Migrator   *migration.Migrator
+	Placer     *placement.Placer
+	// ReplicaCount is the number of voters of a document.
+	ReplicaCount int
+}
+
+// Repairer repairs the groups of one node.
+type Repairer struct {
+	Dependencies
+	reviewTimer, queueTimer *host.Timer
+	// queue holds the owned groups that wait for one of the maxRepairCount slots.
+	queue                      []*replication.Replica
+	isQueued                   map[*replication.Replica]bool
+	activeCount                int
+	nextStartAt, startInterval time.Duration
+	// completedCount is the number of repairs that have succeeded.
+	completedCount uint64
+	closed         closedSweep
+	shards         shardKeeper
+	census         censusSweep
+}
+
+// New returns a repairer, which soon reviews every stored replica.
+func New(dependencies Dependencies) *Repairer {
+	r := &Repairer{Dependencies: dependencies, isQueued: map[*replication.Replica]bool{}}
+	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
+	r.queueTimer = r.Env.Clock.NewTimer(r.startQueued)
+	r.closed = closedSweep{repairer: r}
+	r.closed.sweep = r.Engine.NewSweep(maxRepairCount, &r.closed)
+	r.census = censusSweep{repairer: r}
+	r.census.sweep = r.Engine.NewSweep(1, &r.census)
+	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1)}
+	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
+	r.HandleMembershipChange()
+	return r
+}
+
+// CompletedCount returns the number of repairs that this node has completed.
+func (r *Repairer) CompletedCount() uint64 { return r.completedCount }
+
+// HandleHealthChange schedules the repairs that follow if peer stays unavailable.
+func (r *Repairer) HandleHealthChange(peer *link.Peer) {
+	if !peer.IsAvailable() && r.Engine.SharedCount(peer) > 0 {
+		r.closed.sweep.RequestPass(max(0, closedRepairDelay-peer.DownDuration()))
+	}
+}
+
+// HandleMembershipChange looks for members that are now declared lost.
+func (r *Repairer) HandleMembershipChange() {
+	r.reviewTimer.RunWithin(0)
+	r.closed.sweep.RequestUrgentPass(reviewInterval)
+	r.shards.timer.RunWithin(shardReviewDelay)
+}
+
+// HandleTopologyChange reviews the home shards, and starts to empty this node if it is draining.
+func (r *Repairer) HandleTopologyChange() {
+	r.shards.timer.RunWithin(shardReviewDelay)
+	if r.isDraining() {
+		r.HandleMembershipChange()
+	}
+}
+
+// HandleUnload makes sure that a group whose owner left work undone gets an owner again.
+func (r *Repairer) HandleUnload(state *wire.ReplicaState) {
+	if hasOwnDuties(state) {
+		r.closed.sweep.RequestPass(sweepRetryDelay)
+	}
+}
+
+func (r *Repairer) isDraining() bool { return r.Overlay.LocalNode().Draining }
+
+func (r *Repairer) reviewOwned() {
+	for _, replica := range r.Engine.ListLoaded() {
+		r.HandleOwnerChange(replica)
+	}
+}
+
+// HandleOwnerChange queues the repair of an owned group that needs one.
+func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
+	switch {
+	case r.isQueued[replica] || !replica.IsOwner() || !r.needsRepair(replica):
+	case !r.Migrator.CanMove(replica):
+		// A move that is refused or obsolete ends without a change of the group.
+		r.reviewTimer.RunWithin(reviewInterval)
+	default:
+		r.isQueued[replica] = true
+		replica.Pin()
+		r.queue = append(r.queue, replica)
+		r.queueTimer.RunWithin(0)
+	}
+}
+
+// startQueued starts the next repair. A node that is short of CPU pauses between repairs, so that
+// they do not delay edits.
+func (r *Repairer) startQueued() {
+	clock := r.Env.Clock
+	for len(r.queue) > 0 && r.activeCount < maxRepairCount {
+		if delay := r.nextStartAt - clock.Now(); delay > 0 {
+			r.queueTimer.RunWithin(delay)
+			return
+		}
+		replica := r.queue[0]
+		r.queue[0], r.queue = nil, r.queue[1:]
+		delete(r.isQueued, replica)
+		replica.Unpin()
+		if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
+			r.delayNextStart()
+			r.startRepair(replica)
+		} else {
+			r.HandleOwnerChange(replica)
+		}
+	}
+}
+
+func (r *Repairer) delayNextStart() {
+	now := r.Env.Clock.Now()
+	if now-r.nextStartAt > slowStartPeriod {
+		r.startInterval = slowStartInterval
+	}
+	r.startInterval = max(minStartInterval, r.startInterval-r.startInterval/slowStartDivisor)
+	r.nextStartAt = max(r.nextStartAt, now-maxStartBurst) + max(r.startInterval, r.Env.Clock.BackgroundPause())
+}
+
+func (r *Repairer) startRepair(replica *replication.Replica) {
+	if voters := r.chooseVoters(replica); voters != nil {
+		r.moveTo(replica, migration.Plan{
+			Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
+		})
+	}
+}
+
+func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan) {
+	r.activeCount++
+	r.Migrator.Move(replica, plan, func(err error) {
+		r.activeCount--
+		r.queueTimer.RunWithin(0)
+		if err != nil {
+			r.reviewTimer.RunWithin(reviewInterval)
+		} else {
+			r.completedCount++
+		}
+	})
+}

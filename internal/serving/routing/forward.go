@@ -1,0 +1,177 @@
+package routing
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// arrival is a request that a router has sent to this node.
+type arrival struct {
+	router *Router
+	from   *link.Peer
+	// fromBootID is the boot of from that sent the request.
+	fromBootID uint64
+	message    *wire.Message
+	request    *wire.Request
+	// forwardCount includes the forwards from this node that failed (I5).
+	forwardCount uint32
+	hasWaited    bool
+	hasForwarded bool
+	// isInDoubt is set once a forward has ended without a result, and so may have taken effect.
+	isInDoubt bool
+}
+
+// HandleRequest serves a request if this node is the owner. Otherwise it forwards the request, waits
+// for an election, or redirects.
+func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
+	request := message.GetRequest()
+	arrived := &arrival{router: r, from: from, fromBootID: from.BootID(), message: message, request: request, forwardCount: request.ForwardCount}
+	arrived.dispatchRequest()
+}
+
+func (a *arrival) dispatchRequest() {
+	// The sender has restarted while the request waited. A subscription would pass for one of its new boot.
+	if a.from.BootID() != a.fromBootID {
+		return
+	}
+	router, key := a.router, a.message.Key
+	replica := router.engine.Load(key)
+	if replica == nil {
+		// A replica that stayed dormant until now may have been replaced without hearing of it.
+		replica = router.engine.LoadGroup(key, a.request.GroupId)
+		if replica != nil {
+			defer replica.Wake()
+		}
+	}
+	if replica != nil && replica.IsOwner() && !replica.Configuration().Deleted && !a.lacksQuorum(replica) {
+		replica.MarkServed()
+		router.handler.ServeRequest(replica, a.from, a.request, func(response *wire.Response) {
+			if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
+				response.IsCutOff = a.lacksQuorum(replica)
+			}
+			a.sendResponse(response, replica.Record())
+		})
+		return
+	}
+	switch record := router.findRecord(key); {
+	case record.GetConfiguration().GetDeleted():
+		a.sendResponse(&wire.Response{Error: NewDeletedError()}, record)
+	case a.mayForward(replica, record):
+		a.forwardRequest(record)
+	case replica != nil && a.lacksQuorum(replica):
+		// A minority may still know that this replica was removed.
+		replica.AwaitOwner(func() {})
+		a.sendRedirect(record, true)
+	case replica != nil && !a.hasWaited:
+		a.hasWaited = true
+		replica.AwaitOwner(a.dispatchRequest)
+	case replica != nil && replica.IsRecovering():
+		a.sendResponse(router.describeRecovery(replica), record)
+	default:
+		a.sendRedirect(record, replica != nil && router.links.GetPeer(location.Owner(record)).IsSuspected())
+	}
+}
+
+// lacksQuorum reports whether replica reaches too few voters, which the sender's site may still reach.
+func (a *arrival) lacksQuorum(replica *replication.Replica) bool {
+	return a.from.Node().Site != a.router.env.Self.Site && !replica.IsRecovering() && !replica.HasReachableQuorum()
+}
+
+func (a *arrival) sendRedirect(record *wire.Record, isCutOff bool) {
+	response := replication.NewRedirect()
+	response.IsCutOff = isCutOff
+	a.sendResponse(response, record)
+}
+
+// mayForward applies I5: along a strictly newer record, or once for each version from a replica.
+func (a *arrival) mayForward(replica *replication.Replica, record *wire.Record) bool {
+	if record == nil || a.hasForwarded || a.forwardCount >= MaxForwardCount {
+		return false
+	}
+	owner := a.router.links.GetPeer(location.Owner(record))
+	if owner.IsSelf() || owner.IsSuspected() || location.FindExpectedOwner(record).Name == a.router.env.Self.Name {
+		return false
+	}
+	version, followed := location.VersionOf(record), a.getFollowedVersion()
+	if version == followed {
+		return replica != nil && !a.request.Relayed
+	}
+	return version.IsAfter(followed) && !a.cameThrough(location.Owner(record).Site)
+}
+
+// cameThrough reports whether the reply passes through another site, so that a redirect gets there
+// as soon as a forward would, and saves the way back.
+func (a *arrival) cameThrough(site string) bool {
+	return site != a.router.env.Self.Site && (site == a.from.Node().Site || site == a.request.EntrySite)
+}
+
+func (a *arrival) getFollowedVersion() location.Version {
+	return location.Version{Epoch: a.request.Epoch, ConfigurationIndex: a.request.ConfigurationIndex}
+}
+
+func (a *arrival) forwardRequest(record *wire.Record) {
+	router, key := a.router, a.message.Key
+	a.forwardCount++
+	a.hasForwarded = true
+	request := stampRequest(a.request, record)
+	request.ForwardCount, request.EntrySite = a.forwardCount, GetEntrySite(a.from, a.request)
+	request.Relayed = location.VersionOf(record) == a.getFollowedVersion()
+	owner := router.links.GetPeer(location.Owner(record))
+	owner.Call(wire.NewRequestMessage(key, request), GetTimeout(request.SizeVT()), func(reply *wire.Message, err error) {
+		response := reply.GetResponse()
+		a.forwardCount = max(a.forwardCount, response.GetForwardCount())
+		a.isInDoubt = response == nil || response.Error.IsRetryable()
+		if errors.Is(err, link.ErrTimeout) {
+			// The router has given up too. With the record, its next request goes to the owner directly.
+			a.from.Send(newHint(key, record))
+		}
+		if response.GetRecord() != nil {
+			router.engine.UpdateForwardingPointer(key, response.Record)
+			router.learnRecord(key, response.Record)
+		} else if response == nil || response.Error.IsRetryable() {
+			// The owner has failed or has no better record, so a replica here may be elected.
+			a.dispatchRequest()
+			return
+		}
+		a.sendResponse(response, location.Newest(record, response.Record))
+	})
+}
+
+// GetEntrySite returns the site at which a request from a peer entered the fabric.
+func GetEntrySite(from *link.Peer, request *wire.Request) string {
+	return cmp.Or(request.EntrySite, from.Node().Site)
+}
+
+func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
+	if a.isInDoubt {
+		ResolveRetry(a.request, response)
+	}
+	response = a.reducePage(response)
+	response.ForwardCount = a.forwardCount
+	if location.VersionOf(record).IsAfter(a.getFollowedVersion()) {
+		response.Record = record
+	}
+	if found := response.Location; found != nil && found.Path[0] != a.from.Node().Site {
+		found.Path = append([]string{a.from.Node().Site}, found.Path...)
+	}
+	a.announceLargeResponse(response.Page)
+	a.from.Reply(a.message, wire.NewResponseMessage(response))
+}
+
+// describeRecovery names the voter that a recovering replica waits for, if one is down.
+func (r *Router) describeRecovery(replica *replication.Replica) *wire.Response {
+	for _, member := range replica.Configuration().Members {
+		if node := member.Node; member.Role != wire.Role_ROLE_LEARNER && r.links.GetPeer(node).IsSuspected() {
+			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED,
+				"node %q restarted and waits for node %q at site %q: "+
+					"start it, or declare it lost with `bivane site remove --lost` or `bivane node remove --lost`",
+				r.env.Self.Name, node.Name, node.Site)
+		}
+	}
+	return replication.NewRedirect()
+}

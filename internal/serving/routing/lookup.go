@@ -1,0 +1,183 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/overlay"
+)
+
+const (
+	lookupTimeout = 2500 * time.Millisecond
+	// nearSearchCount sites are asked when the hint holders and the home shard have failed. If that
+	// fails too, all the nearest sites are, and every site with an open link.
+	nearSearchCount = 12
+	// These bound a node's searches, which would otherwise multiply the load that made a lookup fail.
+	searchCostPerSite = 5 * time.Millisecond
+	searchBurst       = 5 * time.Second
+)
+
+// lookupState is a route's search for a newer record. It runs in rounds, one at a time.
+type lookupState struct {
+	// outstandingCount is the number of unanswered calls of the running round.
+	outstandingCount int
+	// homeFailureCount is the number of rounds in which the home shard gave no answer.
+	homeFailureCount int
+	searchCount      int
+}
+
+// startLookup asks the nearby hint holders and the home shard in parallel.
+func (t *route) startLookup() {
+	if t.lookup.outstandingCount > 0 {
+		return
+	}
+	t.router.statistics.Lookups++
+	if location.IsShardKey(t.key) {
+		t.askShardPosition()
+		return
+	}
+	// Hints save time, not packets.
+	if t.router.links.QueueingDelay() == 0 || t.suspectedSite != "" || t.lookup.homeFailureCount > 0 {
+		t.askSites(t.router.overlay.HintHolders(location.Position(t.key)))
+	}
+	if !t.askHomeShard() || t.lookup.homeFailureCount > 0 {
+		t.askShardPosition()
+	}
+}
+
+func (t *route) askSites(sites []*overlay.Site) {
+	position := location.Position(t.key)
+	for _, site := range sites {
+		if peer := t.router.overlay.RangePeer(site, position); peer != nil {
+			t.askPeer(peer, func(*wire.LookupResult) {})
+		}
+	}
+}
+
+func (t *route) askPeer(peer *link.Peer, done func(*wire.LookupResult)) {
+	t.lookup.outstandingCount++
+	peer.Call(wire.NewLookupMessage(t.key, false), t.router.getLookupTimeout(), func(reply *wire.Message, _ error) {
+		if result := reply.GetLookupResult(); t.handleLookupResult(result) {
+			done(result)
+		}
+	})
+}
+
+func (r *Router) getLookupTimeout() time.Duration { return lookupTimeout + 8*r.links.QueueingDelay() }
+
+// handleLookupResult learns from result, which may be nil, and reports whether requests still wait.
+func (t *route) handleLookupResult(result *wire.LookupResult) bool {
+	t.lookup.outstandingCount--
+	t.router.learnRecord(location.HomeShardKey(t.key), result.GetShardRecord())
+	t.router.learnRecord(t.key, result.GetRecord())
+	return !t.isClosed()
+}
+
+// askHomeShard asks the nearest replica of the home shard, and reports whether it knows of one.
+func (t *route) askHomeShard() bool {
+	var peers []*link.Peer
+	record := t.router.findRecord(location.HomeShardKey(t.key))
+	t.router.probeSuspected(record)
+	for _, member := range record.GetConfiguration().GetMembers() {
+		if peer := t.router.links.GetPeer(member.Node); location.IsVoter(member) && !peer.IsSuspected() {
+			peers = append(peers, peer)
+		}
+	}
+	if len(peers) == 0 {
+		return false
+	}
+	slices.SortStableFunc(peers, func(a, b *link.Peer) int { return cmp.Compare(t.router.estimateCall(a), t.router.estimateCall(b)) })
+	t.askPeer(peers[t.lookup.homeFailureCount%len(peers)], t.handleHomeResult)
+	return true
+}
+
+// estimateCall returns how long a call to peer takes, with the dial if it needs one.
+func (r *Router) estimateCall(peer *link.Peer) time.Duration {
+	const unknownRTT, coldRoundTrips = 150 * time.Millisecond, 3
+	rtt, isMeasured := peer.RTT()
+	if peer.IsSelf() || isMeasured && peer.IsConnected() {
+		return rtt
+	}
+	if site := r.overlay.PeekSite(peer.Node().Site); site != nil {
+		return coldRoundTrips * r.overlay.EstimateRTT(r.overlay.LocalSite(), site)
+	}
+	return coldRoundTrips * unknownRTT
+}
+
+// askShardPosition routes the lookup through the overlay to the home shard's position.
+func (t *route) askShardPosition() {
+	t.lookup.outstandingCount++
+	position := location.Position(location.HomeShardKey(t.key))
+	t.router.overlay.Route(position, wire.NewLookupMessage(t.key, true), t.router.getLookupTimeout(), func(reply *wire.Message, hopCount int, _ error) {
+		for _, pending := range t.requests {
+			pending.lookupHops = uint32(hopCount)
+		}
+		result := reply.GetLookupResult()
+		if !t.handleLookupResult(result) {
+			return
+		}
+		if location.IsShardKey(t.key) {
+			t.searchWidely()
+		} else if result.GetFromHomeShard() || !t.askHomeShard() {
+			t.handleHomeResult(result)
+		}
+	})
+}
+
+func (t *route) handleHomeResult(result *wire.LookupResult) {
+	if !result.GetFromHomeShard() {
+		t.searchWidely()
+	} else if t.record == nil || t.failureCount > 2*immediateRetryCount {
+		t.consultHomeShard()
+	}
+}
+
+// searchWidely lets a region that is cut off from the home shard find the documents that it holds.
+func (t *route) searchWidely() {
+	router, now := t.router, t.router.env.Clock.Now()
+	t.lookup.homeFailureCount++
+	if t.record != nil && t.failureCount <= 2*immediateRetryCount || t.lookup.searchCount == 2 || router.nextSearchAt > now ||
+		router.links.QueueingDelay() > 0 {
+		return
+	}
+	sites := router.overlay.NearestSites()
+	t.lookup.searchCount++
+	if t.lookup.searchCount == 1 {
+		sites = sites[:min(len(sites), nearSearchCount)]
+	} else {
+		sites = slices.DeleteFunc(router.overlay.KnownSites(), func(site *overlay.Site) bool {
+			peer := router.overlay.RangePeer(site, location.Position(t.key))
+			return peer == nil || !peer.IsConnected() && !slices.Contains(sites, site)
+		})
+	}
+	router.nextSearchAt = max(router.nextSearchAt, now-searchBurst) + time.Duration(len(sites))*searchCostPerSite
+	t.askSites(sites)
+}
+
+// consultHomeShard gets the authoritative record. It creates the document if a request asks for that.
+func (t *route) consultHomeShard() {
+	t.lookup.outstandingCount++
+	// Only a request that is older than the read may be told that the document does not exist.
+	requests := slices.Clone(t.requests)
+	creatorIndex := slices.IndexFunc(requests, (*pendingRequest).isCreating)
+	done := func(record *wire.Record, isCreated bool, failure *wire.Error) {
+		t.lookup.outstandingCount--
+		t.lastFailure = cmp.Or(failure, t.lastFailure)
+		if isCreated {
+			requests[creatorIndex].hasCreated = true
+		}
+		if record == nil && failure == nil {
+			t.failRequests(requests, wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_FOUND, "the document does not exist"))
+		}
+		t.router.learnRecord(t.key, record)
+	}
+	if creatorIndex >= 0 && t.record == nil {
+		t.router.handler.CreateDocument(t.key, requests[creatorIndex].request, done)
+	} else {
+		t.router.handler.ReadHomeShard(t.key, func(record *wire.Record, failure *wire.Error) { done(record, false, failure) })
+	}
+}

@@ -1,0 +1,123 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// receiveGracePeriod is the step by which a deadline is extended while the response is in transfer.
+const receiveGracePeriod = time.Second
+
+type pendingRequest struct {
+	request   *wire.Request
+	done      func(*wire.Response, *link.Peer)
+	sizeBytes int
+	deadline  time.Duration
+	call      *link.Call
+	// answeredCall is the last call whose response was announced as large.
+	answeredCall *link.Call
+
+	redirectCount, lookupHops uint32
+	hasCreated                bool
+	// isInDoubt is set once an attempt has ended without an answer, and so may have taken effect.
+	isInDoubt bool
+}
+
+// isReceiving reports whether the response is in transfer.
+func (p *pendingRequest) isReceiving() bool { return p.call != nil && p.call == p.answeredCall }
+
+// isLarge reports whether the request is sent again only after its own attempt has failed, because a
+// cancelled attempt would still occupy the link.
+func (p *pendingRequest) isLarge() bool {
+	return p.isReceiving() || len(p.request.GetSnapshot().GetData()) > largeSnapshotBytes
+}
+
+func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
+	if p.isInDoubt {
+		ResolveRetry(p.request, response)
+	}
+	p.done(response, responder)
+}
+
+// ResolveRetry corrects the response to a request whose earlier attempt may have taken effect, if it
+// finds the document deleted: a deletion has succeeded, and the outcome of an append is unknown.
+func ResolveRetry(request *wire.Request, response *wire.Response) {
+	if response.Error.GetCode() != wire.ErrorCode_ERROR_CODE_DELETED {
+		return
+	}
+	if request.GetDelete() != nil {
+		response.Error = nil
+	} else if request.GetAppend() != nil {
+		response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the document was deleted while the append was retried; it may have been applied before")
+	}
+}
+
+func (t *route) addRequest(pending *pendingRequest) {
+	t.requests = append(t.requests, pending)
+	t.expiryTimer.RunWithin(pending.deadline - t.router.env.Clock.Now())
+	if t.target != nil {
+		t.sendRequest(pending)
+	}
+}
+
+func (t *route) expireRequests() {
+	now := t.router.env.Clock.Now()
+	var expired []*pendingRequest
+	for _, pending := range t.requests {
+		if pending.isReceiving() {
+			pending.deadline = max(pending.deadline, now+receiveGracePeriod)
+		}
+		if pending.deadline <= now {
+			expired = append(expired, pending)
+		} else {
+			t.expiryTimer.RunWithin(pending.deadline - now)
+		}
+	}
+	failure := t.lastFailure
+	if failure == nil {
+		failure = newTimeoutError()
+	}
+	t.router.statistics.Timeouts += uint64(len(expired))
+	t.failRequests(expired, failure)
+}
+
+// failRequests answers those of requests that are still pending.
+func (t *route) failRequests(requests []*pendingRequest, failure *wire.Error) {
+	for _, pending := range slices.Clone(requests) {
+		if t.removeRequest(pending) {
+			pending.finish(&wire.Response{Error: failure, RedirectCount: pending.redirectCount, LookupHops: pending.lookupHops}, nil)
+		}
+	}
+}
+
+func (t *route) removeRequest(pending *pendingRequest) bool {
+	index := slices.Index(t.requests, pending)
+	if index < 0 {
+		return false
+	}
+	pending.call.Cancel()
+	t.requests = slices.Delete(t.requests, index, index+1)
+	t.endReadBatch()
+	t.releaseAdmission()
+	t.router.countRequest(pending, -1)
+	if t.isClosed() {
+		t.retryTimer.Stop()
+		t.expiryTimer.Stop()
+		delete(t.router.routes, t.key)
+	}
+	return true
+}
+
+func (t *route) isClosed() bool { return len(t.requests) == 0 }
+
+func (p *pendingRequest) isCreating() bool {
+	return p.request.GetCreate() != nil || p.request.GetRestore() != nil || p.request.GetAppend() != nil || p.request.GetRead().GetCreate()
+}
+
+func newTimeoutError() *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no owner answered in time")
+}

@@ -1,0 +1,223 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const (
+	// immediateRetryCount attempts in a row may fail before the backoff starts.
+	immediateRetryCount = 3
+	minRetryDelay       = 10 * time.Millisecond
+	maxRetryDelay       = 500 * time.Millisecond
+	largeSnapshotBytes  = 128 << 10
+	// failureLifetime is how long a route that gets answers keeps its detour, failure count and suspicion.
+	failureLifetime = time.Second
+)
+
+// route holds the unanswered requests for one key. They all go to one target, and when an attempt
+// of one fails, all are sent again in order.
+type route struct {
+	router   *Router
+	key      string
+	record   *wire.Record
+	requests []*pendingRequest
+	// target is nil while the requests wait for retryTimer or a lookup.
+	target *link.Peer
+	// failureCount is the number of failed attempts since the record changed or the failures expired.
+	failureCount     int
+	failuresExpireAt time.Duration
+	// lastFailure is the most specific reason for the delay, if one is known.
+	lastFailure             *wire.Error
+	retryTimer, expiryTimer *host.Timer
+	lookup                  lookupState
+	admission               admissionState
+	// avoided is a voter that the next attempt skips, and dialTimer limits the wait for a dial to target.
+	avoided   *link.Peer
+	dialTimer *host.Timer
+	// suspectedSite is a site that a client has left because it stopped answering.
+	suspectedSite string
+	// isAppendHeld is set while an append waits for capacity on the link to target.
+	isAppendHeld bool
+	reads        readBatch
+}
+
+func (r *Router) openRoute(key string, token []byte) *route {
+	opened := &route{router: r, key: key, record: r.cache.findRoute(key), failuresExpireAt: r.env.Clock.Now() + failureLifetime}
+	if replica := r.engine.Find(key); replica != nil {
+		opened.record = location.Newest(replica.Record(), opened.record)
+	} else if opened.record == nil {
+		opened.record = r.findRecord(key)
+		r.cache.addRoute(key, opened.record)
+	}
+	opened.expiryTimer = r.env.Clock.NewTimer(opened.expireRequests)
+	opened.retryTimer = r.env.Clock.NewTimer(opened.sendAll)
+	r.routes[key] = opened
+	opened.target = opened.chooseTarget()
+	if epoch, siteName := parseToken(token); epoch > opened.record.GetEpoch() && siteName != location.Owner(opened.record).GetSite() {
+		if site := r.overlay.PeekSite(siteName); site != nil {
+			opened.followToken(site)
+		}
+	}
+	if opened.target == nil {
+		opened.retryTimer.Reset(0)
+	}
+	return opened
+}
+
+func (t *route) sendAll() {
+	if t.target == nil {
+		t.startAttempt()
+	}
+	t.isAppendHeld = false
+	for _, pending := range t.requests {
+		if t.target != nil && pending.call == nil {
+			t.sendRequest(pending)
+		}
+	}
+}
+
+// startAttempt sets the target, unless it fails the requests or schedules a retry.
+func (t *route) startAttempt() {
+	if t.record.GetConfiguration().GetDeleted() {
+		t.failRequests(t.requests, NewDeletedError())
+		if !t.isClosed() {
+			// Their callbacks have added requests.
+			t.retryTimer.Reset(0)
+		}
+		return
+	}
+	t.router.probeSuspected(t.record)
+	t.checkPartition()
+	if t.isClosed() || !t.requestAdmission() {
+		return
+	}
+	t.target = t.chooseTarget()
+	if t.target == nil || t.failureCount >= immediateRetryCount {
+		t.startLookup()
+	}
+	if t.target == nil {
+		t.failureCount = max(t.failureCount, immediateRetryCount)
+		t.handleFailure()
+	}
+}
+
+func (t *route) sendRequest(pending *pendingRequest) {
+	if t.holdRequest(pending) {
+		return
+	}
+	target, request := t.target, stampRequest(pending.request, t.record)
+	if request.GetRead() != nil && !target.IsSelf() {
+		request.ReadBatchId = t.getReadBatchID()
+	}
+	t.reportOwner()
+	t.watchDial()
+	if request.GetRead().GetSubscribe().GetEditorCount() > 0 {
+		t.router.handler.HandleEditorOpen(t.key, target)
+		t.dialSuccessor()
+	}
+	pending.call = target.Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
+		pending.call = nil
+		t.handleResponse(pending, reply.GetResponse(), target)
+	})
+}
+
+func (t *route) handleResponse(pending *pendingRequest, response *wire.Response, responder *link.Peer) {
+	switch code := response.GetError().GetCode(); {
+	case response == nil || !t.completePage(response):
+	case code == wire.ErrorCode_ERROR_CODE_REDIRECT:
+		pending.redirectCount++
+		t.router.statistics.Redirects++
+	case code == wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED:
+		t.lastFailure = response.Error
+	default:
+		t.router.statistics.RequestsByForwards[min(response.ForwardCount, MaxForwardCount)]++
+		t.removeRequest(pending)
+		t.router.learnRecord(t.key, response.Record)
+		t.expireFailures()
+		response.RedirectCount = pending.redirectCount
+		response.LookupHops = pending.lookupHops
+		response.Created = pending.hasCreated
+		pending.finish(response, responder)
+		return
+	}
+	pending.isInDoubt, t.avoided = true, nil
+	if response.GetIsCutOff() {
+		t.avoided = responder
+		t.reportSilence(responder, suspicionSilence)
+	}
+	t.handleFailure()
+	t.router.learnRecord(t.key, location.Newest(response.GetRecord(), t.router.findRecord(t.key)))
+}
+
+// expireFailures follows an answer. The route of a busy document never closes, so it would otherwise
+// stay with a relay after the owner has become reachable again.
+func (t *route) expireFailures() {
+	now := t.router.env.Clock.Now()
+	if now < t.failuresExpireAt || t.isClosed() || t.record == nil || t.record.Configuration.Deleted {
+		return
+	}
+	t.failuresExpireAt = now + failureLifetime
+	if owner := t.router.links.GetPeer(location.FindExpectedOwner(t.record)); owner.IsOverdue() || !owner.IsConnected() {
+		owner.Probe()
+		return
+	}
+	t.suspectedSite = ""
+	t.followRecord(t.record)
+}
+
+func (t *route) handleFailure() {
+	t.failureCount++
+	var delay time.Duration
+	if excess := t.failureCount - immediateRetryCount; excess > 0 {
+		delay = t.router.env.DrawBackoff(minRetryDelay, maxRetryDelay, excess, 2)
+	}
+	t.restartAttempt(delay)
+}
+
+// followRecord starts afresh with record. Requests in flight to another node are sent again at
+// once, which is faster than their forward and safe because every operation is idempotent.
+func (t *route) followRecord(record *wire.Record) {
+	t.record = record
+	t.failureCount = 0
+	t.lastFailure = nil
+	t.avoided = nil
+	// The answer to a deletion in flight is its success, not that the document is gone.
+	if t.target == nil || !record.Configuration.Deleted && t.chooseTarget() != t.target {
+		t.restartAttempt(0)
+	} else {
+		t.reportOwner()
+	}
+}
+
+func (t *route) restartAttempt(delay time.Duration) {
+	for _, pending := range t.requests {
+		pending.isInDoubt = pending.isInDoubt || pending.call != nil
+		if !pending.isLarge() {
+			pending.call.Cancel()
+			pending.call = nil
+		}
+	}
+	t.target, t.reads.id = nil, 0
+	t.failuresExpireAt = t.router.env.Clock.Now() + failureLifetime
+	t.dialTimer.Stop()
+	t.retryTimer.Reset(delay)
+}
+
+// stampRequest returns a request with the operation of request and the version of record.
+func stampRequest(request *wire.Request, record *wire.Record) *wire.Request {
+	configuration := record.GetConfiguration()
+	return &wire.Request{
+		Operation: request.Operation, Epoch: record.GetEpoch(),
+		ConfigurationIndex: configuration.GetIndex(), GroupId: configuration.GetGroupId(),
+	}
+}
+
+// NewDeletedError returns the error for any request to a deleted document.
+func NewDeletedError() *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_DELETED, "the document was deleted")
+}

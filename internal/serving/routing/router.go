@@ -1,0 +1,160 @@
+// Package routing takes a request to the owner of its key.
+//
+// Routing is lazy and may be wrong: a router follows the newest location record that it has, learns
+// from every reply, and looks the key up only when that fails. Whether a node is the owner is
+// decided by its replica alone.
+package routing
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+const (
+	// MaxForwardCount bounds the forwards of one attempt (I5).
+	MaxForwardCount = 3
+	// The requests that a router holds are bounded in number and in bytes.
+	maxPendingCount = 1 << 18
+	maxPendingBytes = 512 << 20
+	// minBytesPerSecond is the rate below which a large request counts as making no progress.
+	minBytesPerSecond = 2 << 20
+	// MaxTimeout is longer than a router holds any request.
+	MaxTimeout = 3*service.RequestTimeout + service.MaxDocumentBytes/minBytesPerSecond*time.Second
+)
+
+// Handler connects the router to the owner's and the directory's side of the node.
+type Handler interface {
+	// HandleEditorOpen precedes a request that subscribes this site's editors at target.
+	HandleEditorOpen(key string, target *link.Peer)
+	// ServeRequest runs a request at the owner.
+	ServeRequest(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response))
+	// FindRegistered returns the record of a document in this node's replica of its home shard, or nil.
+	FindRegistered(key string) *wire.Record
+	// ReadHomeShard reads the record of a document from its home shard, linearizably.
+	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
+	// CreateDocument creates the document unless it exists, and returns its record.
+	CreateDocument(key string, creator *wire.Request, done func(record *wire.Record, isCreated bool, failure *wire.Error))
+	// HandleRoute reports a newer record of a key that this node routes to.
+	HandleRoute(key string, record *wire.Record)
+}
+
+// Statistics counts the requests that entered at a router.
+type Statistics struct {
+	// RequestsByForwards counts the answered requests by the forwards of their last attempt.
+	RequestsByForwards           [MaxForwardCount + 1]uint64
+	Redirects, Lookups, Timeouts uint64
+	PendingRequests              int
+}
+
+// Router routes the requests that enter at a node, and forwards those of other nodes.
+type Router struct {
+	env     *host.Environment
+	links   *link.Manager
+	overlay *overlay.Overlay
+	engine  *replication.Engine
+	handler Handler
+	cache   *cache
+	local   *localAppends
+	// routes holds the keys with unanswered requests.
+	routes       map[string]*route
+	pendingBytes int
+	// nextSearchAt is when the wide searches so far have used up their budget.
+	nextSearchAt time.Duration
+	reports      suspicionReports
+	cold         coldWindow
+	// sentSnapshots holds the last large snapshot that each peer was sent.
+	sentSnapshots map[*link.Peer]sentSnapshot
+	// partitionChecks has entries only for overdue peers.
+	partitionChecks map[*link.Peer]*partitionCheck
+	statistics      Statistics
+}
+
+// NewRouter returns a router with an empty cache.
+func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine, handler Handler) *Router {
+	r := &Router{
+		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
+		routes: map[string]*route{}, partitionChecks: map[*link.Peer]*partitionCheck{}, sentSnapshots: map[*link.Peer]sentSnapshot{},
+	}
+	r.local = newLocalAppends(r)
+	return r
+}
+
+// GetTimeout returns how long a router retries a request of sizeBytes.
+func GetTimeout(sizeBytes int) time.Duration {
+	return service.RequestTimeout + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
+}
+
+// Submit takes the operation of request to the owner of key, retrying until GetTimeout has passed.
+// Requests for one key are sent, and sent again, in order. done is called once and never from
+// Submit; responder is the peer that answered, or nil.
+func (r *Router) Submit(key string, request *wire.Request, done func(response *wire.Response, responder *link.Peer)) {
+	sizeBytes := request.SizeVT()
+	if r.statistics.PendingRequests >= maxPendingCount || r.pendingBytes >= maxPendingBytes {
+		r.env.Clock.AfterFunc(0, func() {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "node %q has too many unanswered requests", r.env.Self.Name), nil)
+		})
+		return
+	}
+	pending := pendingRequest{request: request, done: done, sizeBytes: sizeBytes, deadline: r.env.Clock.Now() + GetTimeout(sizeBytes)}
+	r.countRequest(&pending, 1)
+	if !r.local.serveIfOwned(key, &pending) {
+		r.routeRequest(key, new(pending))
+	}
+}
+
+func (r *Router) routeRequest(key string, pending *pendingRequest) {
+	active := r.routes[key]
+	if active == nil {
+		active = r.openRoute(key, pending.request.RouteToken)
+		if len(r.partitionChecks) > 0 {
+			r.env.Clock.AfterFunc(0, active.checkPartition)
+		}
+	}
+	if site := pending.request.GetRead().GetSubscribe().GetSuspectedSite(); site != "" {
+		active.suspectSite(site)
+	}
+	active.addRequest(pending)
+}
+
+// countRequest adds pending to the bounded totals if delta is 1, and subtracts it if delta is -1.
+func (r *Router) countRequest(pending *pendingRequest, delta int) {
+	r.statistics.PendingRequests += delta
+	r.pendingBytes += delta * pending.sizeBytes
+}
+
+// Statistics returns the current counts.
+func (r *Router) Statistics() Statistics { return r.statistics }
+
+// HandleLocalRecord takes a record from this node's own replica or forwarding pointer.
+func (r *Router) HandleLocalRecord(key string, record *wire.Record) {
+	if r.routes[key] != nil || r.cache.findRoute(key) != nil {
+		r.learnRecord(key, record)
+	} else {
+		r.handler.HandleRoute(key, record)
+	}
+}
+
+func (r *Router) learnRecord(key string, record *wire.Record) {
+	if record == nil {
+		return
+	}
+	isNew := r.cache.addRoute(key, record)
+	if active := r.routes[key]; active != nil && location.IsNewer(record, active.record) {
+		active.followRecord(record)
+	}
+	if isNew {
+		r.handler.HandleRoute(key, record)
+	}
+}
+
+// findRecord returns the newest record that this node has for key, or nil.
+func (r *Router) findRecord(key string) *wire.Record {
+	return location.Newest(location.Newest(r.engine.FindRecord(key), r.cache.findRoute(key)), r.cache.findHint(key))
+}

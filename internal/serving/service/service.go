@@ -1,0 +1,85 @@
+// Package service is the boundary between the client protocols and the fabric.
+//
+// The session package implements Service for the event loop, and the node package wraps that for
+// use from any goroutine. In both, callbacks and Listener methods run on the event loop: they must
+// not block, call the Service, or modify their arguments, which other sessions share.
+package service
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// Limits that every interface enforces.
+const (
+	MaxEditBytes     = protocol.MaxEditBytes
+	MaxDocumentBytes = protocol.MaxDocumentBytes
+	MaxPresenceBytes = protocol.MaxPresenceBytes
+	// ClientWindowSize is how many of a client's last edits a retry can be acknowledged for.
+	ClientWindowSize = protocol.MaxUnacknowledgedEdits
+	// RequestTimeout is how long a request is retried before it gets a retryable error.
+	RequestTimeout = 5 * time.Second
+)
+
+// Service gives access to every document of the cluster.
+type Service interface {
+	// Submit runs the operation of request at the document's owner, and calls done exactly once.
+	// It takes ownership of request.
+	Submit(documentID string, request *wire.Request, done func(*wire.Response))
+	// Open subscribes listener to a document.
+	Open(options OpenOptions, listener Listener) Session
+}
+
+// OpenOptions describes a session.
+type OpenOptions struct {
+	DocumentID string
+	// ClientID names the session's presence.
+	ClientID string
+	// Editor creates the document if needed and pulls it toward this site.
+	Editor bool
+	// After is the last seq that the client has.
+	After uint64
+	// SkipHistory starts the subscription at the document's last seq and ignores After.
+	SkipHistory bool
+	// RouteToken is the token that the client last received, if any. It is untrusted.
+	RouteToken []byte
+	// SuspectedSite is a site that the client left because it stopped answering, if any.
+	SuspectedSite string
+}
+
+// Session is one client's open document.
+type Session interface {
+	// Append submits edits and calls done exactly once, also after Close. Appends may be pipelined,
+	// also before HandleOpened, and apply in order. The caller bounds how many are unfinished.
+	Append(edits *wire.Append, done func(*wire.Response))
+	// SetPresence replaces the session's ephemeral state. Nil removes it.
+	SetPresence(data []byte)
+	// Resume continues a subscription that HandlePage paused.
+	Resume()
+	Close()
+}
+
+// Listener receives the events of a Session.
+type Listener interface {
+	// HandleOpened is called once, before any page, with the result of a linearizable read. The
+	// session is current when its pages reach seq.
+	HandleOpened(seq, epoch uint64, owner string, route RouteStatistics)
+	// HandlePage receives the committed edits in order and without a gap, the session's own
+	// included. Sessions that are current receive the same pointer. Returning false pauses the
+	// subscription after this page, at no cost in memory, until Session.Resume.
+	HandlePage(page *wire.Page) bool
+	// HandleRouteToken receives a new token when the location record changes.
+	HandleRouteToken(token []byte)
+	// HandlePresence receives changes to the presence of the document's other sessions.
+	HandlePresence(changes []*wire.Presence)
+	// HandleError reports a failure of the subscription. After a retryable error the session keeps
+	// retrying; after any other it receives no more events.
+	HandleError(failure *wire.Error)
+}
+
+// RouteStatistics describes how a request reached the owner.
+type RouteStatistics struct {
+	ForwardCount, LookupHops, RedirectCount uint32
+}

@@ -1,0 +1,119 @@
+package servicetest
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+type session struct {
+	service  *Service
+	options  service.OpenOptions
+	listener service.Listener
+	// document is nil unless the session is subscribed.
+	document     *document
+	deliveredSeq uint64
+	paused       bool
+	presence     []byte
+}
+
+// Open implements service.Service. Its route token is the owner's site name.
+func (s *Service) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	opened := &session{service: s, options: options, listener: listener, deliveredSeq: options.After}
+	s.postTask(opened.startSubscription)
+	return opened
+}
+
+// ListSessions returns the options of a document's open sessions, oldest first.
+func (s *Service) ListSessions(documentID string) (options []service.OpenOptions) {
+	s.Run(func() {
+		if document := s.documents[documentID]; document != nil {
+			for _, session := range document.sessions {
+				options = append(options, session.options)
+			}
+		}
+	})
+	return options
+}
+
+func (s *session) startSubscription() {
+	document, _, failure := s.service.findDocument(s.options.DocumentID, s.options.Editor)
+	if failure != nil {
+		s.listener.HandleError(failure)
+		return
+	}
+	var states []*wire.Presence
+	for _, other := range document.sessions {
+		if other.presence != nil {
+			states = append(states, &wire.Presence{ClientId: other.options.ClientID, Data: other.presence})
+		}
+	}
+	s.document = document
+	document.sessions = append(document.sessions, s)
+	if s.options.SkipHistory {
+		s.deliveredSeq = document.seq
+	}
+	s.listener.HandleOpened(document.seq, document.epoch, document.owner, service.RouteStatistics{})
+	s.listener.HandleRouteToken([]byte(document.owner))
+	s.catchUp()
+	if len(states) > 0 {
+		s.listener.HandlePresence(states)
+	}
+}
+
+func (s *session) catchUp() {
+	for s.document != nil && !s.paused && s.deliveredSeq < s.document.seq {
+		s.deliverPage(s.document.readPage(s.deliveredSeq, nil))
+	}
+}
+
+func (s *session) deliverPage(page *wire.Page) {
+	lastSeq := page.Snapshot.GetSeq()
+	if len(page.Edits) > 0 {
+		lastSeq = page.Edits[len(page.Edits)-1].Seq
+	}
+	if !s.paused && lastSeq > s.deliveredSeq {
+		s.deliveredSeq = lastSeq
+		s.paused = !s.listener.HandlePage(page)
+	}
+}
+
+func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
+	s.service.Submit(s.options.DocumentID, &wire.Request{Operation: &wire.Request_Append{Append: edits}}, done)
+}
+
+func (s *session) SetPresence(data []byte) {
+	s.service.postTask(func() { s.publishPresence(data) })
+}
+
+func (s *session) publishPresence(data []byte) {
+	if s.document == nil || data == nil && s.presence == nil {
+		return
+	}
+	s.presence = data
+	changes := []*wire.Presence{{ClientId: s.options.ClientID, Data: data, Removed: data == nil}}
+	for _, other := range s.document.sessions {
+		if other != s {
+			other.listener.HandlePresence(changes)
+		}
+	}
+}
+
+func (s *session) Resume() {
+	s.service.postTask(func() {
+		s.paused = false
+		s.catchUp()
+	})
+}
+
+func (s *session) Close() {
+	s.service.postTask(func() {
+		if s.document == nil {
+			return
+		}
+		s.publishPresence(nil)
+		s.document.sessions = slices.DeleteFunc(s.document.sessions, func(other *session) bool { return other == s })
+		s.document = nil
+	})
+}

@@ -1,0 +1,180 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// reattachDelay separates repeated attempts. It is also the polling interval of a site that reaches
+// the owner only through a relay, since subscriptions are not relayed.
+const reattachDelay = 200 * time.Millisecond
+
+// attachmentsPerMillisecond spreads the feeds that one failure detaches, so that edits go first.
+const attachmentsPerMillisecond = 4
+
+// attachment is a feed's subscription to the tier above.
+type attachment struct {
+	// upstream is nil while the feed is detached. A read or retryTimer is then pending.
+	upstream      *link.Peer
+	upstreamEpoch uint64
+	// readCount is the number of subscribing reads in flight.
+	readCount int
+	// attachedVersion is the Interest version of the read that subscribed at upstream. releasedVersion is
+	// the highest that a peer has released, because a release may overtake the answer to its read.
+	attachedVersion, releasedVersion uint64
+	reportedEditorCount              uint32
+	failureCount                     int
+	retryTimer                       *host.Timer
+}
+
+func (f *feed) newInterest() *wire.Interest {
+	f.manager.interestVersion++
+	return &wire.Interest{Tier: f.tier + 1, Version: f.manager.interestVersion, EditorCount: f.editorCount}
+}
+
+func (f *feed) sendInterest(peer *link.Peer, isClosed bool) {
+	interest := f.newInterest()
+	interest.Closed = isClosed
+	if !isClosed {
+		f.reportedEditorCount = f.editorCount
+	}
+	peer.Send(&wire.Message{Key: f.key, Body: &wire.Message_Interest{Interest: interest}})
+}
+
+// readAndAttach sends a read up the tree that also subscribes this feed.
+func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire.Response)) {
+	interest := f.newInterest()
+	interest.SuspectedSite = read.Subscribe.GetSuspectedSite()
+	request := &wire.Request{RouteToken: routeToken, Operation: &wire.Request_Read{
+		Read: &wire.Read{After: read.After, Limit: read.Limit, Create: read.Create, Subscribe: interest},
+	}}
+	submit := f.manager.router.Submit
+	if f.tier == wire.Tier_TIER_GATEWAY {
+		submit = f.manager.submitToSite
+	}
+	f.readCount++
+	f.reportedEditorCount = f.editorCount
+	submit(f.key, request, func(response *wire.Response, responder *link.Peer) {
+		isAttached := response.Subscribed && interest.Version > f.releasedVersion
+		f.readCount--
+		switch {
+		case f.isClosed() && isAttached:
+			f.sendInterest(responder, true)
+		case isAttached:
+			f.setUpstream(responder)
+			f.attachedVersion = interest.Version
+			f.verifyUpstreamPresence()
+			f.upstreamEpoch, f.failureCount = max(f.upstreamEpoch, response.Page.GetEpoch()), 0
+			if f.editorCount != f.reportedEditorCount {
+				f.sendInterest(responder, false)
+			}
+		}
+		f.publishMissedEdits(response.Page, read.After)
+		done(response)
+		f.scheduleAttach()
+	})
+}
+
+// publishMissedEdits tells the subscribers of what they missed while the feed was detached.
+func (f *feed) publishMissedEdits(page *wire.Page, after uint64) {
+	switch {
+	case page == nil:
+	case f.head == nil:
+		f.advanceHead(page)
+	case after >= f.head.Seq:
+		f.publishPage(page)
+	default:
+		f.publishPage(&wire.Page{Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner})
+	}
+}
+
+func (f *feed) setUpstream(peer *link.Peer) {
+	if f.upstream == peer {
+		return
+	}
+	if f.upstream != nil {
+		f.sendInterest(f.upstream, true)
+		f.clearUpstream()
+	}
+	f.upstream = peer
+	if peer != nil {
+		f.manager.linkCounts.Add(peer, 1)
+	}
+}
+
+func (f *feed) clearUpstream() {
+	f.manager.linkCounts.Add(f.upstream, -1)
+	f.upstream = nil
+	f.resetUpstreamPresence()
+}
+
+// handleRelease ends the subscriptions up to version. A later read has subscribed anew.
+func (f *feed) handleRelease(from *link.Peer, version uint64) {
+	if version > f.manager.interestVersion {
+		return
+	}
+	f.releasedVersion = max(f.releasedVersion, version)
+	if f.upstream == from && version >= f.attachedVersion {
+		f.detachUpstream()
+	}
+}
+
+// detachUpstream gives up the upstream without telling it. If it pushes again, it is told then.
+func (f *feed) detachUpstream() {
+	f.clearUpstream()
+	f.scheduleAttach()
+}
+
+func (f *feed) scheduleAttach() {
+	if f.upstream != nil || f.readCount > 0 || f.retryTimer.IsPending() || f.isClosed() {
+		return
+	}
+	var delay time.Duration
+	f.failureCount++
+	if f.failureCount > 2 {
+		delay = reattachDelay
+	}
+	f.retryTimer = f.manager.scheduleRead(delay, f.reattachUpstream)
+}
+
+// scheduleRead runs a repeated read after delay, at the pace that all such reads share.
+func (m *Manager) scheduleRead(delay time.Duration, read func()) *host.Timer {
+	return m.env.Clock.AfterFunc(delay, func() { m.attachments.Add(read) })
+}
+
+func (f *feed) reattachUpstream() {
+	if f.isClosed() || f.upstream != nil || f.readCount > 0 {
+		return
+	}
+	read := &wire.Read{After: f.head.GetSeq()}
+	if f.head == nil {
+		read.Limit = new(uint32(0))
+	}
+	f.readAndAttach(read, nil, func(response *wire.Response) {
+		if response.Error == nil {
+			return
+		}
+		f.releaseAll()
+		for _, affected := range slices.Clone(f.sessions) {
+			if affected.isOpened {
+				affected.handleError(response.Error)
+			}
+		}
+	})
+}
+
+// HandleRoute moves the site's subscription when record shows that its owner has been replaced.
+// A new record also shows that the document is in use, so its queued sessions open.
+func (m *Manager) HandleRoute(key string, record *wire.Record) {
+	if gatewayFeed := m.feeds[feedID{key, wire.Tier_TIER_GATEWAY}]; gatewayFeed != nil && gatewayFeed.upstream == nil {
+		m.env.Clock.AfterFunc(0, func() { m.opens.startFeedSessions(gatewayFeed) })
+	}
+	if siteFeed := m.feeds[feedID{key, wire.Tier_TIER_SITE}]; siteFeed != nil &&
+		siteFeed.upstream != nil && record.Epoch > siteFeed.upstreamEpoch {
+		siteFeed.detachUpstream()
+	}
+}

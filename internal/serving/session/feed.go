@@ -1,0 +1,192 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+type feedID struct {
+	key  string
+	tier wire.Tier
+}
+
+// feed is one vertex of a document's fan-out tree. It exists while it has a subscriber or a session.
+type feed struct {
+	feedID
+	manager *Manager
+	// subscribers are the feeds of the tier below. A gateway feed has sessions instead.
+	subscribers []*subscriber
+	sessions    []*session
+	editorCount uint32
+	// below caches the result of findLocalFeed.
+	below *feed
+	// replica is set on an owner feed, which needs no attachment.
+	replica *replication.Replica
+	attachment
+	// head holds the highest seq and the newest epoch and owner seen. It is nil before the first.
+	head *wire.Page
+	// presence is nil until the feed sees any.
+	presence *feedPresence
+	// audience is nil unless the feed has many sessions and a recent page.
+	audience *audience
+	// inlineHead backs head, which every edit reads.
+	inlineHead wire.Page
+}
+
+type subscriber struct {
+	peer        *link.Peer
+	version     uint64
+	editorCount uint32
+	presence    presenceEdge
+}
+
+func (m *Manager) getFeed(id feedID) *feed {
+	found := m.feeds[id]
+	if found == nil {
+		found = &feed{feedID: id, manager: m}
+		m.feeds[id] = found
+	}
+	return found
+}
+
+func (f *feed) isClosed() bool { return f.manager.feeds[f.feedID] != f }
+
+func (f *feed) findSubscriber(peer *link.Peer) *subscriber {
+	for _, candidate := range f.subscribers {
+		if candidate.peer == peer {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// addSubscriber registers peer, and wraps the reply to its read so that the response says whether
+// the registration still holds.
+func (f *feed) addSubscriber(peer *link.Peer, interest *wire.Interest, reply func(*wire.Response)) func(*wire.Response) {
+	added := f.findSubscriber(peer)
+	if added == nil {
+		added = &subscriber{peer: peer}
+		f.subscribers = append(f.subscribers, added)
+		f.manager.linkCounts.Add(peer, 1)
+	}
+	f.updateSubscriber(added, interest)
+	return func(response *wire.Response) {
+		response.Subscribed = f.findSubscriber(peer) == added
+		if response.Subscribed && response.Error != nil && f.upstream == nil {
+			response.Subscribed = false
+			f.releaseSubscriber(added)
+		}
+		reply(response)
+		if response.Subscribed {
+			f.verifyPresence(&added.presence)
+		}
+	}
+}
+
+func (f *feed) updateSubscriber(changed *subscriber, interest *wire.Interest) bool {
+	if interest.Version <= changed.version {
+		return false
+	}
+	f.editorCount += interest.EditorCount - changed.editorCount
+	changed.version, changed.editorCount = interest.Version, interest.EditorCount
+	return true
+}
+
+// HandleInterest updates or ends the subscription of a feed below.
+func (m *Manager) HandleInterest(from *link.Peer, key string, interest *wire.Interest) {
+	target := m.feeds[feedID{key, interest.Tier}]
+	if target == nil {
+		return
+	}
+	switch changed := target.findSubscriber(from); {
+	case changed == nil || !target.updateSubscriber(changed, interest):
+	case interest.Closed:
+		target.releaseSubscriber(changed)
+	default:
+		target.reportInterest()
+	}
+}
+
+// releaseSubscriber ends a subscription and says so, because a newer feed at the same node may count on it.
+func (f *feed) releaseSubscriber(released *subscriber) {
+	released.peer.Send(f.newDelivery(&wire.Delivery{ReleasedVersion: released.version}))
+	f.subscribers = slices.DeleteFunc(f.subscribers, func(other *subscriber) bool { return other == released })
+	f.editorCount -= released.editorCount
+	f.manager.linkCounts.Add(released.peer, -1)
+	f.removePresence(&released.presence)
+	f.reportInterest()
+}
+
+func (f *feed) releaseAll() {
+	for len(f.subscribers) > 0 {
+		f.releaseSubscriber(f.subscribers[len(f.subscribers)-1])
+	}
+}
+
+// reportInterest passes a change of subscribers or sessions up, and closes a feed that has none.
+func (f *feed) reportInterest() {
+	if len(f.subscribers) == 0 && len(f.sessions) == 0 {
+		delete(f.manager.feeds, f.feedID)
+		f.retryTimer.Stop()
+		f.stopPresence()
+		f.setUpstream(nil)
+		if f.replica != nil {
+			f.replica.Unpin()
+		}
+	}
+	if f.replica != nil && f.replica.IsOwner() {
+		f.manager.handler.HandleEditorChange(f.replica)
+	}
+	if f.upstream != nil && f.editorCount != f.reportedEditorCount {
+		f.sendInterest(f.upstream, false)
+	}
+}
+
+func (f *feed) newDelivery(delivery *wire.Delivery) *wire.Message {
+	delivery.Tier = f.tier - 1
+	return &wire.Message{Key: f.key, Body: &wire.Message_Delivery{Delivery: delivery}}
+}
+
+// HandleDelivery passes a push from the feed above down the tree.
+func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Delivery) {
+	id := feedID{key, delivery.Tier}
+	target := m.feeds[id]
+	if delivery.ReleasedVersion != 0 {
+		if target != nil {
+			target.handleRelease(from, delivery.ReleasedVersion)
+		}
+		return
+	}
+	if target == nil {
+		target = &feed{feedID: id, manager: m}
+	}
+	if target.upstream != from && target.readCount == 0 {
+		target.sendInterest(from, true)
+	}
+	target.publishPage(delivery.Page)
+}
+
+// publishPage sends page down the tree if it holds a later seq or epoch than the feed has seen.
+func (f *feed) publishPage(page *wire.Page) {
+	previousSeq := f.head.GetSeq()
+	if !f.advanceHead(page) {
+		return
+	}
+	f.sendPage(page)
+	f.deliverPage(page, previousSeq)
+}
+
+func (f *feed) advanceHead(page *wire.Page) bool {
+	if f.head == nil {
+		f.head = &f.inlineHead
+	}
+	hasAdvanced := page.Seq > f.head.Seq || page.Epoch > f.head.Epoch
+	f.head.Seq = max(f.head.Seq, page.Seq)
+	if page.Epoch > f.head.Epoch {
+		f.head.Epoch, f.head.Owner = page.Epoch, page.Owner
+	}
+	return hasAdvanced
+}

@@ -1,0 +1,145 @@
+package session
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+const (
+	// maxPresenceTableBytes bounds the presence of one document. States that do not fit are dropped.
+	maxPresenceTableBytes = 1 << 20
+	presenceOverheadBytes = 128
+)
+
+// presenceTable holds the states that a feed has received, by client and by the edge they came from.
+//
+// A client that changes site is briefly present through two edges. Keeping both makes the order of
+// its removal at one and its arrival at the other irrelevant, without clocks or tombstones.
+type presenceTable struct {
+	// entries holds each client's entries, the last changed one last. A slice is never modified.
+	entries   map[string][]presenceEntry
+	sizeBytes int
+	// flushed holds, for each client that has changed since the last flush, its entries at that flush.
+	flushed map[string][]presenceEntry
+}
+
+type presenceEntry struct {
+	source *presenceEdge
+	state  *wire.Presence
+	// expiresAt is 0 unless the entry is waiting to be confirmed by a new upstream.
+	expiresAt time.Duration
+}
+
+func getPresenceBytes(state *wire.Presence) int {
+	return presenceOverheadBytes + len(state.ClientId) + len(state.Data)
+}
+
+// applyChange sets or removes the state of one client from source.
+func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence) {
+	previous := t.entries[change.ClientId]
+	entries := slices.Clone(previous)
+	if index := findEntry(entries, source); index >= 0 {
+		if !change.Removed && bytes.Equal(entries[index].state.Data, change.Data) {
+			entries[index].expiresAt = 0
+			t.entries[change.ClientId] = entries
+			return
+		}
+		t.sizeBytes -= getPresenceBytes(entries[index].state)
+		entries = slices.Delete(entries, index, index+1)
+	}
+	if size := getPresenceBytes(change); !change.Removed && len(change.Data) <= service.MaxPresenceBytes &&
+		t.sizeBytes+size <= maxPresenceTableBytes {
+		t.sizeBytes += size
+		entries = append(entries, presenceEntry{source: source, state: change})
+	}
+	if _, isChanged := t.flushed[change.ClientId]; !isChanged && len(previous)+len(entries) > 0 {
+		t.flushed[change.ClientId] = previous
+	}
+	t.entries[change.ClientId] = entries
+	if len(entries) == 0 {
+		delete(t.entries, change.ClientId)
+	}
+}
+
+func findEntry(entries []presenceEntry, source *presenceEdge) int {
+	return slices.IndexFunc(entries, func(entry presenceEntry) bool { return entry.source == source })
+}
+
+// setExpiry makes the entries of source expire at deadline, unless they already expire.
+func (t *presenceTable) setExpiry(source *presenceEdge, deadline time.Duration) {
+	for clientID, entries := range t.entries {
+		if index := findEntry(entries, source); index >= 0 && entries[index].expiresAt == 0 {
+			entries = slices.Clone(entries)
+			entries[index].expiresAt = max(deadline, 1)
+			t.entries[clientID] = entries
+		}
+	}
+}
+
+// removeExpired returns the next expiry, or 0 without one.
+func (t *presenceTable) removeExpired(now time.Duration) (next time.Duration) {
+	for clientID, entries := range t.entries {
+		for _, entry := range entries {
+			switch {
+			case entry.expiresAt == 0:
+			case entry.expiresAt <= now:
+				t.applyChange(entry.source, &wire.Presence{ClientId: clientID, Removed: true})
+			case next == 0 || entry.expiresAt < next:
+				next = entry.expiresAt
+			}
+		}
+	}
+	return next
+}
+
+// selectState returns the state that recipient sees: the last one that did not come from it.
+func selectState(entries []presenceEntry, recipient *presenceEdge) *wire.Presence {
+	for _, entry := range slices.Backward(entries) {
+		if entry.source != recipient {
+			return entry.state
+		}
+	}
+	return nil
+}
+
+// presenceDifference is the change of one client's entries.
+type presenceDifference struct {
+	clientID      string
+	before, after []presenceEntry
+}
+
+// takeDifferences returns what has changed since its last call, ordered by client ID.
+func (t *presenceTable) takeDifferences() (differences []presenceDifference) {
+	for _, clientID := range slices.Sorted(maps.Keys(t.flushed)) {
+		differences = append(differences, presenceDifference{clientID, t.flushed[clientID], t.entries[clientID]})
+	}
+	clear(t.flushed)
+	return differences
+}
+
+// listAll returns the differences from an empty table, ordered by client ID.
+func (t *presenceTable) listAll() (differences []presenceDifference) {
+	for _, clientID := range slices.Sorted(maps.Keys(t.entries)) {
+		differences = append(differences, presenceDifference{clientID: clientID, after: t.entries[clientID]})
+	}
+	return differences
+}
+
+// selectChanges returns differences as recipient sees them, without those of ownClientID.
+func selectChanges(differences []presenceDifference, recipient *presenceEdge, ownClientID string) (changes []*wire.Presence) {
+	for _, difference := range differences {
+		switch state := selectState(difference.after, recipient); {
+		case difference.clientID == ownClientID || state == selectState(difference.before, recipient):
+		case state == nil:
+			changes = append(changes, &wire.Presence{ClientId: difference.clientID, Removed: true})
+		default:
+			changes = append(changes, state)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,194 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/routing"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// overloadDelay follows a refused read, for which the owner has read a page in vain.
+const overloadDelay = time.Second
+
+// session is one client's open document.
+type session struct {
+	feed     *feed
+	options  service.OpenOptions
+	listener service.Listener
+	appends  appendQueue
+	presence presenceEdge
+	// cursor is the last seq that the listener has.
+	cursor uint64
+	// epoch is that of the last route token.
+	epoch uint64
+	// isReading is set from the start of a read until the next one may start.
+	isReading                    bool
+	isOpened, isPaused, isClosed bool
+	// isQueued is set until the open starts. slotTimer then runs while the open counts as active, and
+	// expiryTimer until its first answer if it had to wait.
+	isQueued               bool
+	queuedAt               time.Duration
+	slotTimer, expiryTimer *host.Timer
+}
+
+// Open implements service.Service.
+func (m *Manager) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	gatewayFeed := m.getFeed(feedID{location.DocumentKey(options.DocumentID), wire.Tier_TIER_GATEWAY})
+	opened := &session{
+		feed: gatewayFeed, options: options, listener: listener, cursor: options.After,
+		appends: appendQueue{manager: m, key: gatewayFeed.key},
+	}
+	gatewayFeed.sessions = append(gatewayFeed.sessions, opened)
+	if options.Editor {
+		gatewayFeed.editorCount++
+	}
+	m.sessionCount++
+	m.opens.addSession(opened)
+	return opened
+}
+
+// catchUp starts the read that opens the session or that fetches what it has missed.
+func (s *session) catchUp() {
+	if s.isClosed || s.isQueued || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.getDeliveredSeq() {
+		return
+	}
+	s.isReading = true
+	read := &wire.Read{After: s.cursor}
+	if s.isOpened {
+		read.KnownSeq = s.cursor + 1
+		request := &wire.Request{Operation: &wire.Request_Read{Read: read}}
+		s.feed.manager.submitToSite(s.feed.key, request, func(response *wire.Response, _ *link.Peer) { s.handleRead(response) })
+		return
+	}
+	read.Create = s.options.Editor
+	read.Subscribe = &wire.Interest{SuspectedSite: s.options.SuspectedSite}
+	if s.options.SkipHistory {
+		read.Limit = new(uint32(0))
+	}
+	s.feed.readAndAttach(read, s.options.RouteToken, s.handleRead)
+}
+
+func (s *session) handleRead(response *wire.Response) {
+	if s.slotTimer.IsPending() {
+		s.slotTimer.Reset(0)
+	}
+	s.expiryTimer.Stop()
+	s.slotTimer, s.expiryTimer = nil, nil
+	if s.isClosed {
+		return
+	}
+	if response.Error != nil {
+		s.handleError(response.Error)
+		s.feed.manager.scheduleRead(getRetryDelay(response.Error), func() {
+			s.isReading = false
+			s.catchUp()
+		})
+		return
+	}
+	page := response.Page
+	s.isReading = false
+	if !s.isOpened {
+		s.isOpened = true
+		if s.options.SkipHistory {
+			s.cursor = page.Seq
+		}
+		s.listener.HandleOpened(page.Seq, page.Epoch, page.Owner, service.RouteStatistics{
+			ForwardCount: response.ForwardCount, LookupHops: response.LookupHops, RedirectCount: response.RedirectCount,
+		})
+		s.feed.verifyPresence(&s.presence)
+	}
+	s.handlePages(page)
+}
+
+func getRetryDelay(failure *wire.Error) time.Duration {
+	if failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED {
+		return overloadDelay
+	}
+	return reattachDelay
+}
+
+func (s *session) handlePages(pages ...*wire.Page) {
+	if !s.isOpened {
+		return
+	}
+	if head := s.feed.head; head.Epoch > s.epoch {
+		s.epoch = head.Epoch
+		s.listener.HandleRouteToken(routing.NewToken(head.Epoch, head.Owner))
+	}
+	for _, page := range pages {
+		if unseen, lastSeq := trimPage(page, s.cursor); unseen != nil && !s.isPaused {
+			s.cursor = lastSeq
+			s.isPaused = !s.listener.HandlePage(unseen)
+		}
+	}
+	s.catchUp()
+}
+
+// trimPage returns the part of page that continues from cursor and its last seq, or nil if none does.
+func trimPage(page *wire.Page, cursor uint64) (unseen *wire.Page, lastSeq uint64) {
+	previousSeq := page.Snapshot.GetSeq()
+	if len(page.Edits) > 0 {
+		previousSeq = page.Edits[0].Seq - 1
+	}
+	lastSeq = previousSeq + uint64(len(page.Edits))
+	switch {
+	case lastSeq <= cursor || page.Snapshot == nil && previousSeq > cursor:
+		return nil, 0
+	case previousSeq > cursor || page.Snapshot == nil && previousSeq == cursor:
+		return page, lastSeq
+	default:
+		return &wire.Page{Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, Edits: page.Edits[cursor-previousSeq:]}, lastSeq
+	}
+}
+
+func (s *session) handleError(failure *wire.Error) {
+	s.listener.HandleError(failure)
+	if !failure.IsRetryable() {
+		s.Close()
+	}
+}
+
+// Append implements service.Session.
+func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
+	if s.isQueued && len(s.options.RouteToken) > 0 {
+		// The client had the document open before it reconnected, so a user is waiting in mid-edit.
+		s.feed.manager.opens.startFeedSessions(s.feed)
+	}
+	s.appends.addAppend(edits, done)
+}
+
+// SetPresence implements service.Session.
+func (s *session) SetPresence(data []byte) {
+	if s.isClosed || data == nil && s.feed.presence == nil {
+		return
+	}
+	presence := s.feed.getPresence()
+	presence.table.applyChange(&s.presence, &wire.Presence{ClientId: s.options.ClientID, Data: data, Removed: data == nil})
+	presence.scheduleFlush()
+}
+
+// Resume implements service.Session.
+func (s *session) Resume() {
+	s.isPaused = false
+	s.catchUp()
+}
+
+// Close implements service.Session.
+func (s *session) Close() {
+	if s.isClosed {
+		return
+	}
+	s.SetPresence(nil)
+	s.isClosed = true
+	s.feed.manager.sessionCount--
+	s.feed.sessions = slices.DeleteFunc(s.feed.sessions, func(other *session) bool { return other == s })
+	if s.options.Editor {
+		s.feed.editorCount--
+	}
+	s.feed.reportInterest()
+}
