@@ -33,11 +33,12 @@ func prepareDirectory(fs vfs.FS, directory string) error {
 	if _, err := fs.Stat(fs.PathJoin(directory, corruptionFileName)); err == nil {
 		return fmt.Errorf("%w was found by an earlier run, as the file %s describes", ErrCorrupt, corruptionFileName)
 	}
-	return checkFormatVersion(fs, fs.PathJoin(directory, formatFileName))
+	return upgradeFormatVersion(fs, fs.PathJoin(directory, formatFileName))
 }
 
-// checkFormatVersion refuses a store of another format, and writes the version of a new store to path.
-func checkFormatVersion(fs vfs.FS, path string) error {
+// upgradeFormatVersion refuses a store of an unsupported format. Otherwise it records the current
+// version at path before any other write, so that an older build never reads data that it would misinterpret.
+func upgradeFormatVersion(fs vfs.FS, path string) error {
 	version, err := readFormatVersion(fs, path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
@@ -47,9 +48,11 @@ func checkFormatVersion(fs vfs.FS, path string) error {
 	case version > disk.FormatVersion:
 		return fmt.Errorf("disk format %d is newer than format %d of this build: run a newer version of bivane",
 			version, disk.FormatVersion)
+	case version < disk.MinFormatVersion:
+		return fmt.Errorf("disk format %d is older than format %d, the oldest that this build reads: "+
+			"make a backup with the older build, and restore it into an empty cluster", version, disk.MinFormatVersion)
 	case version < disk.FormatVersion:
-		return fmt.Errorf("disk format %d is older than format %d of this build: "+
-			"make a backup with the older build, and restore it into an empty cluster", version, disk.FormatVersion)
+		return writeLine(fs, path, strconv.Itoa(disk.FormatVersion))
 	default:
 		return nil
 	}

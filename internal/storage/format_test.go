@@ -29,11 +29,17 @@ var shouldWriteFixture = flag.Bool("write-fixture", false, "write the store of t
 
 // The fixture has a compacted and an ingested table, a sealed and an open segment, every kind of
 // record, and an unfinished erasure.
-func TestStoreOfThisFormatOpensWhole(t *testing.T) {
-	path := fmt.Sprintf("testdata/format-%d.zip", disk.FormatVersion)
-	if *shouldWriteFixture {
-		writeFixture(t, path)
+func TestStoreOfEachFormatOpensWhole(t *testing.T) {
+	for version := disk.MinFormatVersion; version <= disk.FormatVersion; version++ {
+		path := fmt.Sprintf("testdata/format-%d.zip", version)
+		if *shouldWriteFixture && version == disk.FormatVersion {
+			writeFixture(t, path)
+		}
+		t.Run(fmt.Sprint("format-", version), func(t *testing.T) { checkFixture(t, path) })
 	}
+}
+
+func checkFixture(t *testing.T, path string) {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
@@ -53,6 +59,9 @@ func TestStoreOfThisFormatOpensWhole(t *testing.T) {
 		stored, _ := store.Get([]byte(key))
 		require.Equal(t, value, string(stored))
 	}
+	version, err := os.ReadFile(filepath.Join(directory, "BIVANE_FORMAT"))
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintln(disk.FormatVersion), string(version))
 }
 
 // writeFixtureRound overwrites and deletes some keys of the earlier rounds.

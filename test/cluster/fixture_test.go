@@ -16,8 +16,6 @@ import (
 	"github.com/bivane/fabric/internal/harness/dev"
 )
 
-const firstReleasedFormatVersion = 2
-
 var shouldWriteFixture = flag.Bool("write-fixture", false, "write the stored cluster of the current disk format, if it is missing")
 
 // TestStoredClustersOpen starts this build on the data directories that each disk format wrote. The
@@ -26,7 +24,7 @@ func TestStoredClustersOpen(t *testing.T) {
 	if *shouldWriteFixture {
 		writeFixture(t, getFixturePath(disk.FormatVersion))
 	}
-	for version := firstReleasedFormatVersion; version <= disk.FormatVersion; version++ {
+	for version := disk.MinFormatVersion; version <= disk.FormatVersion; version++ {
 		t.Run(fmt.Sprint("format-", version), func(t *testing.T) {
 			archive, err := zip.OpenReader(getFixturePath(version))
 			require.NoError(t, err)

@@ -7,8 +7,13 @@ import (
 	"fmt"
 )
 
-// FormatVersion is the version of the stored format. A node refuses a store with another one.
-const FormatVersion = 2
+const (
+	// FormatVersion is the version of the stored format that this build writes.
+	FormatVersion = 3
+	// MinFormatVersion is the first released version. Every later one only adds tables and fields
+	// whose absence has the earlier meaning, so a store is upgraded without rewriting its data.
+	MinFormatVersion = 2
+)
 
 // Table is the first byte of a key. Each table is one contiguous key range.
 type Table byte

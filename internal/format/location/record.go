@@ -6,18 +6,34 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// Version orders the location records of one group. The zero value precedes every record.
+// Version orders the location records of one key. The zero value precedes every record.
 type Version struct {
-	Epoch, ConfigurationIndex uint64
+	Generation, Epoch, ConfigurationIndex uint64
 }
 
 // VersionOf returns the version of record, which may be nil.
 func VersionOf(record *wire.Record) Version {
-	return Version{record.GetEpoch(), record.GetConfiguration().GetIndex()}
+	configuration := record.GetConfiguration()
+	return Version{configuration.GetGeneration(), record.GetEpoch(), configuration.GetIndex()}
+}
+
+// GetFollowedVersion returns the version of the record that request follows (I5).
+func GetFollowedVersion(request *wire.Request) Version {
+	return Version{request.Generation, request.Epoch, request.ConfigurationIndex}
+}
+
+// GetHistoryID returns the ID by which clients tell a document's histories apart. It includes the
+// random group ID, because a restore into another cluster counts generations from 0 again. It is
+// not 0, and fits the 53 bits that a JSON number holds exactly.
+func GetHistoryID(configuration *wire.Configuration) uint64 {
+	return configuration.GroupId>>12 + configuration.Generation + 1
 }
 
 // IsAfter reports whether v is strictly newer than other.
 func (v Version) IsAfter(other Version) bool {
+	if v.Generation != other.Generation {
+		return v.Generation > other.Generation
+	}
 	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.ConfigurationIndex > other.ConfigurationIndex
 }
 

@@ -252,8 +252,10 @@ type Configuration struct {
 	Term uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	// A restore created the document, which serves no client until that has finished.
 	CreatedByRestore bool `protobuf:"varint,10,opt,name=created_by_restore,json=createdByRestore,proto3" json:"created_by_restore,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Counts the restores and revivals that have replaced the group's history.
+	Generation    uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -356,7 +358,15 @@ func (x *Configuration) GetCreatedByRestore() bool {
 	return false
 }
 
-// Record is a location record. Its version is (epoch, configuration.index). It is immutable.
+func (x *Configuration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// Record is a location record. It is immutable, and its version is
+// (configuration.generation, epoch, configuration.index).
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -648,7 +658,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\x86\x03\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xa6\x03\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -660,7 +670,10 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\rformer_owners\x18\b \x03(\v2\x14.bivane.wire.v1.NodeR\fformerOwners\x12\x12\n" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12,\n" +
 	"\x12created_by_restore\x18\n" +
-	" \x01(\bR\x10createdByRestore\"~\n" +
+	" \x01(\bR\x10createdByRestore\x12\x1e\n" +
+	"\n" +
+	"generation\x18\v \x01(\x04R\n" +
+	"generation\"~\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +

@@ -178,6 +178,7 @@ type Request struct {
 	// The sender is a gateway, and the receiver routes the request for its site.
 	FromGateway bool `protobuf:"varint,1,opt,name=from_gateway,json=fromGateway,proto3" json:"from_gateway,omitempty"`
 	// Version of the location record that the request follows (I5).
+	Generation         uint64 `protobuf:"varint,17,opt,name=generation,proto3" json:"generation,omitempty"`
 	Epoch              uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ConfigurationIndex uint64 `protobuf:"varint,3,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	// A replica has already relayed the request to the owner of that version.
@@ -245,6 +246,13 @@ func (x *Request) GetFromGateway() bool {
 		return x.FromGateway
 	}
 	return false
+}
+
+func (x *Request) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 func (x *Request) GetEpoch() uint64 {
@@ -2032,9 +2040,12 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xba\a\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xda\a\n" +
 	"\aRequest\x12!\n" +
-	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x14\n" +
+	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x11 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
 	"\x13configuration_index\x18\x03 \x01(\x04R\x12configurationIndex\x12\x18\n" +
 	"\arelayed\x18\x04 \x01(\bR\arelayed\x12#\n" +

@@ -10,7 +10,7 @@ import (
 )
 
 // WireVersion is the version of the protocol between nodes. Other versions are refused.
-const WireVersion = 1
+const WireVersion = 2
 
 const (
 	// refusalLinger is how long a refused connection stays open for the reason to arrive.

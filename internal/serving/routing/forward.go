@@ -111,7 +111,7 @@ func (a *arrival) cameThrough(site string) bool {
 }
 
 func (a *arrival) getFollowedVersion() location.Version {
-	return location.Version{Epoch: a.request.Epoch, ConfigurationIndex: a.request.ConfigurationIndex}
+	return location.GetFollowedVersion(a.request)
 }
 
 func (a *arrival) forwardRequest(record *wire.Record) {

@@ -213,7 +213,7 @@ func stampRequest(request *wire.Request, record *wire.Record) *wire.Request {
 	configuration := record.GetConfiguration()
 	return &wire.Request{
 		Operation: request.Operation, Epoch: record.GetEpoch(),
-		ConfigurationIndex: configuration.GetIndex(), GroupId: configuration.GetGroupId(),
+		Generation: configuration.GetGeneration(), ConfigurationIndex: configuration.GetIndex(), GroupId: configuration.GetGroupId(),
 	}
 }
 

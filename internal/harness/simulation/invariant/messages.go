@@ -135,7 +135,7 @@ func (b *bootHistory) checkForward(key string, sent *wire.Request) {
 		return
 	}
 	getVersion := func(request *wire.Request) location.Version {
-		return location.Version{Epoch: request.Epoch, ConfigurationIndex: request.ConfigurationIndex}
+		return location.GetFollowedVersion(request)
 	}
 	isFirstRelay := getVersion(sent) == getVersion(arrived) && sent.Relayed && !arrived.Relayed
 	if sent.ForwardCount <= arrived.ForwardCount || !isFirstRelay && !getVersion(sent).IsAfter(getVersion(arrived)) {
