@@ -30,6 +30,7 @@ test-go:
 test-model:
 	{ command -v spin && command -v cc; } || { $(APT_GET) update && $(APT_GET) install --yes spin gcc libc6-dev; }
 	model/check.sh
+	go run ./model/recovery
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run

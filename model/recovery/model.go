@@ -1,0 +1,181 @@
+package main
+
+// rules selects a protocol, as changes to the rules of the first release.
+type rules struct {
+	// registersLearners: the joint configuration waits until the home shard has the learner configuration.
+	registersLearners bool
+	// queriesLearners: a survey asks every member, not only voters and retired voters.
+	queriesLearners bool
+	// queriesSenders: a survey also takes the committed configuration of any node that contacts the replica.
+	queriesSenders bool
+	// repeatsQueries: during a move, a first round of queries fences and a second one collects the logs.
+	repeatsQueries bool
+	// comparesBoots: the last two rounds must reach the same boots, and a home shard always has two rounds.
+	comparesBoots bool
+	// readsHomeShard: unless all other voters are intact, a survey ends with a home shard read.
+	readsHomeShard bool
+	// checksShardIndex: a home shard replica does not recover below the gossiped configuration index.
+	checksShardIndex bool
+	// usesTokens: a clean stop leaves a token with the reachable peers.
+	usesTokens bool
+
+	// startsNewTerm: a leader that counts on an entry which a recovering asker lacks ends its term.
+	startsNewTerm bool
+
+	// Each of these weakens or replaces one clause of the final rules.
+	registersAfterJoint, exemptsSingleReplacement                                             bool
+	acceptsOneIntactAnswer, ignoresMinimumForIntact, alwaysReadsHomeShard                     bool
+	readsHomeShardFirst, rejectsLostAnswers, acceptsQuorumOfAnswers                           bool
+	omitsMinimum, omitsSpentVote, gossipsAppliedIndex, omitsShardIndexInAnswers               bool
+	acceptsAnyTokenHolder, acceptsRecoveringHolder                                            bool
+	omitsStoredQuorum, omitsNewestQuorum                                                      bool
+	omitsTokenBinding, issuesTokenBeforeRecovery                                              bool
+	omitsSoleVoterRead, acceptsNoTokenHolder, keepsStoredToken, countsRejoinedHolders         bool
+	forgetsFences, keepsSupersededAnswers, keepsAnswersAtRemoval                              bool
+	omitsFencesInQueries, omitsFencesInAnswers, omitsFencesInRaft                             bool
+	reusesReplicaID, countsLostReplicas                                                       bool
+	ignoresIntents, expiresIntents, acceptsAnyProof, registersOnlyTarget, queriesIntendedOnce bool
+
+	// missingAnswerLimit is the number of voters of a settled configuration that clonedNode may omit from a survey.
+	missingAnswerLimit int
+	// discardsSupersededSupport: a candidate or leader that counts on a superseded boot ends its term.
+	discardsSupersededSupport bool
+
+	// usesWitnesses selects the witness proposal, in witnesses.go.
+	usesWitnesses bool
+	// discardsOldStores turns a store that the witnesses find old into an empty one.
+	discardsOldStores bool
+}
+
+// scope bounds a search.
+type scope struct {
+	nodeCount int
+	// plan holds the initial voters, and the voters that each successive move aims at.
+	plan []nodeSet
+	// isShard makes the group a home shard, which has no home shard of its own.
+	isShard bool
+	// hasDetailedRaft replaces the atomic commit step with terms, votes and single appends.
+	hasDetailedRaft bool
+	// concurrentSurveyLimit is 0 if a survey is one step. Otherwise each answer is a step.
+	concurrentSurveyLimit                                        int
+	editLimit, termLimit, rollbackLimit, removalLimit, stopLimit uint8
+	allowsWipes, allowsDeletion, allowsAbandonment               bool
+	// Restarts with an intact disk are unlimited unless excludesCrashes is set.
+	excludesCrashes bool
+	// isNarrow prunes the search for a deep counterexample: edits only after the last move, and
+	// rollbacks only to the oldest log or to the copy of a stopped disk.
+	isNarrow bool
+	// requiresDrain allows the removal only of a node that is no member and has no replica.
+	requiresDrain bool
+	// reusesTokens forgets a token that no node holds, so that stopLimit bounds only the outstanding ones.
+	reusesTokens bool
+	// hasCurrentHomeRecord publishes each settled configuration in the step that commits it.
+	hasCurrentHomeRecord bool
+	// exceedsVoterBound allows a second damaged voter, and exceedsShardBound lifts the bound for home shards.
+	exceedsVoterBound, exceedsShardBound bool
+	// needsOneSurvivor allows any number of damaged voters while an undamaged one, in both halves of a
+	// joint configuration, has the committed log.
+	needsOneSurvivor bool
+	// hasStrictShardBound allows only one damaged node without the superseding index in a superseded voter set.
+	hasStrictShardBound bool
+	// clonedNode holds the node that has generations and may run two processes, cloneLimit times.
+	clonedNode nodeSet
+	cloneLimit uint8
+	// colocated holds two members on one node, and sameDomain two in one failure domain. At most one is set.
+	colocated, sameDomain nodeSet
+	// slowAskers holds the nodes for which each answer is a step, whatever concurrentSurveyLimit is.
+	slowAskers nodeSet
+	// keepsRemovedRunning leaves a removed node running. Each other node learns the removal in its own step.
+	keepsRemovedRunning bool
+	// allowsForeignHolders leaves tokens with nodes outside the group too, as the node's other groups do.
+	allowsForeignHolders, allowsIntents bool
+	// exceedsTokenBound restores a stopped disk although only fenced processes hold its token.
+	// exemptsEarlyRemoval does not count a node that was removed before a move, even if it took part in it.
+	exceedsTokenBound, exemptsEarlyRemoval bool
+}
+
+const unlimited = 255
+
+// violation names a failed property. The empty string is none.
+type violation string
+
+const (
+	obsoleteOwner    violation = "obsolete owner"
+	revivedDocument  violation = "deleted document revived"
+	duplicateLeader  violation = "two leaders in one term"
+	blockedAfterHeal violation = "blocked after heal"
+	blockedInRegion  violation = "blocked in cut-off region"
+	blockedAfterStop violation = "blocked after planned restart"
+)
+
+// step labels a transition for a trace. In format, %n is node, %s is set and %e is entry.
+type step struct {
+	format string
+	node   int
+	set    nodeSet
+	entry  entryID
+}
+
+// model generates transitions. Each worker has its own.
+type model struct {
+	rules
+	scope
+	// reachable holds the nodes that may take part in a step. An exhaustive search needs no partition
+	// state, because it also tries every schedule in which a node takes no step.
+	reachable       nodeSet
+	isHomeReachable bool
+	// next is the successor under construction, and failure is a violation that its step caused.
+	next    state
+	failure violation
+	// healed and scratch are the states of the liveness checks.
+	healed, scratch state
+	visitSuccessor  func(next *state, label step, failure violation)
+}
+
+func newModel(selected rules, bounds scope) *model {
+	m := &model{rules: selected, scope: bounds, isHomeReachable: true}
+	m.reachable = m.listAllNodes()
+	return m
+}
+
+func (m *model) listAllNodes() nodeSet { return 1<<m.nodeCount - 1 }
+
+// action emits the transitions of one kind that actor can take in s.
+type action func(m *model, s *state, actor int)
+
+func (m *model) listActions() []action {
+	actions := []action{
+		(*model).emitRestarts, (*model).emitDiskFaults, (*model).emitRemovals, (*model).emitCleanStops, (*model).emitTwinFaults,
+		(*model).emitCommitNotice, (*model).emitPublication, (*model).emitReplicaRemoval, (*model).emitGossip,
+		(*model).emitRecoverySteps, (*model).emitConfirmation, (*model).emitProcessSwap, (*model).emitRemovalNotices, (*model).emitIntents,
+	}
+	if m.hasDetailedRaft {
+		return append(actions, (*model).emitCampaign, (*model).emitVotes, (*model).emitProposals, (*model).emitAppends, (*model).emitCommit)
+	}
+	return append(actions, (*model).emitAtomicCommits, (*model).emitCatchUps)
+}
+
+func (m *model) beginStep(s *state) *state {
+	m.next, m.failure = *s, ""
+	return &m.next
+}
+
+// endStep emits m.next, unless it is outside the fault bound.
+func (m *model) endStep(label step) {
+	if m.next.hasTwin && m.next.nodes[m.clonedNode.getFirstNode()].generation == unorderedGeneration {
+		unordered := m.next
+		for _, generation := range [...]uint8{m.getTwin(&unordered).generation - 1, newestGeneration} {
+			m.next = unordered
+			m.next.nodes[m.clonedNode.getFirstNode()].generation = generation
+			m.endStep(label)
+		}
+		return
+	}
+	m.normalizeGenerations(&m.next)
+	m.shareClusterState(&m.next)
+	m.clearRepairedDamage(&m.next)
+	m.clearUnheldTokens(&m.next)
+	if m.isWithinFaultBound(&m.next) {
+		m.visitSuccessor(&m.next, label, m.failure)
+	}
+}
