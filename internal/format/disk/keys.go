@@ -22,6 +22,8 @@ type Table byte
 const (
 	// TableNode maps a name to a value that concerns the whole node.
 	TableNode Table = 'a'
+	// TableClusterEntry maps the key of a wire.ClusterEntry to that entry.
+	TableClusterEntry Table = 'c'
 	// TableDormant maps a group key and a group ID to the wire.KeyedRecord of a dormant replica.
 	TableDormant Table = 'd'
 	// TableForwarding maps a group key to its forwarding pointer, a wire.Record.

@@ -21,14 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ClusterState is the cluster-wide state that spreads by gossip. It is immutable once built.
+// ClusterState is a part of the cluster-wide state that spreads by gossip. It is immutable once built.
 type ClusterState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 before the cluster is created.
 	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Sorted, grow-only sets of the names that were removed from the cluster.
-	LostSites     []string `protobuf:"bytes,2,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
-	LostNodes     []string `protobuf:"bytes,3,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	LostSites     []string        `protobuf:"bytes,2,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	LostNodes     []string        `protobuf:"bytes,3,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	Entries       []*ClusterEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,18 +85,92 @@ func (x *ClusterState) GetLostNodes() []string {
 	return nil
 }
 
+func (x *ClusterState) GetEntries() []*ClusterEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// ClusterEntry is one value of the cluster state. Of two entries with one key, the one with the higher
+// (version, value) wins. It is immutable once built.
+type ClusterEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterEntry) Reset() {
+	*x = ClusterEntry{}
+	mi := &file_bivane_wire_v1_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterEntry) ProtoMessage() {}
+
+func (x *ClusterEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterEntry.ProtoReflect.Descriptor instead.
+func (*ClusterEntry) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClusterEntry) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ClusterEntry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ClusterEntry) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 var File_bivane_wire_v1_membership_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbivane/wire/v1/membership.proto\x12\x0ebivane.wire.v1\"k\n" +
+	"\x1fbivane/wire/v1/membership.proto\x12\x0ebivane.wire.v1\"\xa3\x01\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"lost_sites\x18\x02 \x03(\tR\tlostSites\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x03 \x03(\tR\tlostNodesB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"lost_nodes\x18\x03 \x03(\tR\tlostNodes\x126\n" +
+	"\aentries\x18\x04 \x03(\v2\x1c.bivane.wire.v1.ClusterEntryR\aentries\"P\n" +
+	"\fClusterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05valueB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_membership_proto_rawDescOnce sync.Once
@@ -109,16 +184,18 @@ func file_bivane_wire_v1_membership_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_membership_proto_rawDescData
 }
 
-var file_bivane_wire_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_bivane_wire_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_bivane_wire_v1_membership_proto_goTypes = []any{
 	(*ClusterState)(nil), // 0: bivane.wire.v1.ClusterState
+	(*ClusterEntry)(nil), // 1: bivane.wire.v1.ClusterEntry
 }
 var file_bivane_wire_v1_membership_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: bivane.wire.v1.ClusterState.entries:type_name -> bivane.wire.v1.ClusterEntry
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_membership_proto_init() }
@@ -132,7 +209,7 @@ func file_bivane_wire_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_membership_proto_rawDesc), len(file_bivane_wire_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

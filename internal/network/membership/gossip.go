@@ -48,25 +48,29 @@ func (m *Membership) HandlePiggyback(from *link.Peer, piggyback *wire.Piggyback)
 	}
 }
 
-// HandleMessage merges a message with a ClusterState body, and answers if the sender lacks an entry.
+// HandleMessage merges a message with a ClusterState body, and answers if the sender lacks a name.
 func (m *Membership) HandleMessage(from *link.Peer, message *wire.Message) {
 	state := message.GetClusterState()
 	if state == nil || state.ClusterId != 0 && m.ClusterID() != 0 && state.ClusterId != m.ClusterID() {
 		return
 	}
+	m.MergeEntries(state.Entries...)
 	m.mergeState(state)
-	if computeDigest(state) == computeDigest(m.written) {
-		return
-	}
-	if m.written == m.durable {
+	if state.ClusterId == 0 && m.durable.ClusterId != 0 ||
+		len(state.LostSites)+len(state.LostNodes) < len(m.durable.LostSites)+len(m.durable.LostNodes) {
 		m.sendState(from)
-	} else {
-		m.env.Disk.AfterSync(func() { m.sendState(from) })
 	}
 }
 
 func (m *Membership) sendState(to *link.Peer) {
+	m.sendEntries(to, m.ListEntries(""))
+}
+
+func (m *Membership) sendEntries(to *link.Peer, entries []*wire.ClusterEntry) {
+	part := &wire.ClusterState{
+		ClusterId: m.durable.ClusterId, LostSites: m.durable.LostSites, LostNodes: m.durable.LostNodes, Entries: entries,
+	}
 	if !m.IsLost(to.Node()) {
-		to.Send(&wire.Message{Body: &wire.Message_ClusterState{ClusterState: m.durable}})
+		to.Send(&wire.Message{Body: &wire.Message_ClusterState{ClusterState: part}})
 	}
 }

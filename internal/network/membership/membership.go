@@ -29,6 +29,9 @@ type Membership struct {
 	// digest is the hash of durable. It is not 0.
 	digest uint64
 	peers  map[*link.Peer]*peerState
+
+	entries       *entryTable
+	subscriptions []subscription
 }
 
 // New loads the stored state and applies it to links and ring. onChange runs whenever a later
@@ -36,7 +39,7 @@ type Membership struct {
 func New(env *host.Environment, links *link.Manager, ring *overlay.Overlay, onChange func()) *Membership {
 	m := &Membership{
 		env: env, links: links, overlay: ring, onChange: onChange,
-		written: &wire.ClusterState{}, peers: map[*link.Peer]*peerState{},
+		written: &wire.ClusterState{}, peers: map[*link.Peer]*peerState{}, entries: loadEntryTable(env.Disk),
 	}
 	if data, found := env.Disk.Get(stateKey); found {
 		m.written = disk.Decode[wire.ClusterState](data)
@@ -100,7 +103,8 @@ func (m *Membership) mergeState(other *wire.ClusterState) {
 }
 
 func (m *Membership) applyState(state *wire.ClusterState) {
-	m.durable, m.digest = state, computeDigest(state)
+	m.durable = state
+	m.updateDigest()
 	m.overlay.ExcludeNodes(m.IsLost)
 	m.links.SetClusterID(state.ClusterId)
 	m.links.SetAdmission(m.checkAdmission)
@@ -114,5 +118,7 @@ func mergeNames(a, b []string) []string {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+func (m *Membership) updateDigest() { m.digest = computeDigest(m.durable) ^ m.entries.digest | 1 }
 
 func computeDigest(state *wire.ClusterState) uint64 { return xxhash.Sum64(disk.Encode(state)) | 1 }
