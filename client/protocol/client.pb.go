@@ -782,7 +782,8 @@ type Open struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	// Names the author of the session's edits and its presence. Required, at most 256 bytes, and the
-	// same after a reconnect. Two live sessions of one document do not share it.
+	// same after a reconnect. Two live sessions of one document do not share it. If it belongs to
+	// another subject than the token's, pages show the session's edits under an alias.
 	ClientId string `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	// An editor may append. It creates the document and pulls it toward this site. A viewer gets
 	// "not_found" for a missing document.
@@ -796,6 +797,9 @@ type Open struct {
 	RouteToken []byte `protobuf:"bytes,7,opt,name=route_token,json=routeToken,proto3" json:"route_token,omitempty"`
 	// The site that the client has just left because it failed. It starts failover sooner.
 	SuspectedSite string `protobuf:"bytes,8,opt,name=suspected_site,json=suspectedSite,proto3" json:"suspected_site,omitempty"`
+	// The history that after and the client's edits refer to, or 0 if the client has seen none. The
+	// session is closed with "history_changed" if the document has another, now or later.
+	HistoryId     uint64 `protobuf:"varint,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,14 +890,25 @@ func (x *Open) GetSuspectedSite() string {
 	return ""
 }
 
+func (x *Open) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 // Opened is the result of a linearizable read. The session is current when its pages reach seq.
 // No page follows if it already is. AppendResults may precede Opened.
 type Opened struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Route         *Route                 `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Owner string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Route *Route                 `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
+	// See Page.history_id. It is constant in a session.
+	HistoryId uint64 `protobuf:"varint,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The "sub" of the session's token.
+	Subject       string `protobuf:"bytes,6,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +969,20 @@ func (x *Opened) GetRoute() *Route {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Opened) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Opened) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 // Route describes how a request reached the owner. It is absent when all counts are 0.
@@ -1225,10 +1254,12 @@ func (x *Ack) GetPlacement() *Placement {
 
 // Placement says where edits were ordered and stored.
 type Placement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	StoredAt      []string               `protobuf:"bytes,3,rep,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Owner    string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	StoredAt []string               `protobuf:"bytes,3,rep,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
+	// See Page.history_id.
+	HistoryId     uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,6 +1315,13 @@ func (x *Placement) GetStoredAt() []string {
 	return nil
 }
 
+func (x *Placement) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 // Page is a gapless run of committed edits.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1293,8 +1331,11 @@ type Page struct {
 	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Present if edits that the client lacks were compacted. It replaces every edit up to its seq,
 	// and the page's edits follow it. The client keeps its unacknowledged edits.
-	Snapshot      *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Edits         []*Edit   `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
+	Snapshot *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Edits    []*Edit   `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
+	// Changes when a restore or a revival replaces the document's edits, after which a seq may name
+	// another edit. It is from 1 to 2^53 - 1, and only equality has a meaning.
+	HistoryId     uint64 `protobuf:"varint,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1405,13 @@ func (x *Page) GetEdits() []*Edit {
 	return nil
 }
 
+func (x *Page) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 // Snapshot is the application's replacement for the edits up to seq. A client writes one with
 // PUT /v1/docs/{id}/snapshot, so that a large upload never delays edits.
 type Snapshot struct {
@@ -1420,11 +1468,13 @@ func (x *Snapshot) GetData() []byte {
 
 // Edit is one ordered edit.
 type Edit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	ClientId      string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	ClientSeq     uint64                 `protobuf:"varint,3,opt,name=client_seq,json=clientSeq,proto3" json:"client_seq,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Seq       uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	ClientId  string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientSeq uint64                 `protobuf:"varint,3,opt,name=client_seq,json=clientSeq,proto3" json:"client_seq,omitempty"`
+	Data      []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// The "sub" of the author's token, if it had one.
+	Subject       string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1485,6 +1535,13 @@ func (x *Edit) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Edit) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 // SetPresence replaces the session's ephemeral state, such as a cursor. It is never stored, and
@@ -1582,10 +1639,12 @@ func (x *PresenceChanges) GetChanges() []*Presence {
 
 // Presence is the state of one client.
 type Presence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ClientId string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Data     []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Removed  bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The "sub" of the client's token. While a state exists, no other subject can replace or remove it.
+	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1641,6 +1700,13 @@ func (x *Presence) GetRemoved() bool {
 	return false
 }
 
+func (x *Presence) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 // TokenExpiring asks for a RefreshToken. It is sent 30 s before the session's token expires, or
 // halfway there if that is later.
 type TokenExpiring struct {
@@ -1679,7 +1745,8 @@ func (*TokenExpiring) Descriptor() ([]byte, []int) {
 	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
-// RefreshToken replaces the session's token. It has no answer; a refused token closes the session.
+// RefreshToken replaces the session's token. It has no answer; a refused token closes the session,
+// and so does one with another subject.
 type RefreshToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -1921,7 +1988,9 @@ type Read struct {
 	Limit *uint32 `protobuf:"varint,2,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// The seq of an earlier page that this read continues. The page is then at least that recent but
 	// need not be linearizable, which saves a round trip to a replica.
-	KnownSeq      uint64 `protobuf:"varint,3,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
+	KnownSeq uint64 `protobuf:"varint,3,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
+	// If not 0, a document with another history answers "history_changed".
+	HistoryId     uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1973,6 +2042,13 @@ func (x *Read) GetLimit() uint32 {
 func (x *Read) GetKnownSeq() uint64 {
 	if x != nil {
 		return x.KnownSeq
+	}
+	return 0
+}
+
+func (x *Read) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -2605,7 +2681,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x11max_message_bytes\x18\x02 \x01(\rR\x0fmaxMessageBytes\x12,\n" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
-	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xf3\x01\n" +
+	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\x92\x02\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -2616,12 +2692,17 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x1f\n" +
 	"\vroute_token\x18\a \x01(\fR\n" +
 	"routeToken\x12%\n" +
-	"\x0esuspected_site\x18\b \x01(\tR\rsuspectedSite\"u\n" +
+	"\x0esuspected_site\x18\b \x01(\tR\rsuspectedSite\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\t \x01(\x04R\thistoryId\"\xae\x01\n" +
 	"\x06Opened\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12-\n" +
-	"\x05route\x18\x04 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\"t\n" +
+	"\x05route\x18\x04 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\x04R\thistoryId\x12\x18\n" +
+	"\asubject\x18\x06 \x01(\tR\asubject\"t\n" +
 	"\x05Route\x12#\n" +
 	"\rforward_count\x18\x01 \x01(\rR\fforwardCount\x12\x1f\n" +
 	"\vlookup_hops\x18\x02 \x01(\rR\n" +
@@ -2640,34 +2721,40 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x129\n" +
-	"\tplacement\x18\x03 \x01(\v2\x1b.bivane.client.v1.PlacementR\tplacement\"T\n" +
+	"\tplacement\x18\x03 \x01(\v2\x1b.bivane.client.v1.PlacementR\tplacement\"s\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
-	"\tstored_at\x18\x03 \x03(\tR\bstoredAt\"\xaa\x01\n" +
+	"\tstored_at\x18\x03 \x03(\tR\bstoredAt\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xcf\x01\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x126\n" +
 	"\bsnapshot\x18\x04 \x01(\v2\x1a.bivane.client.v1.SnapshotR\bsnapshot\x12,\n" +
-	"\x05edits\x18\x05 \x03(\v2\x16.bivane.client.v1.EditR\x05edits\"0\n" +
+	"\x05edits\x18\x05 \x03(\v2\x16.bivane.client.v1.EditR\x05edits\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryIdJ\x04\b\x0f\x10\x10\"0\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"h\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x01\n" +
 	"\x04Edit\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
 	"\n" +
 	"client_seq\x18\x03 \x01(\x04R\tclientSeq\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"!\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"!\n" +
 	"\vSetPresence\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"G\n" +
 	"\x0fPresenceChanges\x124\n" +
-	"\achanges\x18\x01 \x03(\v2\x1a.bivane.client.v1.PresenceR\achanges\"U\n" +
+	"\achanges\x18\x01 \x03(\v2\x1a.bivane.client.v1.PresenceR\achanges\"o\n" +
 	"\bPresence\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"\x0f\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\"\x0f\n" +
 	"\rTokenExpiring\"$\n" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\a\n" +
@@ -2681,11 +2768,13 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x06locate\x18\x05 \x01(\v2\x18.bivane.client.v1.LocateH\x00R\x06locate\x12,\n" +
 	"\x04move\x18\x06 \x01(\v2\x16.bivane.client.v1.MoveH\x00R\x04move\x122\n" +
 	"\x06delete\x18\a \x01(\v2\x18.bivane.client.v1.DeleteH\x00R\x06deleteB\v\n" +
-	"\toperation\"^\n" +
+	"\toperation\"}\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1b\n" +
-	"\tknown_seq\x18\x03 \x01(\x04R\bknownSeqB\b\n" +
+	"\tknown_seq\x18\x03 \x01(\x04R\bknownSeq\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryIdB\b\n" +
 	"\x06_limit\"\b\n" +
 	"\x06Create\"\b\n" +
 	"\x06Locate\"\x1a\n" +

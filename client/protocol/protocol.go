@@ -45,6 +45,8 @@ const (
 	CodeExpectedSeqMismatch = "expected_seq_mismatch"
 	CodeSnapshotBeyondEnd   = "snapshot_beyond_end"
 	CodeSnapshotIncomplete  = "snapshot_incomplete"
+	CodeHistoryChanged      = "history_changed"
+	CodeClientIDTaken       = "client_id_taken"
 	CodeMoveRefused         = "move_refused"
 	CodeEditTooLarge        = "edit_too_large"
 	CodeDocumentTooLarge    = "document_too_large"

@@ -28,11 +28,15 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		reply(&wire.Response{Error: failure})
 		return
 	}
-	author := s.clients.findClient(request.ClientId)
+	author, refusal := s.clients.findAuthor(request)
+	if refusal != nil {
+		s.replyWhenApplied(reply, refusal)
+		return
+	}
 	pending := &pendingReply{split: s, reply: reply}
 	response := &pending.response
 	for offset, data := range request.Edits {
-		seq, failure := s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, request.ExpectedSeq)
+		seq, failure := s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, request)
 		if failure != nil {
 			failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, author.getNextClientSeq()
 			response.Error = failure
@@ -58,7 +62,7 @@ func (p *pendingReply) addAck(seq uint64) {
 }
 
 // orderEdit returns the seq of an edit: its first one if it is a retry, or else the next one.
-func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, expectedSeq *uint64) (uint64, *wire.Error) {
+func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, request *wire.Append) (uint64, *wire.Error) {
 	nextClientSeq, state := author.getNextClientSeq(), s.pipeline.state
 	switch {
 	case clientSeq < nextClientSeq:
@@ -68,9 +72,9 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, expecte
 	case len(data) > service.MaxEditBytes:
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_EDIT_TOO_LARGE,
 			"the edit has %d bytes, and the limit is %d (4 MiB)", len(data), service.MaxEditBytes)
-	case expectedSeq != nil && *expectedSeq != state.Seq:
+	case request.ExpectedSeq != nil && *request.ExpectedSeq != state.Seq:
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH,
-			"expected_seq is %d, and the last seq is %d", *expectedSeq, state.Seq)
+			"expected_seq is %d, and the last seq is %d", *request.ExpectedSeq, state.Seq)
 	}
 	if failure := checkDocumentSize(getContentBytes(state) + uint64(len(data))); failure != nil {
 		return 0, failure
@@ -81,7 +85,7 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, expecte
 	if state.Seq == s.pipeline.firstSeq {
 		command.OwnerSite = s.site
 	}
-	edit := &wire.Edit{Seq: state.Seq, ClientId: author.id, ClientSeq: clientSeq, Data: data}
+	edit := &wire.Edit{Seq: state.Seq, ClientId: author.id, ClientSeq: clientSeq, Data: data, Subject: request.Subject}
 	command.Edits = append(command.Edits, edit)
 	s.clients.recordAccepted(author, edit)
 	return edit.Seq, nil
@@ -119,6 +123,7 @@ func (s *Split) completeAcks(acks []*wire.Ack) []*wire.Ack {
 			index++
 		}
 		ack.Epoch, ack.Owner, ack.StoredAt = epoch.Epoch, epoch.OwnerSite, s.log.StoredAt()
+		ack.HistoryId = s.getHistoryID()
 	}
 	return acks
 }

@@ -22,7 +22,7 @@ func (s *Split) Backup(request *wire.Backup, reply func(*wire.Response)) {
 func (t *clientTable) listHistories(afterClientID *string) (histories []*wire.ClientHistory, hasMore bool) {
 	addHistory := func(clientID string, window *wire.ClientWindow) {
 		histories = append(histories, &wire.ClientHistory{
-			ClientId: clientID, LastClientSeq: window.LastClientSeq, Seqs: window.Seqs, Hashes: window.Hashes,
+			ClientId: clientID, LastClientSeq: window.LastClientSeq, Seqs: window.Seqs, Hashes: window.Hashes, Subject: window.Subject,
 		})
 	}
 	start := clientPrefix

@@ -29,6 +29,8 @@ type clientTable struct {
 
 type client struct {
 	id string
+	// subject is that of the last accepted edit, and appliedSubject that of the last applied one.
+	subject, appliedSubject string
 	// appliedClientSeq is the client_seq of the last applied edit.
 	appliedClientSeq uint64
 	// receipts holds the window, oldest first, and then the acceptedCount edits that the owner has
@@ -85,6 +87,7 @@ func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
 	t.activateClient(author)
 	author.receipts = append(author.receipts, receipt{edit.Seq, xxhash.Sum64(edit.Data)})
 	author.acceptedCount++
+	author.subject = edit.Subject
 }
 
 func (t *clientTable) recordApplied(edit *wire.Edit) {
@@ -97,12 +100,14 @@ func (t *clientTable) recordApplied(edit *wire.Edit) {
 	}
 	author.acceptedCount--
 	author.appliedClientSeq++
+	author.appliedSubject = edit.Subject
 	author.receipts = author.receipts[max(0, len(author.getApplied())-service.ClientWindowSize):]
 }
 
 func (t *clientTable) discardAccepted() {
 	for _, author := range t.active {
 		author.receipts, author.acceptedCount = author.getApplied(), 0
+		author.subject = author.appliedSubject
 	}
 }
 
@@ -126,7 +131,10 @@ func (c *client) getApplied() []receipt { return c.receipts[:len(c.receipts)-c.a
 
 func (c *client) buildWindow() *wire.ClientWindow {
 	applied := c.getApplied()
-	window := &wire.ClientWindow{LastClientSeq: c.appliedClientSeq, Seqs: make([]uint64, len(applied)), Hashes: make([]uint64, len(applied))}
+	window := &wire.ClientWindow{
+		LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject,
+		Seqs: make([]uint64, len(applied)), Hashes: make([]uint64, len(applied)),
+	}
 	for index, edit := range applied {
 		window.Seqs[index], window.Hashes[index] = edit.seq, edit.hash
 	}
@@ -136,6 +144,7 @@ func (c *client) buildWindow() *wire.ClientWindow {
 // setWindow replaces the window of a client without accepted edits.
 func (c *client) setWindow(window *wire.ClientWindow) {
 	c.appliedClientSeq, c.receipts = window.LastClientSeq, slices.Grow(c.receipts[:0], len(window.Seqs))
+	c.subject, c.appliedSubject = window.Subject, window.Subject
 	for index, seq := range window.Seqs {
 		c.receipts = append(c.receipts, receipt{seq, window.Hashes[index]})
 	}

@@ -53,7 +53,7 @@ func (s *Split) getEditLimit(request *wire.Read) int {
 }
 
 func (s *Split) readPage(request *wire.Read, assembled *snapshotReader) *wire.Page {
-	page := &wire.Page{Seq: s.state.Seq, Epoch: s.log.Term(), Owner: s.site}
+	page := s.newPage(s.log.Term(), nil)
 	after, limit := request.After, s.getEditLimit(request)
 	if s.needsSnapshot(request) {
 		page.Snapshot, after = s.readSnapshot(assembled), s.state.SnapshotSeq

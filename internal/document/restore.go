@@ -85,7 +85,9 @@ func continuesState(part *wire.DocumentPart, state *wire.DocumentState) bool {
 func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 	for _, history := range command.Restore.Part.GetClients() {
 		if author := s.clients.findClient(history.ClientId); history.LastClientSeq > author.appliedClientSeq {
-			author.setWindow(&wire.ClientWindow{LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes})
+			author.setWindow(&wire.ClientWindow{
+				LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes, Subject: history.Subject,
+			})
 			s.clients.activateClient(author)
 		}
 	}

@@ -92,7 +92,7 @@ func (s *Split) Apply(entry *wire.Entry) {
 	s.applyCommand(entry, &own.command)
 	own.finishWaiters(true)
 	if len(own.command.Edits) > 0 {
-		s.publish(&wire.Page{Seq: s.state.Seq, Epoch: entry.Term, Owner: s.site, Edits: own.command.Edits})
+		s.publish(s.newPage(entry.Term, own.command.Edits))
 	}
 }
 

@@ -184,8 +184,8 @@ func (e *client) typeFor(duration time.Duration) {
 	e.cluster.RunFor(duration)
 }
 
-func (e *client) HandleOpened(uint64, uint64, string, service.RouteStatistics) {}
-func (e *client) HandlePage(*wire.Page) bool                                   { return true }
-func (e *client) HandleRouteToken([]byte)                                      {}
-func (e *client) HandlePresence([]*wire.Presence)                              {}
-func (e *client) HandleError(failure *wire.Error)                              { require.Nil(e.cluster.t, failure) }
+func (e *client) HandleOpened(*wire.Page, service.RouteStatistics) {}
+func (e *client) HandlePage(*wire.Page) bool                       { return true }
+func (e *client) HandleRouteToken([]byte)                          {}
+func (e *client) HandlePresence([]*wire.Presence)                  {}
+func (e *client) HandleError(failure *wire.Error)                  { require.Nil(e.cluster.t, failure) }

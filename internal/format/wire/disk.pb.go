@@ -474,6 +474,8 @@ type ClientWindow struct {
 	LastClientSeq uint64                 `protobuf:"varint,1,opt,name=last_client_seq,json=lastClientSeq,proto3" json:"last_client_seq,omitempty"`
 	Seqs          []uint64               `protobuf:"varint,2,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
 	Hashes        []uint64               `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// Empty until an edit with a subject continues the window.
+	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *ClientWindow) GetHashes() []uint64 {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *ClientWindow) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 // InitialShards is the initializing node's durable choice of the home shards' members.
@@ -625,11 +634,12 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"owner_site\x18\x02 \x01(\tR\townerSite\"b\n" +
+	"owner_site\x18\x02 \x01(\tR\townerSite\"|\n" +
 	"\fClientWindow\x12&\n" +
 	"\x0flast_client_seq\x18\x01 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x02 \x03(\x04R\x04seqs\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"D\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\"D\n" +
 	"\rInitialShards\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shardsB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 

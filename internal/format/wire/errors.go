@@ -15,6 +15,12 @@ func NewFailure(code ErrorCode, format string, arguments ...any) *Response {
 	return &Response{Error: NewError(code, format, arguments...)}
 }
 
+// NewHistoryChange returns the error for a client that has historyID, which is not the document's.
+func NewHistoryChange(historyID uint64) *Error {
+	return NewError(ErrorCode_ERROR_CODE_HISTORY_CHANGED,
+		"history_id %d is not the document's: a restore or a revival has replaced its edits", historyID)
+}
+
 // NewOutcome returns the reply to a call that returns no data. A nil refusal is success.
 func NewOutcome(refusal error) *Message {
 	outcome := &Outcome{}

@@ -18,3 +18,8 @@ func NewLookupMessage(key string, searchNeighbours bool) *Message {
 
 // NewLocateRequest returns the request for a group's confirmed location.
 func NewLocateRequest() *Request { return &Request{Operation: &Request_Locate{Locate: &Locate{}}} }
+
+// CopyHeader returns a page of the same document state that holds only edits.
+func (p *Page) CopyHeader(edits []*Edit) *Page {
+	return &Page{Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, Generation: p.Generation, Edits: edits}
+}

@@ -27,7 +27,8 @@ type Presence struct {
 	ClientId string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	Data     []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// The session has ended or cleared its state.
-	Removed       bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed       bool   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +82,13 @@ func (x *Presence) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *Presence) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 // PresenceUpdate carries presence across one edge of a document's fan-out tree, in either direction.
@@ -177,11 +185,12 @@ var File_bivane_wire_v1_presence_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_presence_proto_rawDesc = "" +
 	"\n" +
-	"\x1dbivane/wire/v1/presence.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/request.proto\"U\n" +
+	"\x1dbivane/wire/v1/presence.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/request.proto\"o\n" +
 	"\bPresence\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"\xee\x01\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\"\xee\x01\n" +
 	"\x0ePresenceUpdate\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x1a\n" +
 	"\bdownward\x18\x02 \x01(\bR\bdownward\x12\x18\n" +

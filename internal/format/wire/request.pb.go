@@ -49,6 +49,8 @@ const (
 	ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE    ErrorCode = 15
 	ErrorCode_ERROR_CODE_INVALID_REQUEST       ErrorCode = 16
 	ErrorCode_ERROR_CODE_MOVE_REFUSED          ErrorCode = 17
+	ErrorCode_ERROR_CODE_HISTORY_CHANGED       ErrorCode = 30
+	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN       ErrorCode = 31
 )
 
 // Enum value maps for ErrorCode.
@@ -72,6 +74,8 @@ var (
 		15: "ERROR_CODE_DOCUMENT_TOO_LARGE",
 		16: "ERROR_CODE_INVALID_REQUEST",
 		17: "ERROR_CODE_MOVE_REFUSED",
+		30: "ERROR_CODE_HISTORY_CHANGED",
+		31: "ERROR_CODE_CLIENT_ID_TAKEN",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":           0,
@@ -92,6 +96,8 @@ var (
 		"ERROR_CODE_DOCUMENT_TOO_LARGE":    15,
 		"ERROR_CODE_INVALID_REQUEST":       16,
 		"ERROR_CODE_MOVE_REFUSED":          17,
+		"ERROR_CODE_HISTORY_CHANGED":       30,
+		"ERROR_CODE_CLIENT_ID_TAKEN":       31,
 	}
 )
 
@@ -192,6 +198,8 @@ type Request struct {
 	RouteToken []byte `protobuf:"bytes,30,opt,name=route_token,json=routeToken,proto3" json:"route_token,omitempty"`
 	// For a read: the sender keeps the snapshot of one read with this ID for the others.
 	ReadBatchId uint64 `protobuf:"fixed64,40,opt,name=read_batch_id,json=readBatchId,proto3" json:"read_batch_id,omitempty"`
+	// If not 0, the request creates no document, and one with another history refuses it.
+	HistoryId uint64 `protobuf:"varint,31,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -307,6 +315,13 @@ func (x *Request) GetRouteToken() []byte {
 func (x *Request) GetReadBatchId() uint64 {
 	if x != nil {
 		return x.ReadBatchId
+	}
+	return 0
+}
+
+func (x *Request) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -509,7 +524,11 @@ type Append struct {
 	FirstClientSeq uint64                 `protobuf:"varint,2,opt,name=first_client_seq,json=firstClientSeq,proto3" json:"first_client_seq,omitempty"`
 	Edits          [][]byte               `protobuf:"bytes,3,rep,name=edits,proto3" json:"edits,omitempty"`
 	// Append only if this is the last seq. Requires exactly one edit.
-	ExpectedSeq   *uint64 `protobuf:"varint,4,opt,name=expected_seq,json=expectedSeq,proto3,oneof" json:"expected_seq,omitempty"`
+	ExpectedSeq *uint64 `protobuf:"varint,4,opt,name=expected_seq,json=expectedSeq,proto3,oneof" json:"expected_seq,omitempty"`
+	// The "sub" of the client's token. The first subject that appends with a client_id owns it.
+	Subject string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	// If another subject owns client_id, the edits are stored under an alias instead of being refused.
+	AllowsAlias   bool `protobuf:"varint,6,opt,name=allows_alias,json=allowsAlias,proto3" json:"allows_alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +589,20 @@ func (x *Append) GetExpectedSeq() uint64 {
 		return *x.ExpectedSeq
 	}
 	return 0
+}
+
+func (x *Append) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Append) GetAllowsAlias() bool {
+	if x != nil {
+		return x.AllowsAlias
+	}
+	return false
 }
 
 // Read is a linearizable read of one page.
@@ -1141,6 +1174,7 @@ type ClientHistory struct {
 	LastClientSeq uint64                 `protobuf:"varint,2,opt,name=last_client_seq,json=lastClientSeq,proto3" json:"last_client_seq,omitempty"`
 	Seqs          []uint64               `protobuf:"varint,3,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
 	Hashes        []uint64               `protobuf:"fixed64,4,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	Subject       string                 `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1235,13 @@ func (x *ClientHistory) GetHashes() []uint64 {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *ClientHistory) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 // DocumentPart is one part of a backed-up document. The windows come first, then the snapshot, then
@@ -1534,6 +1575,7 @@ type Ack struct {
 	Epoch         uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner         string   `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	StoredAt      []string `protobuf:"bytes,5,rep,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
+	HistoryId     uint64   `protobuf:"varint,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1603,6 +1645,13 @@ func (x *Ack) GetStoredAt() []string {
 	return nil
 }
 
+func (x *Ack) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 // Edit is one ordered edit.
 type Edit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1610,6 +1659,7 @@ type Edit struct {
 	ClientId      string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	ClientSeq     uint64                 `protobuf:"varint,3,opt,name=client_seq,json=clientSeq,proto3" json:"client_seq,omitempty"`
 	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Subject       string                 `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1672,6 +1722,13 @@ func (x *Edit) GetData() []byte {
 	return nil
 }
 
+func (x *Edit) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 // Page is a gapless run of committed edits.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1680,8 +1737,11 @@ type Page struct {
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Present if edits after the requested seq were compacted. The edits follow it.
-	Snapshot      *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Edits         []*Edit   `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
+	Snapshot  *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Edits     []*Edit   `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
+	HistoryId uint64    `protobuf:"varint,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Orders the histories for the fan-out tree. Clients do not know this field.
+	Generation    uint64 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1749,6 +1809,20 @@ func (x *Page) GetEdits() []*Edit {
 		return x.Edits
 	}
 	return nil
+}
+
+func (x *Page) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Page) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Location answers Locate.
@@ -2040,7 +2114,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xda\a\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xf9\a\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -2055,7 +2129,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bgroup_id\x18\a \x01(\x06R\agroupId\x12\x1f\n" +
 	"\vroute_token\x18\x1e \x01(\fR\n" +
 	"routeToken\x12\"\n" +
-	"\rread_batch_id\x18( \x01(\x06R\vreadBatchId\x120\n" +
+	"\rread_batch_id\x18( \x01(\x06R\vreadBatchId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1f \x01(\x04R\thistoryId\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +
@@ -2071,12 +2147,14 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"shard_list\x182 \x01(\v2\x19.bivane.wire.v1.ShardListH\x00R\tshardList\x120\n" +
 	"\x06backup\x183 \x01(\v2\x16.bivane.wire.v1.BackupH\x00R\x06backup\x123\n" +
 	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestoreB\v\n" +
-	"\toperation\"\x9e\x01\n" +
+	"\toperation\"\xdb\x01\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
 	"\x05edits\x18\x03 \x03(\fR\x05edits\x12&\n" +
-	"\fexpected_seq\x18\x04 \x01(\x04H\x00R\vexpectedSeq\x88\x01\x01B\x0f\n" +
+	"\fexpected_seq\x18\x04 \x01(\x04H\x00R\vexpectedSeq\x88\x01\x01\x12\x18\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\x12!\n" +
+	"\fallows_alias\x18\x06 \x01(\bR\vallowsAliasB\x0f\n" +
 	"\r_expected_seq\"\xcf\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
@@ -2109,12 +2187,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"I\n" +
 	"\x06Backup\x12+\n" +
 	"\x0fafter_client_id\x18\x01 \x01(\tH\x00R\rafterClientId\x88\x01\x01B\x12\n" +
-	"\x10_after_client_id\"\x80\x01\n" +
+	"\x10_after_client_id\"\x9a\x01\n" +
 	"\rClientHistory\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12&\n" +
 	"\x0flast_client_seq\x18\x02 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x03 \x03(\x04R\x04seqs\x12\x16\n" +
-	"\x06hashes\x18\x04 \x03(\x06R\x06hashes\"\xa9\x01\n" +
+	"\x06hashes\x18\x04 \x03(\x06R\x06hashes\x12\x18\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"\xa9\x01\n" +
 	"\fDocumentPart\x127\n" +
 	"\aclients\x18\x01 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x124\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12*\n" +
@@ -2151,25 +2230,33 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18* \x01(\x04R\rsnapshotIndex\x126\n" +
 	"\alisting\x182 \x01(\v2\x1c.bivane.wire.v1.ShardListingR\alisting\x127\n" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
-	"\fmore_clients\x184 \x01(\bR\vmoreClients\"\x81\x01\n" +
+	"\fmore_clients\x184 \x01(\bR\vmoreClients\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x1b\n" +
-	"\tstored_at\x18\x05 \x03(\tR\bstoredAt\"h\n" +
+	"\tstored_at\x18\x05 \x03(\tR\bstoredAt\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryId\"\x82\x01\n" +
 	"\x04Edit\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
 	"\n" +
 	"client_seq\x18\x03 \x01(\x04R\tclientSeq\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa6\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"\xe5\x01\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x124\n" +
 	"\bsnapshot\x18\x04 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12*\n" +
-	"\x05edits\x18\x05 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\"\x85\x01\n" +
+	"\x05edits\x18\x05 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\x04R\n" +
+	"generation\"\x85\x01\n" +
 	"\bLocation\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x16\n" +
@@ -2190,7 +2277,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
 	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +
-	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*\xb2\x04\n" +
+	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*\xf2\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -2210,7 +2297,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19ERROR_CODE_EDIT_TOO_LARGE\x10\x0e\x12!\n" +
 	"\x1dERROR_CODE_DOCUMENT_TOO_LARGE\x10\x0f\x12\x1e\n" +
 	"\x1aERROR_CODE_INVALID_REQUEST\x10\x10\x12\x1b\n" +
-	"\x17ERROR_CODE_MOVE_REFUSED\x10\x11*7\n" +
+	"\x17ERROR_CODE_MOVE_REFUSED\x10\x11\x12\x1e\n" +
+	"\x1aERROR_CODE_HISTORY_CHANGED\x10\x1e\x12\x1e\n" +
+	"\x1aERROR_CODE_CLIENT_ID_TAKEN\x10\x1f*7\n" +
 	"\x04Tier\x12\x10\n" +
 	"\fTIER_GATEWAY\x10\x00\x12\r\n" +
 	"\tTIER_SITE\x10\x01\x12\x0e\n" +

@@ -13,13 +13,15 @@ func Page(page *wire.Page) *protocol.Page {
 	if page == nil {
 		return nil
 	}
-	converted := &protocol.Page{Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, Edits: make([]*protocol.Edit, len(page.Edits))}
+	converted := &protocol.Page{
+		Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, HistoryId: page.HistoryId, Edits: make([]*protocol.Edit, len(page.Edits)),
+	}
 	if page.Snapshot != nil {
 		converted.Snapshot = &protocol.Snapshot{Seq: page.Snapshot.Seq, Data: page.Snapshot.Data}
 	}
 	edits := make([]protocol.Edit, len(page.Edits))
 	for index, edit := range page.Edits {
-		edits[index] = protocol.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data}
+		edits[index] = protocol.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data, Subject: edit.Subject}
 		converted.Edits[index] = &edits[index]
 	}
 	return converted

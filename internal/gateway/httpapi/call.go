@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/upload"
+	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -29,6 +30,9 @@ type call struct {
 	request    *http.Request
 	controller *http.ResponseController
 	documentID string
+	grant      *auth.Grant
+	// historyID is the history that the request names, or 0.
+	historyID uint64
 	// bodyConsumed is set once the whole body has been read.
 	bodyConsumed bool
 	// deadline, unless it is nil, ends the wait for the owner before the fabric's own timeout.
@@ -65,6 +69,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 	if failure := c.checkEventLoop(); failure != nil {
 		return nil, failure
 	}
+	request.HistoryId = c.historyID
 	c.config.Service.Submit(c.documentID, request, func(response *wire.Response) { responses <- response })
 	timeouts := time.NewTicker(service.RequestTimeout)
 	defer timeouts.Stop()

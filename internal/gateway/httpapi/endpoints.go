@@ -74,14 +74,14 @@ func (c *call) appendEdit() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	edits.Edits = [][]byte{data}
+	edits.Edits, edits.Subject = [][]byte{data}, c.grant.Subject()
 	response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Append{Append: edits}})
 	if failure != nil {
 		return failure
 	}
 	ack := response.Acks[0]
 	writeJSON(c.response, http.StatusOK, ackBody{
-		Seq: ack.FirstSeq, Epoch: ack.Epoch, Owner: ack.Owner, StoredAt: ack.StoredAt,
+		Seq: ack.FirstSeq, Epoch: ack.Epoch, Owner: ack.Owner, StoredAt: ack.StoredAt, HistoryID: ack.HistoryId,
 		Hops: response.ForwardCount, LookupHops: response.LookupHops, Redirects: response.RedirectCount,
 	})
 	return nil

@@ -101,8 +101,15 @@ func (c *call) dispatchRequest(path string) (failure *protocol.Error) {
 	if c.documentID, failure = ParseDocumentID(escapedID); failure != nil {
 		return failure
 	}
-	if _, failure = c.config.Verifier.Authorize(auth.GetBearerToken(c.request), c.documentID, selected.permission); failure != nil {
+	if c.grant, failure = c.config.Verifier.Authorize(auth.GetBearerToken(c.request), c.documentID, selected.permission); failure != nil {
 		return failure
+	}
+	query := parseQuery(c.request.URL.RawQuery)
+	if historyID := query.getNumber("history_id", 1); historyID != nil {
+		c.historyID = *historyID
+	}
+	if query.failure != nil {
+		return query.failure
 	}
 	return selected.serve(c)
 }

@@ -32,6 +32,7 @@ type ackBody struct {
 	Epoch      uint64   `json:"epoch"`
 	Owner      string   `json:"owner"`
 	StoredAt   []string `json:"stored_at"`
+	HistoryID  uint64   `json:"history_id"`
 	Hops       uint32   `json:"hops"`
 	LookupHops uint32   `json:"lookup_hops"`
 	Redirects  uint32   `json:"redirects"`
@@ -83,7 +84,8 @@ func (c *call) writePage(page *protocol.Page, after uint64) {
 	defer writerPool.Put(output)
 	defer output.Reset(nil)
 
-	fmt.Fprintf(output, `{"seq":%d,"epoch":%d,"owner":%s,"snapshot":`, page.Seq, page.Epoch, quoteString(page.Owner))
+	fmt.Fprintf(output, `{"seq":%d,"epoch":%d,"owner":%s,"history_id":%d,"snapshot":`,
+		page.Seq, page.Epoch, quoteString(page.Owner), page.HistoryId)
 	if page.Snapshot == nil {
 		fmt.Fprint(output, "null")
 	} else {
@@ -97,18 +99,21 @@ func (c *call) writePage(page *protocol.Page, after uint64) {
 }
 
 func writeEdits(output *bufio.Writer, edits []*protocol.Edit) {
-	var quotedClientID []byte
+	var quotedClientID, quotedSubject []byte
 	for index, edit := range edits {
 		buffer := output.AvailableBuffer()
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
-		if index == 0 || edit.ClientId != edits[index-1].ClientId {
-			quotedClientID = quoteString(edit.ClientId)
+		if index == 0 || edit.ClientId != edits[index-1].ClientId || edit.Subject != edits[index-1].Subject {
+			quotedClientID, quotedSubject = quoteString(edit.ClientId), quoteString(edit.Subject)
 		}
 		buffer = strconv.AppendUint(append(buffer, `{"seq":`...), edit.Seq, 10)
 		buffer = append(append(buffer, `,"client_id":`...), quotedClientID...)
 		buffer = strconv.AppendUint(append(buffer, `,"client_seq":`...), edit.ClientSeq, 10)
+		if edit.Subject != "" {
+			buffer = append(append(buffer, `,"subject":`...), quotedSubject...)
+		}
 		_, _ = output.Write(buffer)
 		writeDataField(output, edit.Data)
 	}

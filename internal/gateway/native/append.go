@@ -86,8 +86,10 @@ func (s *session) sendResult(firstClientSeq uint64, response *wire.Response, fai
 		}
 		converted.FirstSeq, converted.Count = ack.FirstSeq, ack.Count
 		if last := s.lastPlacement; last == nil || last.Epoch != ack.Epoch || last.Owner != ack.Owner ||
-			!slices.Equal(last.StoredAt, ack.StoredAt) {
-			converted.Placement = &protocol.Placement{Epoch: ack.Epoch, Owner: ack.Owner, StoredAt: slices.Clone(ack.StoredAt)}
+			last.HistoryId != ack.HistoryId || !slices.Equal(last.StoredAt, ack.StoredAt) {
+			converted.Placement = &protocol.Placement{
+				Epoch: ack.Epoch, Owner: ack.Owner, StoredAt: slices.Clone(ack.StoredAt), HistoryId: ack.HistoryId,
+			}
 			s.lastPlacement = converted.Placement
 		}
 		m.result.Acks = append(m.result.Acks, converted)

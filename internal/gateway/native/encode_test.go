@@ -18,6 +18,10 @@ func describeFields(message protoreflect.MessageDescriptor) (description []any) 
 		if field.FullName() == "bivane.wire.v1.Snapshot.is_opaque" {
 			continue // It is never set in a page.
 		}
+		if field.FullName() == "bivane.wire.v1.Page.generation" &&
+			(&protocol.Page{}).ProtoReflect().Descriptor().ReservedRanges().Has(field.Number()) {
+			continue
+		}
 		description = append(description, field.Name(), field.Number(), field.Kind(), field.Cardinality())
 		if field.Message() != nil {
 			description = append(description, describeFields(field.Message()))

@@ -19,9 +19,10 @@ const (
 // The methods of service.Listener run on the event loop, without connection.mutex.
 var _ service.Listener = (*session)(nil)
 
-func (s *session) HandleOpened(seq, epoch uint64, owner string, route service.RouteStatistics) {
+func (s *session) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 	opened := &protocol.Opened{
-		Seq: seq, Epoch: epoch, Owner: owner, Route: convert.Route(route.ForwardCount, route.LookupHops, route.RedirectCount),
+		Seq: head.Seq, Epoch: head.Epoch, Owner: head.Owner, HistoryId: head.HistoryId, Subject: s.subject,
+		Route: convert.Route(route.ForwardCount, route.LookupHops, route.RedirectCount),
 	}
 	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Opened{Opened: opened}})
 }
@@ -48,7 +49,7 @@ func (s *session) HandleRouteToken(token []byte) {
 func (s *session) HandlePresence(changes []*wire.Presence) {
 	presence := &protocol.PresenceChanges{Changes: make([]*protocol.Presence, len(changes))}
 	for index, change := range changes {
-		presence.Changes[index] = &protocol.Presence{ClientId: change.ClientId, Data: change.Data, Removed: change.Removed}
+		presence.Changes[index] = &protocol.Presence{ClientId: change.ClientId, Data: change.Data, Removed: change.Removed, Subject: change.Subject}
 	}
 	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Presence{Presence: presence}})
 }

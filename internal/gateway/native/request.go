@@ -45,7 +45,7 @@ func convertRequest(request *protocol.Request) (*wire.Request, auth.Permission, 
 	switch operation := request.Operation.(type) {
 	case *protocol.Request_Read:
 		read := &wire.Read{After: operation.Read.After, Limit: operation.Read.Limit, KnownSeq: operation.Read.KnownSeq}
-		return &wire.Request{Operation: &wire.Request_Read{Read: read}}, auth.Read, nil
+		return &wire.Request{HistoryId: operation.Read.HistoryId, Operation: &wire.Request_Read{Read: read}}, auth.Read, nil
 	case *protocol.Request_Create:
 		return &wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}}, auth.Write, nil
 	case *protocol.Request_Locate:

@@ -20,6 +20,8 @@ type session struct {
 	handle               service.Session
 	grant                *auth.Grant
 	stopWatch            func()
+	// subject is that of the first token. It is constant once the session is open.
+	subject string
 	// lastPlacement is the one that the client last received. The event loop owns it.
 	lastPlacement *protocol.Placement
 }
@@ -42,8 +44,10 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 		s.sendClosed(failure)
 		return
 	}
+	s.subject = s.grant.Subject()
 	options := service.OpenOptions{
 		DocumentID: open.DocumentId, ClientID: open.ClientId, Editor: open.Editor, After: open.After, SkipHistory: open.SkipHistory,
+		Subject: s.subject, HistoryID: open.HistoryId,
 	}
 	// Both are hints, so unusable values are dropped.
 	if len(open.RouteToken) <= maxRouteTokenBytes {
@@ -64,6 +68,9 @@ func (s *session) authorizeToken(token string) *protocol.Error {
 	if failure != nil || grant == s.grant {
 		// A client that resends its token must not be asked again at ever shorter intervals.
 		return failure
+	}
+	if s.subject != "" && grant.Subject() != s.subject {
+		return protocol.NewError(protocol.CodePermissionDenied, "the token's subject is %q, and the session's is %q", grant.Subject(), s.subject)
 	}
 	if s.grant != nil {
 		s.stopWatch()

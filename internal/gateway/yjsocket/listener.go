@@ -75,8 +75,8 @@ func (i *inbox) HandleError(failure *wire.Error) {
 	}
 }
 
-func (i *inbox) HandleOpened(uint64, uint64, string, service.RouteStatistics) {}
-func (i *inbox) HandleRouteToken([]byte)                                      {}
+func (i *inbox) HandleOpened(*wire.Page, service.RouteStatistics) {}
+func (i *inbox) HandleRouteToken([]byte)                          {}
 
 // connectionListener is the service.Listener of a connection's session. Edits and presence reach the
 // connection through its room instead.
@@ -85,13 +85,13 @@ type connectionListener struct {
 	isOpened bool
 }
 
-func (l *connectionListener) HandleOpened(seq, _ uint64, _ string, _ service.RouteStatistics) {
+func (l *connectionListener) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
 	l.isOpened = true
 	l.room.inbox.updateEvents(func(pending *events) {
 		if pending.openedSeqs == nil {
 			pending.openedSeqs = map[*connection]uint64{}
 		}
-		pending.openedSeqs[l.connection] = seq
+		pending.openedSeqs[l.connection] = head.Seq
 	})
 }
 

@@ -16,12 +16,12 @@ const (
 )
 
 // HandleOpened implements service.Listener.
-func (a *attempt) HandleOpened(seq, epoch uint64, owner string, route service.RouteStatistics) {
+func (a *attempt) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 	if a.isCurrent() {
 		a.isOpened = true
-		a.checkSeq(seq)
+		a.checkSeq(head.Seq)
 		a.client.history.RecordRoute(route.ForwardCount, route.LookupHops)
-		a.client.reader.RecordHead(checker.Head{Seq: seq, Epoch: epoch, Owner: owner})
+		a.client.reader.RecordHead(checker.Head{Seq: head.Seq, Epoch: head.Epoch, Owner: head.Owner})
 	}
 }
 

@@ -163,7 +163,7 @@ func (c *cluster) openSession(siteIndex int, options service.OpenOptions) *recor
 	return r
 }
 
-func (r *recorder) HandleOpened(uint64, uint64, string, service.RouteStatistics) { r.isOpened = true }
+func (r *recorder) HandleOpened(*wire.Page, service.RouteStatistics) { r.isOpened = true }
 
 func (r *recorder) HandlePage(page *wire.Page) bool {
 	r.contents = append(r.contents, listContents(page)...)

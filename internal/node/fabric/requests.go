@@ -29,6 +29,9 @@ func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, requ
 func (w wiring) serveDocument(
 	replica *replication.Replica, split *document.Split, from *link.Peer, request *wire.Request, reply func(*wire.Response),
 ) {
+	if split.RefuseOtherHistory(request.HistoryId, reply) {
+		return
+	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Append:
 		split.Append(operation.Append, reply)

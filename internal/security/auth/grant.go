@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/bivane/fabric/client/protocol"
 )
 
 // Permission is one kind of access.
@@ -40,6 +42,9 @@ type Claims struct {
 func (c *Claims) Validate() error {
 	if (c.Document == nil) == (c.Prefix == nil) {
 		return errors.New(`exactly one of "document" and "prefix" is required`)
+	}
+	if len(c.Subject) > protocol.MaxIDBytes {
+		return fmt.Errorf(`"sub" has %d bytes; the limit is %d`, len(c.Subject), protocol.MaxIDBytes)
 	}
 	if len(c.Permissions) == 0 {
 		return errors.New(`"permissions" is empty`)
@@ -73,6 +78,9 @@ type Grant struct {
 
 // unrestricted is the grant of every client of a node without authentication.
 var unrestricted = &Grant{claims: Claims{Prefix: new(""), Permissions: []Permission{Admin}}}
+
+// Subject returns the "sub" claim, or "" without one.
+func (g *Grant) Subject() string { return g.claims.Subject }
 
 // Allows reports whether the grant includes permission on documentID.
 func (g *Grant) Allows(documentID string, permission Permission) bool {

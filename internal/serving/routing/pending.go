@@ -115,6 +115,9 @@ func (t *route) removeRequest(pending *pendingRequest) bool {
 func (t *route) isClosed() bool { return len(t.requests) == 0 }
 
 func (p *pendingRequest) isCreating() bool {
+	if p.request.HistoryId != 0 {
+		return false
+	}
 	return p.request.GetCreate() != nil || p.request.GetRestore() != nil || p.request.GetAppend() != nil || p.request.GetRead().GetCreate()
 }
 

@@ -212,7 +212,7 @@ func (t *route) restartAttempt(delay time.Duration) {
 func stampRequest(request *wire.Request, record *wire.Record) *wire.Request {
 	configuration := record.GetConfiguration()
 	return &wire.Request{
-		Operation: request.Operation, Epoch: record.GetEpoch(),
+		Operation: request.Operation, HistoryId: request.HistoryId, Epoch: record.GetEpoch(),
 		Generation: configuration.GetGeneration(), ConfigurationIndex: configuration.GetIndex(), GroupId: configuration.GetGroupId(),
 	}
 }

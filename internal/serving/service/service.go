@@ -37,6 +37,11 @@ type OpenOptions struct {
 	DocumentID string
 	// ClientID names the session's presence.
 	ClientID string
+	// Subject is that of the client's token. It owns the session's presence and edits.
+	Subject string
+	// HistoryID is the history that the client has seen, or 0. The session ends with HISTORY_CHANGED,
+	// and its appends are refused, once the document has another than this or than it had at the open.
+	HistoryID uint64
 	// Editor creates the document if needed and pulls it toward this site.
 	Editor bool
 	// After is the last seq that the client has.
@@ -53,6 +58,7 @@ type OpenOptions struct {
 type Session interface {
 	// Append submits edits and calls done exactly once, also after Close. Appends may be pipelined,
 	// also before HandleOpened, and apply in order. The caller bounds how many are unfinished.
+	// The session sets Subject and AllowsAlias.
 	Append(edits *wire.Append, done func(*wire.Response))
 	// SetPresence replaces the session's ephemeral state. Nil removes it.
 	SetPresence(data []byte)
@@ -64,8 +70,8 @@ type Session interface {
 // Listener receives the events of a Session.
 type Listener interface {
 	// HandleOpened is called once, before any page, with the result of a linearizable read. The
-	// session is current when its pages reach seq.
-	HandleOpened(seq, epoch uint64, owner string, route RouteStatistics)
+	// session is current when its pages reach head.Seq. The content of head, if any, follows as a page.
+	HandleOpened(head *wire.Page, route RouteStatistics)
 	// HandlePage receives the committed edits in order and without a gap, the session's own
 	// included. Sessions that are current receive the same pointer. Returning false pauses the
 	// subscription after this page, at no cost in memory, until Session.Resume.

@@ -15,6 +15,8 @@ import (
 type appendQueue struct {
 	manager *Manager
 	key     string
+	// historyID is 0 until the session knows its history.
+	historyID uint64
 	// unfinished is in the client's order.
 	unfinished []*queuedAppend
 	// isHeld defers every append while the session's open is queued.
@@ -47,8 +49,9 @@ func (q *appendQueue) addAppend(edits *wire.Append, done func(*wire.Response)) {
 func (q *appendQueue) sendAppend(queued *queuedAppend) {
 	queued.isDeferred = false
 	wasFirst := q.unfinished[0] == queued
-	request := &wire.Request{Operation: &wire.Request_Append{Append: queued.edits}}
+	request := &wire.Request{HistoryId: q.historyID, Operation: &wire.Request_Append{Append: queued.edits}}
 	q.manager.submitToSite(q.key, request, func(response *wire.Response, _ *link.Peer) {
+		response.Error = checkHistory(q.historyID, response)
 		switch {
 		case !slices.Contains(q.unfinished, queued): // It has expired.
 		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && !wasFirst:

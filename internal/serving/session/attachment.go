@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -19,8 +20,9 @@ const attachmentsPerMillisecond = 4
 // attachment is a feed's subscription to the tier above.
 type attachment struct {
 	// upstream is nil while the feed is detached. A read or retryTimer is then pending.
-	upstream      *link.Peer
-	upstreamEpoch uint64
+	upstream *link.Peer
+	// upstreamVersion is the newest generation and epoch in which the feed has subscribed.
+	upstreamVersion location.Version
 	// readCount is the number of subscribing reads in flight.
 	readCount int
 	// attachedVersion is the Interest version of the read that subscribed at upstream. releasedVersion is
@@ -68,7 +70,11 @@ func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire
 			f.setUpstream(responder)
 			f.attachedVersion = interest.Version
 			f.verifyUpstreamPresence()
-			f.upstreamEpoch, f.failureCount = max(f.upstreamEpoch, response.Page.GetEpoch()), 0
+			f.failureCount = 0
+			version := location.Version{Generation: response.Page.GetGeneration(), Epoch: response.Page.GetEpoch()}
+			if version.IsAfter(f.upstreamVersion) {
+				f.upstreamVersion = version
+			}
 			if f.editorCount != f.reportedEditorCount {
 				f.sendInterest(responder, false)
 			}
@@ -88,7 +94,7 @@ func (f *feed) publishMissedEdits(page *wire.Page, after uint64) {
 	case after >= f.head.Seq:
 		f.publishPage(page)
 	default:
-		f.publishPage(&wire.Page{Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner})
+		f.publishPage(page.CopyHeader(nil))
 	}
 }
 
@@ -173,8 +179,9 @@ func (m *Manager) HandleRoute(key string, record *wire.Record) {
 	if gatewayFeed := m.feeds[feedID{key, wire.Tier_TIER_GATEWAY}]; gatewayFeed != nil && gatewayFeed.upstream == nil {
 		m.env.Clock.AfterFunc(0, func() { m.opens.startFeedSessions(gatewayFeed) })
 	}
+	version := location.Version{Generation: record.Configuration.GetGeneration(), Epoch: record.Epoch}
 	if siteFeed := m.feeds[feedID{key, wire.Tier_TIER_SITE}]; siteFeed != nil &&
-		siteFeed.upstream != nil && record.Epoch > siteFeed.upstreamEpoch {
+		siteFeed.upstream != nil && version.IsAfter(siteFeed.upstreamVersion) {
 		siteFeed.detachUpstream()
 	}
 }

@@ -60,7 +60,9 @@ func (f *feed) getDeliveredSeq() uint64 {
 func (a *audience) addPage(page *wire.Page) {
 	size, count := page.SizeVT(), len(a.pendingPages)
 	if count == 0 || a.lastPageBytes+size > maxMergedPageBytes || !isContinuation(a.pendingPages[count-1], page) {
-		a.pendingPages = append(a.pendingPages, &wire.Page{Epoch: page.Epoch, Owner: page.Owner, Snapshot: page.Snapshot})
+		merged := page.CopyHeader(nil)
+		merged.Snapshot = page.Snapshot
+		a.pendingPages = append(a.pendingPages, merged)
 		a.lastPageBytes = 0
 	}
 	last := a.pendingPages[len(a.pendingPages)-1]
@@ -69,8 +71,8 @@ func (a *audience) addPage(page *wire.Page) {
 }
 
 func isContinuation(previous, next *wire.Page) bool {
-	return next.Epoch == previous.Epoch && next.Snapshot == nil && len(previous.Edits) > 0 && len(next.Edits) > 0 &&
-		next.Edits[0].Seq == previous.Edits[len(previous.Edits)-1].Seq+1
+	return next.HistoryId == previous.HistoryId && next.Epoch == previous.Epoch && next.Snapshot == nil &&
+		len(previous.Edits) > 0 && len(next.Edits) > 0 && next.Edits[0].Seq == previous.Edits[len(previous.Edits)-1].Seq+1
 }
 
 func (a *audience) continuePass() {

@@ -169,18 +169,21 @@ func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Del
 	target.publishPage(delivery.Page)
 }
 
-// publishPage sends page down the tree if it holds a later seq or epoch than the feed has seen.
+// publishPage sends page down the tree if it holds a later history, seq or epoch than the feed has seen.
 func (f *feed) publishPage(page *wire.Page) {
-	previousSeq := f.head.GetSeq()
-	if !f.advanceHead(page) {
-		return
+	switch previousSeq := f.head.GetSeq(); {
+	case page.Generation < f.head.GetGeneration():
+	case f.head != nil && page.Generation > f.head.Generation:
+		f.startHistory(page)
+	case f.advanceHead(page):
+		f.sendPage(page)
+		f.deliverPage(page, previousSeq)
 	}
-	f.sendPage(page)
-	f.deliverPage(page, previousSeq)
 }
 
 func (f *feed) advanceHead(page *wire.Page) bool {
 	if f.head == nil {
+		f.inlineHead = wire.Page{HistoryId: page.HistoryId, Generation: page.Generation}
 		f.head = &f.inlineHead
 	}
 	hasAdvanced := page.Seq > f.head.Seq || page.Epoch > f.head.Epoch

@@ -69,7 +69,10 @@ func (m *Manager) SessionCount() int { return m.sessionCount }
 
 // Submit implements service.Service.
 func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
-	m.submitToSite(location.DocumentKey(documentID), request, func(response *wire.Response, _ *link.Peer) { done(response) })
+	m.submitToSite(location.DocumentKey(documentID), request, func(response *wire.Response, _ *link.Peer) {
+		response.Error = checkHistory(request.HistoryId, response)
+		done(response)
+	})
 }
 
 // submitToSite sends a request to the node that routes its key for this site, or to the next node

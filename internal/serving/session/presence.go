@@ -27,6 +27,7 @@ type presenceEdge struct {
 	sentVersion, receivedVersion uint64
 	// isUpdateDue forces an update without changes, whose versions reveal whether both ends agree.
 	isUpdateDue, requestsState bool
+	isUpstream                 bool
 }
 
 // feedPresence is the presence of one feed.
@@ -41,6 +42,7 @@ type feedPresence struct {
 func (f *feed) getPresence() *feedPresence {
 	if f.presence == nil {
 		p := &feedPresence{feed: f, table: presenceTable{entries: map[string][]presenceEntry{}, flushed: map[string][]presenceEntry{}}}
+		p.upstream.isUpstream = true
 		p.flushTimer = f.manager.env.Clock.NewTimer(p.flushChanges)
 		p.expiryTimer = f.manager.env.Clock.NewTimer(p.removeExpired)
 		f.presence = p
@@ -79,7 +81,7 @@ func (f *feed) removePresence(edge *presenceEdge) {
 
 func (f *feed) resetUpstreamPresence() {
 	if p := f.presence; p != nil {
-		p.upstream = presenceEdge{requestsState: true}
+		p.upstream = presenceEdge{requestsState: true, isUpstream: true}
 		p.table.setExpiry(&p.upstream, p.getTime()+presenceGracePeriod)
 		p.removeExpired()
 	}

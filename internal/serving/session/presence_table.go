@@ -22,8 +22,9 @@ const (
 // its removal at one and its arrival at the other irrelevant, without clocks or tombstones.
 type presenceTable struct {
 	// entries holds each client's entries, the last changed one last. A slice is never modified.
-	entries   map[string][]presenceEntry
-	sizeBytes int
+	entries        map[string][]presenceEntry
+	sizeBytes      int
+	lastClaimOrder uint64
 	// flushed holds, for each client that has changed since the last flush, its entries at that flush.
 	flushed map[string][]presenceEntry
 }
@@ -31,12 +32,14 @@ type presenceTable struct {
 type presenceEntry struct {
 	source *presenceEdge
 	state  *wire.Presence
+	// claimOrder says when the subject of state began to use the client ID.
+	claimOrder uint64
 	// expiresAt is 0 unless the entry is waiting to be confirmed by a new upstream.
 	expiresAt time.Duration
 }
 
 func getPresenceBytes(state *wire.Presence) int {
-	return presenceOverheadBytes + len(state.ClientId) + len(state.Data)
+	return presenceOverheadBytes + len(state.ClientId) + len(state.Subject) + len(state.Data)
 }
 
 // applyChange sets or removes the state of one client from source.
@@ -44,7 +47,7 @@ func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence)
 	previous := t.entries[change.ClientId]
 	entries := slices.Clone(previous)
 	if index := findEntry(entries, source); index >= 0 {
-		if !change.Removed && bytes.Equal(entries[index].state.Data, change.Data) {
+		if state := entries[index].state; !change.Removed && state.Subject == change.Subject && bytes.Equal(state.Data, change.Data) {
 			entries[index].expiresAt = 0
 			t.entries[change.ClientId] = entries
 			return
@@ -55,7 +58,7 @@ func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence)
 	if size := getPresenceBytes(change); !change.Removed && len(change.Data) <= service.MaxPresenceBytes &&
 		t.sizeBytes+size <= maxPresenceTableBytes {
 		t.sizeBytes += size
-		entries = append(entries, presenceEntry{source: source, state: change})
+		entries = append(entries, presenceEntry{source: source, state: change, claimOrder: t.assignClaimOrder(previous, change.Subject)})
 	}
 	if _, isChanged := t.flushed[change.ClientId]; !isChanged && len(previous)+len(entries) > 0 {
 		t.flushed[change.ClientId] = previous
@@ -64,6 +67,31 @@ func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence)
 	if len(entries) == 0 {
 		delete(t.entries, change.ClientId)
 	}
+}
+
+func (t *presenceTable) assignClaimOrder(entries []presenceEntry, subject string) uint64 {
+	for _, entry := range entries {
+		if entry.state.Subject == subject {
+			return entry.claimOrder
+		}
+	}
+	t.lastClaimOrder++
+	return t.lastClaimOrder
+}
+
+// findOwningSubject returns the subject that has used a client ID the longest. Feeds may see two
+// subjects arrive in different orders, so the choice of the feed above takes precedence.
+func findOwningSubject(entries []presenceEntry) string {
+	var first presenceEntry
+	for _, entry := range entries {
+		if entry.source.isUpstream {
+			return entry.state.Subject
+		}
+		if first.state == nil || entry.claimOrder < first.claimOrder {
+			first = entry
+		}
+	}
+	return first.state.GetSubject()
 }
 
 func findEntry(entries []presenceEntry, source *presenceEdge) int {
@@ -97,10 +125,11 @@ func (t *presenceTable) removeExpired(now time.Duration) (next time.Duration) {
 	return next
 }
 
-// selectState returns the state that recipient sees: the last one that did not come from it.
+// selectState returns the state that recipient sees: the owning subject's last one that did not come from it.
 func selectState(entries []presenceEntry, recipient *presenceEdge) *wire.Presence {
+	subject := findOwningSubject(entries)
 	for _, entry := range slices.Backward(entries) {
-		if entry.source != recipient {
+		if entry.source != recipient && entry.state.Subject == subject {
 			return entry.state
 		}
 	}

@@ -41,7 +41,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 	gatewayFeed := m.getFeed(feedID{location.DocumentKey(options.DocumentID), wire.Tier_TIER_GATEWAY})
 	opened := &session{
 		feed: gatewayFeed, options: options, listener: listener, cursor: options.After,
-		appends: appendQueue{manager: m, key: gatewayFeed.key},
+		appends: appendQueue{manager: m, key: gatewayFeed.key, historyID: options.HistoryID},
 	}
 	gatewayFeed.sessions = append(gatewayFeed.sessions, opened)
 	if options.Editor {
@@ -61,11 +61,11 @@ func (s *session) catchUp() {
 	read := &wire.Read{After: s.cursor}
 	if s.isOpened {
 		read.KnownSeq = s.cursor + 1
-		request := &wire.Request{Operation: &wire.Request_Read{Read: read}}
+		request := &wire.Request{HistoryId: s.options.HistoryID, Operation: &wire.Request_Read{Read: read}}
 		s.feed.manager.submitToSite(s.feed.key, request, func(response *wire.Response, _ *link.Peer) { s.handleRead(response) })
 		return
 	}
-	read.Create = s.options.Editor
+	read.Create = s.options.Editor && s.options.HistoryID == 0
 	read.Subscribe = &wire.Interest{SuspectedSite: s.options.SuspectedSite}
 	if s.options.SkipHistory {
 		read.Limit = new(uint32(0))
@@ -82,9 +82,9 @@ func (s *session) handleRead(response *wire.Response) {
 	if s.isClosed {
 		return
 	}
-	if response.Error != nil {
-		s.handleError(response.Error)
-		s.feed.manager.scheduleRead(getRetryDelay(response.Error), func() {
+	if failure := checkHistory(s.options.HistoryID, response); failure != nil {
+		s.handleError(failure)
+		s.feed.manager.scheduleRead(getRetryDelay(failure), func() {
 			s.isReading = false
 			s.catchUp()
 		})
@@ -94,10 +94,11 @@ func (s *session) handleRead(response *wire.Response) {
 	s.isReading = false
 	if !s.isOpened {
 		s.isOpened = true
+		s.options.HistoryID, s.appends.historyID = page.HistoryId, page.HistoryId
 		if s.options.SkipHistory {
 			s.cursor = page.Seq
 		}
-		s.listener.HandleOpened(page.Seq, page.Epoch, page.Owner, service.RouteStatistics{
+		s.listener.HandleOpened(page, service.RouteStatistics{
 			ForwardCount: response.ForwardCount, LookupHops: response.LookupHops, RedirectCount: response.RedirectCount,
 		})
 		s.feed.verifyPresence(&s.presence)
@@ -116,12 +117,16 @@ func (s *session) handlePages(pages ...*wire.Page) {
 	if !s.isOpened {
 		return
 	}
+	if s.feed.head.HistoryId != s.options.HistoryID {
+		s.handleError(wire.NewHistoryChange(s.options.HistoryID))
+		return
+	}
 	if head := s.feed.head; head.Epoch > s.epoch {
 		s.epoch = head.Epoch
 		s.listener.HandleRouteToken(routing.NewToken(head.Epoch, head.Owner))
 	}
 	for _, page := range pages {
-		if unseen, lastSeq := trimPage(page, s.cursor); unseen != nil && !s.isPaused {
+		if unseen, lastSeq := trimPage(page, s.cursor); unseen != nil && !s.isPaused && page.HistoryId == s.options.HistoryID {
 			s.cursor = lastSeq
 			s.isPaused = !s.listener.HandlePage(unseen)
 		}
@@ -142,7 +147,7 @@ func trimPage(page *wire.Page, cursor uint64) (unseen *wire.Page, lastSeq uint64
 	case previousSeq > cursor || page.Snapshot == nil && previousSeq == cursor:
 		return page, lastSeq
 	default:
-		return &wire.Page{Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, Edits: page.Edits[cursor-previousSeq:]}, lastSeq
+		return page.CopyHeader(page.Edits[cursor-previousSeq:]), lastSeq
 	}
 }
 
@@ -159,6 +164,7 @@ func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 		// The client had the document open before it reconnected, so a user is waiting in mid-edit.
 		s.feed.manager.opens.startFeedSessions(s.feed)
 	}
+	edits.Subject, edits.AllowsAlias = s.options.Subject, true
 	s.appends.addAppend(edits, done)
 }
 
@@ -168,7 +174,9 @@ func (s *session) SetPresence(data []byte) {
 		return
 	}
 	presence := s.feed.getPresence()
-	presence.table.applyChange(&s.presence, &wire.Presence{ClientId: s.options.ClientID, Data: data, Removed: data == nil})
+	presence.table.applyChange(&s.presence, &wire.Presence{
+		ClientId: s.options.ClientID, Subject: s.options.Subject, Data: data, Removed: data == nil,
+	})
 	presence.scheduleFlush()
 }
 

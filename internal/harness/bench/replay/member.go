@@ -147,7 +147,7 @@ func (d *document) recordLatency(start, userRTT, bestPath, actualPath time.Durat
 	d.run.measurements.RecordTimelineAck(latency, now)
 }
 
-func (m *member) HandleOpened(uint64, uint64, string, service.RouteStatistics) {
+func (m *member) HandleOpened(*wire.Page, service.RouteStatistics) {
 	if d := m.document; m.openedAt >= 0 {
 		d.group.Open.Record(result.ToMilliseconds(d.run.getTime() - m.openedAt + m.getUserRTT()))
 	}

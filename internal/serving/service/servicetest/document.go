@@ -18,14 +18,14 @@ const (
 var deletedError = &wire.Error{Code: wire.ErrorCode_ERROR_CODE_DELETED, Message: "the document was deleted"}
 
 type document struct {
-	seq, epoch uint64
-	owner      string
-	snapshot   *wire.Snapshot
-	edits      []*wire.Edit
-	editBytes  int
-	clients    map[string]*clientWindow
-	sessions   []*session
-	deleted    bool
+	seq, epoch, historyID uint64
+	owner                 string
+	snapshot              *wire.Snapshot
+	edits                 []*wire.Edit
+	editBytes             int
+	clients               map[string]*clientWindow
+	sessions              []*session
+	deleted               bool
 }
 
 type clientWindow struct {
@@ -34,7 +34,7 @@ type clientWindow struct {
 }
 
 func (d *document) newPage() *wire.Page {
-	return &wire.Page{Seq: d.seq, Epoch: d.epoch, Owner: d.owner}
+	return &wire.Page{Seq: d.seq, Epoch: d.epoch, Owner: d.owner, HistoryId: d.historyID}
 }
 
 func (d *document) appendEdits(request *wire.Append) (acks []*wire.Ack, failure *wire.Error) {
@@ -43,7 +43,7 @@ func (d *document) appendEdits(request *wire.Append) (acks []*wire.Ack, failure 
 	}
 	previousCount := len(d.edits)
 	for index, data := range request.Edits {
-		edit := &wire.Edit{ClientId: request.ClientId, ClientSeq: request.FirstClientSeq + uint64(index), Data: data}
+		edit := &wire.Edit{ClientId: request.ClientId, ClientSeq: request.FirstClientSeq + uint64(index), Data: data, Subject: request.Subject}
 		if failure = d.assignSeq(edit, request.ExpectedSeq); failure != nil {
 			break
 		}
@@ -52,7 +52,7 @@ func (d *document) appendEdits(request *wire.Append) (acks []*wire.Ack, failure 
 			continue
 		}
 		acks = append(acks, &wire.Ack{
-			FirstSeq: edit.Seq, Count: 1, Epoch: d.epoch, Owner: d.owner, StoredAt: []string{d.owner, ReplicaSite},
+			FirstSeq: edit.Seq, Count: 1, Epoch: d.epoch, Owner: d.owner, StoredAt: []string{d.owner, ReplicaSite}, HistoryId: d.historyID,
 		})
 	}
 	if len(d.edits) > previousCount {

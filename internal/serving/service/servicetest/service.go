@@ -90,6 +90,23 @@ func (s *Service) FailSessions(documentID string, failure *wire.Error) {
 	s.Run(func() { s.documents[documentID].failSessions(failure) })
 }
 
+// ReplaceHistory keeps only the snapshot and the edits up to seq, as a restore does, and ends the sessions.
+func (s *Service) ReplaceHistory(documentID string, seq uint64) {
+	s.Run(func() {
+		d := s.documents[documentID]
+		d.failSessions(wire.NewHistoryChange(d.historyID))
+		keptCount := seq - d.snapshot.GetSeq()
+		for _, edit := range d.edits[keptCount:] {
+			window := d.clients[edit.ClientId]
+			window.lastClientSeq--
+			window.edits = window.edits[:max(0, len(window.edits)-1)]
+			d.editBytes -= len(edit.Data)
+		}
+		d.seq, d.edits = seq, d.edits[:keptCount:keptCount]
+		d.historyID++
+	})
+}
+
 // CountSessions returns the number of open sessions of all documents.
 func (s *Service) CountSessions() (sessionCount int) {
 	s.Run(func() {
@@ -127,7 +144,7 @@ func (s *Service) findDocument(documentID string, create bool) (found *document,
 	found = s.documents[documentID]
 	switch {
 	case found == nil && create:
-		found = &document{epoch: 1, owner: OwnerSite, clients: map[string]*clientWindow{}}
+		found = &document{epoch: 1, historyID: 1, owner: OwnerSite, clients: map[string]*clientWindow{}}
 		s.documents[documentID] = found
 		return found, true, nil
 	case found == nil:
@@ -144,6 +161,9 @@ func (s *Service) executeRequest(documentID string, request *wire.Request) *wire
 	response := &wire.Response{Created: created, Error: failure}
 	if failure != nil {
 		return response
+	}
+	if request.HistoryId != 0 && request.HistoryId != document.historyID {
+		return &wire.Response{Error: wire.NewHistoryChange(request.HistoryId)}
 	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Append:

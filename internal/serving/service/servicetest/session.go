@@ -2,6 +2,7 @@ package servicetest
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -14,6 +15,7 @@ type session struct {
 	// document is nil unless the session is subscribed.
 	document     *document
 	deliveredSeq uint64
+	historyID    atomic.Uint64
 	paused       bool
 	presence     []byte
 }
@@ -21,6 +23,7 @@ type session struct {
 // Open implements service.Service. Its route token is the owner's site name.
 func (s *Service) Open(options service.OpenOptions, listener service.Listener) service.Session {
 	opened := &session{service: s, options: options, listener: listener, deliveredSeq: options.After}
+	opened.historyID.Store(options.HistoryID)
 	s.postTask(opened.startSubscription)
 	return opened
 }
@@ -39,6 +42,9 @@ func (s *Service) ListSessions(documentID string) (options []service.OpenOptions
 
 func (s *session) startSubscription() {
 	document, _, failure := s.service.findDocument(s.options.DocumentID, s.options.Editor)
+	if failure == nil && !s.historyID.CompareAndSwap(0, document.historyID) && s.historyID.Load() != document.historyID {
+		failure = wire.NewHistoryChange(s.historyID.Load())
+	}
 	if failure != nil {
 		s.listener.HandleError(failure)
 		return
@@ -54,7 +60,7 @@ func (s *session) startSubscription() {
 	if s.options.SkipHistory {
 		s.deliveredSeq = document.seq
 	}
-	s.listener.HandleOpened(document.seq, document.epoch, document.owner, service.RouteStatistics{})
+	s.listener.HandleOpened(document.newPage(), service.RouteStatistics{})
 	s.listener.HandleRouteToken([]byte(document.owner))
 	s.catchUp()
 	if len(states) > 0 {
@@ -80,7 +86,8 @@ func (s *session) deliverPage(page *wire.Page) {
 }
 
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
-	s.service.Submit(s.options.DocumentID, &wire.Request{Operation: &wire.Request_Append{Append: edits}}, done)
+	edits.Subject = s.options.Subject
+	s.service.Submit(s.options.DocumentID, &wire.Request{HistoryId: s.historyID.Load(), Operation: &wire.Request_Append{Append: edits}}, done)
 }
 
 func (s *session) SetPresence(data []byte) {

@@ -128,7 +128,8 @@ export interface Open {
   documentId: string;
   /**
    * Names the author of the session's edits and its presence. Required, at most 256 bytes, and the
-   * same after a reconnect. Two live sessions of one document do not share it.
+   * same after a reconnect. Two live sessions of one document do not share it. If it belongs to
+   * another subject than the token's, pages show the session's edits under an alias.
    */
   clientId: string;
   /**
@@ -145,6 +146,11 @@ export interface Open {
   routeToken: Uint8Array;
   /** The site that the client has just left because it failed. It starts failover sooner. */
   suspectedSite: string;
+  /**
+   * The history that after and the client's edits refer to, or 0 if the client has seen none. The
+   * session is closed with "history_changed" if the document has another, now or later.
+   */
+  historyId: number;
 }
 
 /**
@@ -155,7 +161,13 @@ export interface Opened {
   seq: number;
   epoch: number;
   owner: string;
-  route: Route | undefined;
+  route:
+    | Route
+    | undefined;
+  /** See Page.history_id. It is constant in a session. */
+  historyId: number;
+  /** The "sub" of the session's token. */
+  subject: string;
 }
 
 /** Route describes how a request reached the owner. It is absent when all counts are 0. */
@@ -215,6 +227,8 @@ export interface Placement {
   epoch: number;
   owner: string;
   storedAt: string[];
+  /** See Page.history_id. */
+  historyId: number;
 }
 
 /** Page is a gapless run of committed edits. */
@@ -229,6 +243,11 @@ export interface Page {
    */
   snapshot: Snapshot | undefined;
   edits: Edit[];
+  /**
+   * Changes when a restore or a revival replaces the document's edits, after which a seq may name
+   * another edit. It is from 1 to 2^53 - 1, and only equality has a meaning.
+   */
+  historyId: number;
 }
 
 /**
@@ -246,6 +265,8 @@ export interface Edit {
   clientId: string;
   clientSeq: number;
   data: Uint8Array;
+  /** The "sub" of the author's token, if it had one. */
+  subject: string;
 }
 
 /**
@@ -270,6 +291,8 @@ export interface Presence {
   clientId: string;
   data: Uint8Array;
   removed: boolean;
+  /** The "sub" of the client's token. While a state exists, no other subject can replace or remove it. */
+  subject: string;
 }
 
 /**
@@ -279,7 +302,10 @@ export interface Presence {
 export interface TokenExpiring {
 }
 
-/** RefreshToken replaces the session's token. It has no answer; a refused token closes the session. */
+/**
+ * RefreshToken replaces the session's token. It has no answer; a refused token closes the session,
+ * and so does one with another subject.
+ */
 export interface RefreshToken {
   token: string;
 }
@@ -324,6 +350,8 @@ export interface Read {
    * need not be linearizable, which saves a round trip to a replica.
    */
   knownSeq: number;
+  /** If not 0, a document with another history answers "history_changed". */
+  historyId: number;
 }
 
 /** Create creates the document if it does not exist. */
@@ -1089,6 +1117,7 @@ function createBaseOpen(): Open {
     token: "",
     routeToken: new Uint8Array(0),
     suspectedSite: "",
+    historyId: 0,
   };
 }
 
@@ -1117,6 +1146,9 @@ export const Open: MessageFns<Open> = {
     }
     if (message.suspectedSite !== "") {
       writer.uint32(66).string(message.suspectedSite);
+    }
+    if (message.historyId !== 0) {
+      writer.uint32(72).uint64(message.historyId);
     }
     return writer;
   },
@@ -1198,6 +1230,14 @@ export const Open: MessageFns<Open> = {
             message.suspectedSite = reader.string();
             continue;
           }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.historyId = longToNumber(reader.uint64());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1212,7 +1252,7 @@ export const Open: MessageFns<Open> = {
 };
 
 function createBaseOpened(): Opened {
-  return { seq: 0, epoch: 0, owner: "", route: undefined };
+  return { seq: 0, epoch: 0, owner: "", route: undefined, historyId: 0, subject: "" };
 }
 
 export const Opened: MessageFns<Opened> = {
@@ -1228,6 +1268,12 @@ export const Opened: MessageFns<Opened> = {
     }
     if (message.route !== undefined) {
       Route.encode(message.route, writer.uint32(34).fork()).join();
+    }
+    if (message.historyId !== 0) {
+      writer.uint32(40).uint64(message.historyId);
+    }
+    if (message.subject !== "") {
+      writer.uint32(50).string(message.subject);
     }
     return writer;
   },
@@ -1275,6 +1321,22 @@ export const Opened: MessageFns<Opened> = {
             }
 
             message.route = Route.decode(reader, reader.uint32());
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.historyId = longToNumber(reader.uint64());
+            continue;
+          }
+          case 6: {
+            if (tag !== 50) {
+              break;
+            }
+
+            message.subject = reader.string();
             continue;
           }
         }
@@ -1574,7 +1636,7 @@ export const Ack: MessageFns<Ack> = {
 };
 
 function createBasePlacement(): Placement {
-  return { epoch: 0, owner: "", storedAt: [] };
+  return { epoch: 0, owner: "", storedAt: [], historyId: 0 };
 }
 
 export const Placement: MessageFns<Placement> = {
@@ -1587,6 +1649,9 @@ export const Placement: MessageFns<Placement> = {
     }
     for (const v of message.storedAt) {
       writer.uint32(26).string(v!);
+    }
+    if (message.historyId !== 0) {
+      writer.uint32(32).uint64(message.historyId);
     }
     return writer;
   },
@@ -1628,6 +1693,14 @@ export const Placement: MessageFns<Placement> = {
             message.storedAt.push(reader.string());
             continue;
           }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.historyId = longToNumber(reader.uint64());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1642,7 +1715,7 @@ export const Placement: MessageFns<Placement> = {
 };
 
 function createBasePage(): Page {
-  return { seq: 0, epoch: 0, owner: "", snapshot: undefined, edits: [] };
+  return { seq: 0, epoch: 0, owner: "", snapshot: undefined, edits: [], historyId: 0 };
 }
 
 export const Page: MessageFns<Page> = {
@@ -1661,6 +1734,9 @@ export const Page: MessageFns<Page> = {
     }
     for (const v of message.edits) {
       Edit.encode(v!, writer.uint32(42).fork()).join();
+    }
+    if (message.historyId !== 0) {
+      writer.uint32(48).uint64(message.historyId);
     }
     return writer;
   },
@@ -1716,6 +1792,14 @@ export const Page: MessageFns<Page> = {
             }
 
             message.edits.push(Edit.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.historyId = longToNumber(reader.uint64());
             continue;
           }
         }
@@ -1789,7 +1873,7 @@ export const Snapshot: MessageFns<Snapshot> = {
 };
 
 function createBaseEdit(): Edit {
-  return { seq: 0, clientId: "", clientSeq: 0, data: new Uint8Array(0) };
+  return { seq: 0, clientId: "", clientSeq: 0, data: new Uint8Array(0), subject: "" };
 }
 
 export const Edit: MessageFns<Edit> = {
@@ -1805,6 +1889,9 @@ export const Edit: MessageFns<Edit> = {
     }
     if (message.data.length !== 0) {
       writer.uint32(34).bytes(message.data);
+    }
+    if (message.subject !== "") {
+      writer.uint32(42).string(message.subject);
     }
     return writer;
   },
@@ -1852,6 +1939,14 @@ export const Edit: MessageFns<Edit> = {
             }
 
             message.data = reader.bytes();
+            continue;
+          }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.subject = reader.string();
             continue;
           }
         }
@@ -1960,7 +2055,7 @@ export const PresenceChanges: MessageFns<PresenceChanges> = {
 };
 
 function createBasePresence(): Presence {
-  return { clientId: "", data: new Uint8Array(0), removed: false };
+  return { clientId: "", data: new Uint8Array(0), removed: false, subject: "" };
 }
 
 export const Presence: MessageFns<Presence> = {
@@ -1973,6 +2068,9 @@ export const Presence: MessageFns<Presence> = {
     }
     if (message.removed !== false) {
       writer.uint32(24).bool(message.removed);
+    }
+    if (message.subject !== "") {
+      writer.uint32(34).string(message.subject);
     }
     return writer;
   },
@@ -2012,6 +2110,14 @@ export const Presence: MessageFns<Presence> = {
             }
 
             message.removed = reader.bool();
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.subject = reader.string();
             continue;
           }
         }
@@ -2264,7 +2370,7 @@ export const Request: MessageFns<Request> = {
 };
 
 function createBaseRead(): Read {
-  return { after: 0, limit: undefined, knownSeq: 0 };
+  return { after: 0, limit: undefined, knownSeq: 0, historyId: 0 };
 }
 
 export const Read: MessageFns<Read> = {
@@ -2277,6 +2383,9 @@ export const Read: MessageFns<Read> = {
     }
     if (message.knownSeq !== 0) {
       writer.uint32(24).uint64(message.knownSeq);
+    }
+    if (message.historyId !== 0) {
+      writer.uint32(32).uint64(message.historyId);
     }
     return writer;
   },
@@ -2316,6 +2425,14 @@ export const Read: MessageFns<Read> = {
             }
 
             message.knownSeq = longToNumber(reader.uint64());
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.historyId = longToNumber(reader.uint64());
             continue;
           }
         }

@@ -1,0 +1,29 @@
+package document
+
+import (
+	"cmp"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+func (s *Split) getHistoryID() uint64 { return location.GetHistoryID(s.log.Configuration()) }
+
+// RefuseOtherHistory replies and returns true if historyID is neither 0 nor the document's. The
+// refusal waits for a quorum, because this replica may be the one whose history was replaced.
+func (s *Split) RefuseOtherHistory(historyID uint64, reply func(*wire.Response)) bool {
+	if historyID == 0 || historyID == s.getHistoryID() {
+		return false
+	}
+	s.log.ReplyWhenConfirmed(reply, func() *wire.Response {
+		return &wire.Response{Error: cmp.Or(s.checkRestored(), wire.NewHistoryChange(historyID))}
+	})
+	return true
+}
+
+func (s *Split) newPage(epoch uint64, edits []*wire.Edit) *wire.Page {
+	return &wire.Page{
+		Seq: s.state.Seq, Epoch: epoch, Owner: s.site, Edits: edits,
+		HistoryId: s.getHistoryID(), Generation: s.log.Configuration().Generation,
+	}
+}

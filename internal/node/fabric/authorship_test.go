@@ -1,0 +1,72 @@
+package fabric_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+func (c *cluster) appendAsSubject(subject, clientID string, clientSeq uint64) *wire.Response {
+	return c.submitAppend(0, &wire.Append{Subject: subject, ClientId: clientID, FirstClientSeq: clientSeq, Edits: [][]byte{nil}})
+}
+
+func (c *cluster) appendInSession(session *recorder, request *wire.Append) (response *wire.Response) {
+	session.node.Do(func() { session.Append(request, func(result *wire.Response) { response = result }) })
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	return response
+}
+
+func TestClientIDBelongsToItsFirstSubjectAlsoAfterMove(t *testing.T) {
+	c := newCluster(t)
+	require.Nil(t, c.appendAsSubject("", "writer", 1).Error)
+	require.Nil(t, c.appendAsSubject("alice", "writer", 2).Error, "a window without a subject is claimed")
+	for _, siteIndex := range []int{0, 5} {
+		c.moveDocument(siteIndex)
+		for _, subject := range []string{"mallory", ""} {
+			for clientSeq := range uint64(4) {
+				failure := c.appendAsSubject(subject, "writer", clientSeq+1).Error
+				require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, failure.GetCode())
+			}
+		}
+	}
+	require.EqualValues(t, 3, c.appendAsSubject("alice", "writer", 3).Acks[0].FirstSeq)
+	require.Equal(t, "alice", c.submitRead(0, 2).Page.Edits[0].Subject)
+}
+
+func TestSessionContinuesUnderAliasAfterImpostorTakesItsClientID(t *testing.T) {
+	c := newCluster(t)
+	victim := c.openSession(1, service.OpenOptions{ClientID: "writer", Subject: "alice", Editor: true})
+	require.Nil(t, c.appendAsSubject("mallory", "writer", 1).Error)
+	for range 2 {
+		require.EqualValues(t, 2, c.appendInSession(victim, newAppend(1, "a")).Acks[0].FirstSeq)
+	}
+	edit := c.submitRead(0, 1).Page.Edits[0]
+	require.Equal(t, "alice", edit.Subject)
+	require.NotEqual(t, "writer", edit.ClientId)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, c.appendAsSubject("mallory", "unused-"+edit.ClientId, 1).Error.GetCode(),
+		"no other subject can take an alias first")
+}
+
+func TestPresenceBelongsToItsSubject(t *testing.T) {
+	c := newCluster(t)
+	observers := []*recorder{c.openSession(0, service.OpenOptions{Editor: true})}
+	victim := c.openSession(1, service.OpenOptions{ClientID: "cursor", Subject: "alice"})
+	victim.setPresence("first")
+	c.RunFor(2 * nearRTT)
+	for _, siteIndex := range []int{1, 5} {
+		observers = append(observers, c.openSession(siteIndex, service.OpenOptions{}))
+		c.openSession(siteIndex, service.OpenOptions{ClientID: "cursor", Subject: "mallory"}).setPresence("forged")
+	}
+	for _, state := range []string{"first", "second"} {
+		victim.setPresence(state)
+		c.RunFor(5 * time.Second)
+		for _, observer := range observers {
+			require.Equal(t, map[string]string{"cursor": state}, observer.states)
+		}
+		c.moveDocument(5)
+	}
+}

@@ -1,0 +1,43 @@
+package fabric_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// requireHistoryRefused checks every kind of request that can name historyID.
+func (c *cluster) requireHistoryRefused(historyID uint64) {
+	for _, request := range []*wire.Request{
+		{Operation: &wire.Request_Append{Append: newAppend(1, "a", "refused")}},
+		{Operation: &wire.Request_Read{Read: &wire.Read{KnownSeq: 1}}},
+		{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1, Data: []byte("refused")}}},
+	} {
+		request.HistoryId = historyID
+		require.Equal(c.t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, c.submitRequest(7, request).Error.GetCode())
+	}
+	resumed := &recorder{node: c.getSiteNodes(7)[0]}
+	options := service.OpenOptions{DocumentID: documentID, ClientID: "writer", Editor: true, HistoryID: historyID}
+	resumed.node.Do(func() { resumed.Session = getFabric(resumed.node).Service().Open(options, resumed) })
+	require.Equal(c.t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, c.appendInSession(resumed, newAppend(1, "a", "refused")).Error.GetCode())
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return resumed.failure != nil }))
+	require.Equal(c.t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, resumed.failure.Code)
+	require.False(c.t, resumed.isOpened)
+}
+
+func TestRequestForAnotherHistoryIsRefused(t *testing.T) {
+	c := newCluster(t)
+	c.requireHistoryRefused(7)
+	require.Empty(t, c.listHolders(), "no request has created the document")
+
+	historyID := c.appendEdits(0, 1, "a")[0].HistoryId
+	c.moveDocument(5)
+	c.requireHistoryRefused(historyID + 1)
+	page := c.submitRequest(7, &wire.Request{HistoryId: historyID, Operation: &wire.Request_Read{Read: &wire.Read{}}}).Page
+	require.Equal(t, historyID, page.HistoryId)
+	require.Equal(t, []string{"a"}, listContents(page))
+}
