@@ -184,7 +184,7 @@ func (r *churn) injectSiteFault() {
 	})
 	r.redirectEditors(node)
 	for _, d := range r.documents {
-		if !location.HasQuorum(d.group.Configuration(), func(member *wire.Member) bool { return !r.isFaulty[r.FindNode(member.Node.Address)] }) {
+		if !location.HasQuorum(d.group.Configuration(), func(member *wire.Member) bool { return !r.isFaulty[r.getNamedNode(member.Node.Name)] }) {
 			r.lostQuorum[d] = true
 		}
 	}

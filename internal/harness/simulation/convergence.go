@@ -66,7 +66,7 @@ func (c *cluster) checkReplication() error {
 			return fmt.Errorf("%s has an unfinished move: %v", key, summary{configuration})
 		}
 		for _, member := range configuration.Members {
-			if !group.IsStoredBy(c.FindNode(member.Node.Address).Disk.Synced(), member) {
+			if !group.IsStoredBy(c.getNamedNode(member.Node.Name).Disk.Synced(), member) {
 				return fmt.Errorf("%s lacks entry %v of %s: %v", member.Node.Name, group.LastCommitted(), key, summary{configuration})
 			}
 		}

@@ -91,7 +91,7 @@ func (n *injector) scheduleFault(delay time.Duration, action func()) {
 // drawTarget prefers the nodes that hold a document.
 func (n *injector) drawTarget() *world.Node {
 	if members := drawOne(n.cluster, n.documents...).group.Configuration().GetMembers(); len(members) > 0 && n.DrawBool(0.7) {
-		return n.FindNode(drawOne(n.cluster, members[0], drawOne(n.cluster, members...)).Node.Address)
+		return n.getNamedNode(drawOne(n.cluster, members[0], drawOne(n.cluster, members...)).Node.Name)
 	}
 	return n.drawNode()
 }

@@ -49,6 +49,16 @@ func TestTraceDoesNotChangeRun(t *testing.T) {
 	require.Contains(t, trace.String(), "MsgApp")
 }
 
+func TestSeedGivesExactlyOneTrace(t *testing.T) {
+	for seed := range uint64(3) {
+		var first, second bytes.Buffer
+		RunSeed(seed, &first)
+		RunSeed(seed, &second)
+		require.Contains(t, first.String(), "FINAL")
+		require.True(t, bytes.Equal(first.Bytes(), second.Bytes()), "seed %d has two traces", seed)
+	}
+}
+
 func TestChurnLosesNoEdit(t *testing.T) {
 	sites, err := geography.LoadBuiltIn().Sample(geography.SampleOptions{EdgeSites: 21, CoreSites: 3, Seed: 1})
 	require.NoError(t, err)

@@ -24,11 +24,17 @@ func (c *cluster) tracef(format string, arguments ...any) {
 
 // traceNodes ends a trace with the statistics and the replicas of each running node.
 func (c *cluster) traceNodes() {
+	if c.config.trace == nil {
+		return
+	}
 	for _, node := range c.listNodes((*world.Node).IsRunning) {
 		engine := getFabric(node).Engine()
 		c.tracef("FINAL %s %+v", node, getFabric(node).Statistics())
 		engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
-			c.tracef("FINAL %s %s %v loaded=%+v", node, key, summary{state}, engine.Find(key))
+			replica := engine.Find(key)
+			last, pending := engine.InspectLog(key, state)
+			c.tracef("FINAL %s %s %v last=%v pending=%d recovering=%t loaded=%t owner=%t", node, key, summary{state},
+				last, len(pending), engine.IsRecovering(state), replica != nil, replica != nil && replica.IsOwner())
 			return true
 		})
 	}

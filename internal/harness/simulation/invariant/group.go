@@ -110,12 +110,11 @@ func (m *Monitor) checkDurability(group *Group) {
 	var domains []string
 	hasSynced := func(member *wire.Member) bool {
 		node := m.nodes[member.Node.Name]
-		isStoredBy := func(store host.Reader) bool { return group.IsStoredBy(store, member) }
-		if !isStoredBy(node.Disk.Synced()) && !slices.ContainsFunc(node.lostDisks, isStoredBy) {
+		if !node.hasDisk(func(store host.Reader) bool { return group.IsStoredBy(store, member) }) {
 			return false
 		}
-		if !slices.Contains(domains, node.Self.FailureDomain) {
-			domains = append(domains, node.Self.FailureDomain)
+		if !slices.Contains(domains, node.failureDomain) {
+			domains = append(domains, node.failureDomain)
 		}
 		return true
 	}
@@ -163,7 +162,7 @@ func (m *Monitor) addConfiguration(group *Group, next *wire.Configuration) {
 		var domains []string
 		for _, member := range next.Members {
 			if location.IsVoter(member) && member.Role != excluded {
-				domains = append(domains, m.nodes[member.Node.Name].Self.FailureDomain)
+				domains = append(domains, m.nodes[member.Node.Name].failureDomain)
 			}
 		}
 		if len(domains) < 3 || len(slices.Compact(slices.Sorted(slices.Values(domains)))) < len(domains) {

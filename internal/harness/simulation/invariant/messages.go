@@ -17,7 +17,7 @@ const maxArrivalCount = 1024
 
 // CheckSentMessage checks a message as it leaves from.
 func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) {
-	boot := m.nodes[from.Self.Name].boot
+	boot := m.boots[from]
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
 		boot.checkRaftMessage(message.Key, body.Raft)
@@ -32,7 +32,7 @@ func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) 
 
 // NoteReceivedMessage precedes the delivery of a message.
 func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Message) {
-	boot := m.nodes[to.Self.Name].boot
+	boot := m.boots[to]
 	if request := message.GetRequest(); request != nil && !request.FromGateway {
 		if len(boot.arrivals) >= maxArrivalCount {
 			clear(boot.arrivals)

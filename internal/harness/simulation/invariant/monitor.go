@@ -4,6 +4,7 @@ package invariant
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -27,19 +28,30 @@ type Monitor struct {
 	report func(*Violation)
 	groups map[string]*Group
 	nodes  map[string]*nodeHistory
+	// boots holds the last boot of each machine.
+	boots map[*world.Node]*bootHistory
 }
 
+// nodeHistory is the history of one name.
 type nodeHistory struct {
-	*world.Node
-	boot           *bootHistory
+	// failureDomain is the true one, whatever a later boot is configured with.
+	failureDomain string
+	// machines holds the node and its clones.
+	machines       []*world.Node
 	isDeclaredLost bool
 	// lostDisks holds what the disk held each time that it was wiped or rolled back.
 	lostDisks []host.Reader
 }
 
+// hasDisk reports whether any synced disk that the node has or has lost matches.
+func (n *nodeHistory) hasDisk(matches func(host.Reader) bool) bool {
+	return slices.ContainsFunc(n.machines, func(machine *world.Node) bool { return matches(machine.Disk.Synced()) }) ||
+		slices.ContainsFunc(n.lostDisks, matches)
+}
+
 // NewMonitor returns a monitor that passes each violation to report.
 func NewMonitor(report func(*Violation)) *Monitor {
-	return &Monitor{report: report, groups: map[string]*Group{}, nodes: map[string]*nodeHistory{}}
+	return &Monitor{report: report, groups: map[string]*Group{}, nodes: map[string]*nodeHistory{}, boots: map[*world.Node]*bootHistory{}}
 }
 
 func (m *Monitor) reportf(kind, format string, arguments ...any) {
@@ -50,11 +62,14 @@ func (m *Monitor) reportf(kind, format string, arguments ...any) {
 func (m *Monitor) ObserveBoot(node *world.Node, env *host.Environment) fabric.Observer {
 	history := m.nodes[node.Self.Name]
 	if history == nil {
-		history = &nodeHistory{Node: node}
+		history = &nodeHistory{failureDomain: node.Self.FailureDomain}
 		m.nodes[node.Self.Name] = history
 	}
+	if !slices.Contains(history.machines, node) {
+		history.machines = append(history.machines, node)
+	}
 	boot := newBootHistory(m, node, env)
-	history.boot, env.Disk.Store = boot, boot
+	m.boots[node], env.Disk.Store = boot, boot
 	return fabric.Observer{OnElected: boot.checkElection, OnApplied: boot.checkAppliedEntry}
 }
 

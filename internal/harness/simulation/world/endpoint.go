@@ -47,6 +47,9 @@ type endpoint struct {
 	inbound               []packet
 	arrivalCallback       func()
 	retransmissionTimeout time.Duration
+	// While holdCount is positive no packet arrives, and isArrivalDue replaces the arrival event.
+	holdCount    int
+	isArrivalDue bool
 	// Frames that were transmitted to this end and that its program has not received.
 	undeliveredFrameCount int
 	// Messages that the next frame carries, and messages that any later frame may carry.
@@ -76,6 +79,10 @@ func (e *endpoint) transmitPacket(outgoing packet) {
 
 func (e *endpoint) handleArrival() {
 	w := e.boot.node.world
+	if e.holdCount > 0 {
+		e.isArrivalDue = true
+		return
+	}
 	if !w.CanReach(e.remote, e.boot.node) {
 		e.scheduleRetransmission()
 		return

@@ -109,19 +109,20 @@ func (n *Node) ResetConnections(peer *Node) {
 func (e *endpoint) connectTo(address string, attemptCount int) {
 	local := e.boot.node
 	w := local.world
-	e.remote = w.byAddress[address]
-	if e.remote == nil {
+	e.remote = w.resolveAddress(address)
+	if e.remote == nil && !w.IsUnusedAddressSilent {
 		e.failAfter(time.Millisecond, ErrRefused)
 		return
 	}
-	if attemptCount == 0 {
-		e.failAfter(0, ErrDialTimeout)
+	if e.remote == nil || attemptCount == 0 {
+		e.failAfter(time.Duration(attemptCount)*dialRetryInterval, ErrDialTimeout)
 		return
 	}
+	remoteAddress := e.remote.Self.Address
 	w.AfterFunc(w.config.RTT(local, e.remote), func() {
 		switch {
 		case e.isClosed || !e.boot.isAlive():
-		case !w.CanReach(local, e.remote) || !w.CanReach(e.remote, local):
+		case !w.CanReach(local, e.remote) || !w.CanReach(e.remote, local) || e.remote.Self.Address != remoteAddress:
 			w.AfterFunc(dialRetryInterval, func() { e.connectTo(address, attemptCount-1) })
 		case !e.remote.IsRunning():
 			e.failAfter(0, ErrRefused)

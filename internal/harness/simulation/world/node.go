@@ -43,16 +43,26 @@ func (w *World) AddNode(self *wire.Node, newProgram func(*host.Environment) Prog
 	if self.Address == "" {
 		self.Address = self.Name
 	}
-	node := &Node{Self: self, Index: len(w.nodes), world: w, newProgram: newProgram}
-	node.Disk = &Disk{node: node, store: memory.New(nil)}
-	w.nodes = append(w.nodes, node)
-	w.byAddress[self.Address] = node
+	node := w.addStoppedNode(self, newProgram)
 	node.Start()
 	return node
 }
 
-// String returns the node's name.
-func (n *Node) String() string { return n.Self.Name }
+func (w *World) addStoppedNode(self *wire.Node, newProgram func(*host.Environment) Program) *Node {
+	node := &Node{Self: self, Index: len(w.nodes), world: w, newProgram: newProgram}
+	node.Disk = &Disk{node: node, store: memory.New(nil)}
+	w.nodes = append(w.nodes, node)
+	w.byAddress[self.Address] = node
+	return node
+}
+
+// String returns the node's name, and its address if that differs.
+func (n *Node) String() string {
+	if n.Self.Address == n.Self.Name {
+		return n.Self.Name
+	}
+	return n.Self.Name + "@" + n.Self.Address
+}
 
 // IsRunning reports whether the node has a process, paused or not.
 func (n *Node) IsRunning() bool { return n.boot != nil }

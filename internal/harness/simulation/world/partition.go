@@ -1,6 +1,9 @@
 package world
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Partition silently blocks traffic until it is healed. As on TCP, the blocked frames of a
 // connection that stays open arrive late and in order.
@@ -39,4 +42,29 @@ func (w *World) CanReach(from, to *Node) bool {
 		}
 	}
 	return !to.isPoweredOff
+}
+
+// HoldConnections delays everything that the node sends on its present connections with peer, or on
+// all of them if peer is nil, until the one call of release. Later connections work, as when only one
+// of several network paths fails. The held frames arrive even if the node has closed their
+// connection or has stopped.
+func (n *Node) HoldConnections(peer *Node) (release func()) {
+	var receivers []*endpoint
+	if n.IsRunning() {
+		for _, id := range slices.Sorted(maps.Keys(n.boot.endpoints)) {
+			if sender := n.boot.endpoints[id]; sender.peer != nil && (peer == nil || sender.remote == peer) {
+				sender.peer.holdCount++
+				receivers = append(receivers, sender.peer)
+			}
+		}
+	}
+	return func() {
+		for _, receiver := range receivers {
+			receiver.holdCount--
+			if receiver.holdCount == 0 && receiver.isArrivalDue {
+				receiver.isArrivalDue = false
+				n.world.AfterFunc(0, receiver.arrivalCallback)
+			}
+		}
+	}
 }

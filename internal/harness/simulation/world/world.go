@@ -39,12 +39,15 @@ type World struct {
 	OnSend func(from, to *Node, frame *wire.Frame) bool
 	// OnReceive sees each frame before its receiver does, and may inject any fault.
 	OnReceive func(from, to *Node, frame *wire.Frame)
+	// IsUnusedAddressSilent makes a dial to an address without a node time out. Otherwise it is refused.
+	IsUnusedAddressSilent bool
 
 	config      Config
 	now         time.Duration
 	events      eventQueue
 	nodes       []*Node
 	byAddress   map[string]*Node
+	backends    map[string][]*Node // by the address of their load balancer
 	partitions  []*Partition
 	isInTurn    bool
 	fingerprint uint64
@@ -58,7 +61,9 @@ func New(config Config) *World {
 	if config.SyncDuration == 0 {
 		config.SyncDuration = 500 * time.Microsecond
 	}
-	return &World{Random: rand.New(rand.NewPCG(config.Seed, 1)), config: config, byAddress: map[string]*Node{}}
+	return &World{
+		Random: rand.New(rand.NewPCG(config.Seed, 1)), config: config, byAddress: map[string]*Node{}, backends: map[string][]*Node{},
+	}
 }
 
 func getDefaultRTT(from, to *Node) time.Duration {
