@@ -102,7 +102,7 @@ export class Client extends Emitter<ClientEvents> {
     validation.validateInteger("after", after);
     validation.validateInteger("limit", limit ?? 0);
     validation.validateInteger("knownSeq", knownSeq);
-    const read = { after, knownSeq, limit: limit && Math.min(limit, MAX_UINT32) };
+    const read = { after, knownSeq, historyId: 0, limit: limit && Math.min(limit, MAX_UINT32) };
     return (await this.runOperation(documentId, { read }, options)).page!;
   }
 

@@ -144,7 +144,7 @@ export class Session extends StateEmitter<SessionEvents> {
       fetchToken: () => fetchToken(this.context.getToken, documentId),
       buildOpen: () => {
         const { lastSeq: after, skipHistory } = subscription;
-        return { documentId, clientId, editor: !this.readOnly, after, skipHistory };
+        return { documentId, clientId, editor: !this.readOnly, after, skipHistory, historyId: 0 };
       },
       getExpectation: () => this.getExpectation(),
       handleAttach: (limits) => this.handleAttach(limits),

@@ -52,6 +52,11 @@ export class Subscription {
     this.openedSeq = undefined;
     const clientIds = [...this.presence.keys()];
     this.presence.clear();
-    return clientIds.map((clientId) => ({ clientId, data: new Uint8Array(), removed: true }));
+    return clientIds.map((clientId) => ({
+      clientId,
+      subject: "",
+      data: new Uint8Array(),
+      removed: true,
+    }));
   }
 }

@@ -8,7 +8,14 @@ import { SiteRanking } from "../src/sites.ts";
 import { createClient } from "./fixtures.ts";
 import { MockNode } from "./mock-node.ts";
 
-const POSITION = { epoch: 1, owner: "paris", route: undefined, snapshot: undefined };
+const POSITION = {
+  epoch: 1,
+  historyId: 1,
+  subject: "",
+  owner: "paris",
+  route: undefined,
+  snapshot: undefined,
+};
 const EMPTY_RESPONSE = Response.decode(new Uint8Array());
 
 test("reaches the nearest site from a distant seed by measurement, and closes its probes", async () => {
@@ -64,7 +71,7 @@ test("never delivers a page with a gap, and resumes before it", async () => {
     page: {
       ...POSITION,
       seq: 3,
-      edits: [{ seq, clientId: "other", clientSeq: seq, data: new Uint8Array() }],
+      edits: [{ seq, clientId: "other", clientSeq: seq, subject: "", data: new Uint8Array() }],
     },
   });
   node.answerMessage = ({ open }) => [
@@ -94,7 +101,7 @@ test("ends a session that has more edits than its document, as after a restore",
 
 test("readAll ends when the document becomes shorter, as after a revival", async () => {
   const node = await MockNode.start("paris");
-  const edit = { seq: 1, clientId: "other", clientSeq: 1, data: new Uint8Array() };
+  const edit = { seq: 1, clientId: "other", clientSeq: 1, subject: "", data: new Uint8Array() };
   node.answerMessage = ({ request }) => {
     const content = request?.read?.after ? { seq: 1, edits: [] } : { seq: 3, edits: [edit] };
     return [{ response: { ...EMPTY_RESPONSE, page: { ...POSITION, ...content } } }];
