@@ -74,7 +74,7 @@ export async function sendHttpRequest(
   connection: Connection,
   { method, path, token, body }: HttpRequest,
   signal: AbortSignal,
-): Promise<void> {
+): Promise<string> {
   const url = connection.url + path;
   const controller = new AbortController();
   const fetchResult = async () => {
@@ -82,9 +82,10 @@ export async function sendHttpRequest(
     const response = await fetch(url, { method, headers, body, signal: controller.signal });
     const text = await response.text();
     if (!response.ok) throw decodeProblem(response, text);
+    return text;
   };
   try {
-    await raceAbort(raceAbort(fetchResult(), connection.signal), signal);
+    return await raceAbort(raceAbort(fetchResult(), connection.signal), signal);
   } catch (error) {
     if (error instanceof BivaneError) throw error;
     throw createRetryableError(
