@@ -90,7 +90,6 @@ func (r *churn) runWorkload(ctx context.Context, config ChurnConfig) {
 		r.startEditor(d, index < config.OpenDocumentCount)
 	}
 	r.advanceTime(time.Minute)
-	r.roundEnd = r.Now() + config.Duration
 	r.injectSiteFault()
 	r.repeatAction(time.Duration(float64(time.Hour)/hourlyFaultFraction/float64(len(r.Nodes()))), r.injectSiteFault)
 	for _, editor := range r.editors {
@@ -177,11 +176,11 @@ func (r *churn) injectSiteFault() {
 	r.result.FaultCount++
 	r.isFaulty[node] = true
 	end := drawOne(r.cluster, crashFault, pauseFault, isolationFault).inject(r.injector, []*world.Node{node})
-	r.healAfter(r.drawLogUniform(minChurnFaultDuration, maxChurnFaultDuration), func() {
+	r.healAfter(r.drawLogUniform(minChurnFaultDuration, maxChurnFaultDuration), r.addActiveFault(func() {
 		end()
 		delete(r.isFaulty, node)
 		r.scheduleFault(time.Minute, func() { r.returnEditors(node) })
-	})
+	}))
 	r.redirectEditors(node)
 	for _, d := range r.documents {
 		if !location.HasQuorum(d.group.Configuration(), func(member *wire.Member) bool { return !r.isFaulty[r.getNamedNode(member.Node.Name)] }) {

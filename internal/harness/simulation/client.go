@@ -65,6 +65,10 @@ type attempt struct {
 	checkSeq  func(uint64)
 	isOpened  bool
 	sentCount uint64
+	// isStalled is set from a retryable error of the subscription until its next event.
+	isStalled bool
+	// informedAt is the last time at which the subscriber had an event, or needed none.
+	informedAt time.Duration
 }
 
 func (d *document) addClient(kind clientKind, chooseNode func() *world.Node) *client {
@@ -81,7 +85,7 @@ func (c *client) connect() {
 	if c.isClosed || c.attempt != nil {
 		return
 	}
-	a := &attempt{connection: connectTo(c.chooseNode()), client: c, checkSeq: c.beginLinearizableRead()}
+	a := &attempt{connection: connectTo(c.chooseNode()), client: c, checkSeq: c.beginLinearizableRead(), informedAt: c.Now()}
 	c.attempt = a
 	c.tracef("%s of %s connects to %s", c.name, c.key, a.node)
 	if c.hasSession() {
@@ -151,7 +155,13 @@ func (c *client) sendPending() {
 	}
 	a.sentCount += uint64(len(unsent))
 	firstClientSeq := request.FirstClientSeq
-	done := func(response *wire.Response) { a.handleAppendResponse(firstClientSeq, response) }
+	firstEdit := &wire.Append{ClientId: c.name, FirstClientSeq: firstClientSeq, Edits: [][]byte{request.Edits[0]}}
+	done := func(response *wire.Response) {
+		if len(response.Acks) > 0 {
+			c.lastAppend = firstEdit
+		}
+		a.handleAppendResponse(firstClientSeq, response)
+	}
 	if c.hasSession() {
 		a.callService(func(service.Service) { a.session.Append(request, c.wrapCallback(a.connection, done)) })
 	} else if a.isOpen() {

@@ -43,7 +43,11 @@ type cluster struct {
 	machines  []*machine // by node index
 	// violation is the first one. The run ends soon after it.
 	violation *invariant.Violation
-	counters  Counters
+	// isBeyondFaultBound ends the run without a verdict on what follows.
+	isBeyondFaultBound bool
+	counters           Counters
+	// failureDomains holds the true failure domain of each site.
+	failureDomains map[string]string
 	// onStep sees each protocol step as it is sent, and drops its frame by returning false.
 	onStep func(step string, from, to *world.Node, message *wire.Message) bool
 }
@@ -53,36 +57,41 @@ type machine struct {
 	siteIndex   int
 	extraRTT    time.Duration
 	isDestroyed bool
+	// isRemoved is set once the operator has decided to remove the node, which may still run.
+	isRemoved bool
 }
 
 func newCluster(config clusterConfig) *cluster {
-	c := &cluster{counters: Counters{}}
+	c := &cluster{counters: Counters{}, failureDomains: map[string]string{}}
 	config.world.RTT, config.world.Log = c.getRTT, config.trace
 	for siteIndex := range min(3, len(config.sites.Sites)) {
 		config.fabric.Overlay.Seeds = append(config.fabric.Overlay.Seeds, config.sites.Sites[siteIndex].Name+"1")
 	}
 	c.World, c.config, c.monitor = world.New(config.world), config, invariant.NewMonitor(c.reportViolation)
 	c.OnSend, c.OnReceive = c.handleSend, c.handleReceive
-	history := &checker.Checker{FailureDomains: map[string]string{}, Report: func(violation checker.Violation) {
+	history := &checker.Checker{FailureDomains: c.failureDomains, Report: func(violation checker.Violation) {
 		c.reportf(string(violation.Kind), "%s: %s", violation.Document, violation.Detail)
 	}}
 	for _, id := range config.documentIDs {
-		key := location.DocumentKey(id)
-		c.documents = append(c.documents, &document{
-			cluster: c, id: id, key: key, history: history.NewDocument(id), group: c.monitor.GetGroup(key),
-		})
-		if shardIndex := location.HomeShardIndex(key); !slices.Contains(c.config.fabric.InitialShards, shardIndex) {
+		d := newDocument(c, id, history.NewDocument(id))
+		c.documents = append(c.documents, d)
+		if shardIndex := location.HomeShardIndex(d.key); !slices.Contains(c.config.fabric.InitialShards, shardIndex) {
 			c.config.fabric.InitialShards = append(c.config.fabric.InitialShards, shardIndex)
 		}
 	}
 	for siteIndex, site := range config.sites.Sites {
-		history.FailureDomains[site.Name] = site.FailureDomain
 		for number := range config.nodeCounts[siteIndex] {
-			c.machines = append(c.machines, &machine{siteIndex: siteIndex})
-			c.AddNode(&wire.Node{Name: fmt.Sprint(site.Name, number+1), Site: site.Name, FailureDomain: site.FailureDomain}, c.newProgram)
+			c.startNode(fmt.Sprint(site.Name, number+1), site.Name, siteIndex)
 		}
 	}
 	return c
+}
+
+// startNode adds a node to site, which has the location and the failure domain of siteIndex.
+func (c *cluster) startNode(name, site string, siteIndex int) *world.Node {
+	c.failureDomains[site] = c.config.sites.Sites[siteIndex].FailureDomain
+	c.machines = append(c.machines, &machine{siteIndex: siteIndex})
+	return c.AddNode(&wire.Node{Name: name, Site: site, FailureDomain: c.failureDomains[site]}, c.newProgram)
 }
 
 func (c *cluster) newProgram(env *host.Environment) world.Program {
@@ -128,8 +137,10 @@ func (c *cluster) handleReceive(from, to *world.Node, frame *wire.Frame) {
 	}
 }
 
+func (c *cluster) hasEnded() bool { return c.violation != nil || c.isBeyondFaultBound }
+
 func (c *cluster) reportViolation(violation *invariant.Violation) {
-	if c.violation == nil {
+	if !c.hasEnded() {
 		c.violation = &invariant.Violation{Kind: violation.Kind, Detail: fmt.Sprintf("at %v: %s", c.Now(), violation.Detail)}
 		c.tracef("VIOLATION %v", violation)
 	}
@@ -139,14 +150,18 @@ func (c *cluster) reportf(kind, format string, arguments ...any) {
 	c.reportViolation(&invariant.Violation{Kind: kind, Detail: fmt.Sprintf(format, arguments...)})
 }
 
-// advanceTime runs the cluster for duration, or until a violation.
-func (c *cluster) advanceTime(duration time.Duration) {
-	c.RunUntil(duration, func() bool { return c.violation != nil })
+// advanceTime runs the cluster for duration, or until the run ends.
+func (c *cluster) advanceTime(duration time.Duration) { c.RunUntil(duration, c.hasEnded) }
+
+// repeatEvery runs action now and after each interval.
+func (c *cluster) repeatEvery(interval time.Duration, action func()) {
+	action()
+	c.AfterFunc(interval, func() { c.repeatEvery(interval, action) })
 }
 
 // waitUntil polls check until it returns nil. After timeout it reports the error as a violation of kind.
 func (c *cluster) waitUntil(kind string, timeout time.Duration, check func() error) {
-	for start := c.Now(); c.violation == nil; {
+	for start := c.Now(); !c.hasEnded(); {
 		err, elapsed := check(), c.Now()-start
 		if err == nil {
 			return

@@ -36,7 +36,7 @@ func (c *cluster) waitForConvergence() {
 		kind  string
 		check func() error
 	}{{"not fully replicated", c.checkReplication}, {"not published", c.checkPublication}, {"leak", c.checkLeaks}}
-	for isStable := false; !isStable && c.violation == nil; {
+	for isStable := false; !isStable && !c.hasEnded(); {
 		start := c.Now()
 		for _, step := range checks {
 			c.waitUntil(step.kind, convergenceTimeout, step.check)

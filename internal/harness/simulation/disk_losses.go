@@ -4,31 +4,61 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/harness/simulation/invariant"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// diskLosses holds the faults that lose synced data, each repeated by its relative frequency.
-var diskLosses = []fault{
-	{"wipe", (*injector).wipeDisks}, {"wipe", (*injector).wipeDisks},
-	{"rollback", (*injector).rollBackDisks}, {"rollback", (*injector).rollBackDisks}, {"rollback", (*injector).rollBackDisks},
-	{"destroy", (*injector).destroyNodes}, {"declared_lost_while_running", (*injector).declareRunningNodesLost},
-	{"repeated_disk_loss", (*injector).loseDisksRepeatedly}, {"repeated_disk_loss", (*injector).loseDisksRepeatedly},
+// diskLosses holds the faults that lose synced data, or that make a node's answers worthless.
+var diskLosses = []weighted[fault]{
+	{6, fault{"rollback", (*injector).rollBackDisks}},
+	{2, fault{"wipe", (*injector).wipeDisks}},
+	{2, fault{"repeated_disk_loss", (*injector).loseDisksRepeatedly}},
+	{3, fault{"clone", (*injector).startClones}},
 }
 
 func (n *injector) copyDisks() {
+	images := map[string]world.Image{}
 	for _, node := range n.listAllNodes() {
-		n.images[node] = append(n.images[node], node.Disk.CopyImage())
+		images[node.Self.Name] = node.Disk.CopyImage()
 	}
+	n.images = append(n.images, images)
 }
 
-func (n *injector) wipeDisks(targets []*world.Node) func() {
-	return onEachNode(n.wipeDisk, (*world.Node).Start)(n, targets)
-}
+func (n *injector) wipeDisks(targets []*world.Node) func() { return n.replaceDisks(targets, nil) }
 
+// rollBackDisks restores copies from one time, or from a different time for each of targets.
 func (n *injector) rollBackDisks(targets []*world.Node) func() {
+	images, isSimultaneous := map[string]world.Image{}, n.DrawBool(0.7)
+	var source map[string]world.Image
+	for _, node := range targets {
+		if source == nil || !isSimultaneous {
+			source = drawOne(n.cluster, n.images[len(n.images)-1], drawOne(n.cluster, n.images...))
+		}
+		if image, found := source[node.Self.Name]; found {
+			images[node.Self.Name] = image
+		}
+	}
+	return n.replaceDisks(targets, images)
+}
+
+// replaceDisks stops targets and gives each the image with its name, or else an empty disk.
+func (n *injector) replaceDisks(targets []*world.Node, images map[string]world.Image) func() {
+	planned := invariant.Losses{}
+	for _, node := range targets {
+		planned[node.Self.Name] = nil
+	}
+	for name, image := range images {
+		planned[name] = image.Contents()
+	}
+	if !n.monitor.IsWithinFaultBound(planned) {
+		return nil
+	}
 	return onEachNode(func(node *world.Node) {
-		images := n.images[node]
-		n.rollBackDisk(node, drawOne(n.cluster, images[len(images)-1], drawOne(n.cluster, images...)))
+		if image, found := images[node.Self.Name]; found {
+			n.rollBackDisk(node, image)
+		} else {
+			n.wipeDisk(node)
+		}
 	}, (*world.Node).Start)(n, targets)
 }
 
@@ -36,42 +66,44 @@ func (n *injector) rollBackDisks(targets []*world.Node) func() {
 func (n *injector) loseDisksRepeatedly(targets []*world.Node) func() {
 	for range 1 + n.Random.IntN(3) {
 		n.scheduleOnTarget(n.drawLogUniform(50*time.Millisecond, 5*time.Second), func(*world.Node) {
-			n.tracef("FAULT another disk loss %v", targets)
-			start := drawOne(n.cluster, n.wipeDisks, n.rollBackDisks, n.rollBackDisks)(targets)
-			n.healAfter(n.drawLogUniform(time.Millisecond, time.Second), start)
+			loss := fault{"another_disk_loss", drawOne(n.cluster, (*injector).wipeDisks, (*injector).rollBackDisks, (*injector).rollBackDisks)}
+			remaining := n.listNodes(func(node *world.Node) bool { return slices.Contains(targets, node) })
+			n.healAfter(n.drawLogUniform(time.Millisecond, time.Second), n.injectFault(loss, remaining))
 		})
 	}
 	n.copyDisks()
 	return n.wipeDisks(targets)
 }
 
-// canLoseNodes reports whether the cluster has enough seeds and failure domains without targets.
-func (n *injector) canLoseNodes(targets []*world.Node) bool {
-	domains, seedCount := map[string]bool{}, 0
-	for _, node := range n.listNodes(func(node *world.Node) bool { return !slices.Contains(targets, node) }) {
-		domains[node.Self.FailureDomain] = true
-		if slices.Contains(n.config.fabric.Overlay.Seeds, node.Self.Address) {
-			seedCount++
+// startClones does what a hypervisor does with machines that it believes dead: it starts copies of
+// their disks elsewhere. The originals, which were paused or fine, run too. The heal destroys one
+// machine of each pair, and restarts the other, which may have been superseded.
+func (n *injector) startClones(targets []*world.Node) func() {
+	planned := invariant.Losses{}
+	for _, node := range targets {
+		planned[node.Self.Name] = node.Disk.Synced()
+	}
+	if len(n.listMachines(targets)) > len(planned) || !n.monitor.IsWithinFaultBound(planned) {
+		return nil
+	}
+	if n.DrawBool(0.8) {
+		n.healAfter(n.drawLogUniform(300*time.Millisecond, 20*time.Second), n.injectFault(pauseFault, targets))
+	}
+	var pairs [][2]*world.Node
+	for _, original := range targets {
+		clone := n.cloneNode(original)
+		clone.Start()
+		pairs = append(pairs, drawOne(n.cluster, [2]*world.Node{original, clone}, [2]*world.Node{clone, original}))
+	}
+	return func() {
+		for _, pair := range pairs {
+			if survivor := pair[0]; !n.machines[survivor.Index].isDestroyed {
+				n.destroyNode(pair[1])
+				restartNode(survivor)
+			}
 		}
+		n.repairSeeds()
 	}
-	return len(domains) >= n.config.fabric.ReplicaCount && seedCount >= 2
-}
-
-// declareRunningNodesLost is an operator's mistake. The targets run until the fault ends.
-func (n *injector) declareRunningNodesLost(targets []*world.Node) func() {
-	if !n.canLoseNodes(targets) || len(n.listNodes((*world.Node).IsRunning)) == 0 {
-		return n.wipeDisks(targets)
-	}
-	n.declareLost(targets...)
-	return func() { n.destroyNodes(targets) }
-}
-
-func (n *injector) destroyNodes(targets []*world.Node) func() {
-	if !n.canLoseNodes(targets) {
-		return n.wipeDisks(targets)
-	}
-	n.destroyed = targets
-	return onEachNode(n.destroyNode, nil)(n, targets)
 }
 
 func (c *cluster) wipeDisk(node *world.Node) {
@@ -85,16 +117,9 @@ func (c *cluster) rollBackDisk(node *world.Node, image world.Image) {
 }
 
 func (c *cluster) destroyNode(node *world.Node) {
+	c.tracef("FAULT %s is destroyed", node)
 	node.CutPower()
 	c.wipeDisk(node)
+	c.monitor.NoteDestruction(node)
 	c.machines[node.Index].isDestroyed = true
-}
-
-// declareLost runs `bivane node remove --lost` for each of lost, at a random running node.
-func (c *cluster) declareLost(lost ...*world.Node) {
-	for _, node := range lost {
-		c.monitor.NoteDeclaredLost(node)
-		operator := drawOne(c, c.listNodes((*world.Node).IsRunning)...)
-		operator.Do(func() { getFabric(operator).Membership().DeclareLost(node.Self.Site, node.Self.Name, nil) })
-	}
 }

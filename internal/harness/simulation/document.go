@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/simulation/invariant"
@@ -22,9 +23,21 @@ type document struct {
 	group   *invariant.Group
 	// isCreated is set once a response has said that its request created the document.
 	isCreated bool
-	// The snapshot at a seq is always the same. It is large at largeSnapshotSeqs.
+	// snapshots holds every snapshot that was sent. No two are equal, and those at largeSnapshotSeqs are large.
+	snapshots         []*wire.Snapshot
 	largeSnapshotSeqs []uint64
 	maxSnapshotSeq    uint64
+	// openRequestCounts counts, for each effect that is tracked, the requests that have no final answer.
+	openRequestCounts map[invariant.Effect]int
+	// lastAppend holds an edit of the last append that was acknowledged.
+	lastAppend *wire.Append
+}
+
+func newDocument(c *cluster, id string, history *checker.Document) *document {
+	key := location.DocumentKey(id)
+	d := &document{cluster: c, id: id, key: key, history: history, group: c.monitor.GetGroup(key), openRequestCounts: map[invariant.Effect]int{}}
+	d.group.OnEffect = d.checkEffect
+	return d
 }
 
 // connection is a client's connection to one boot of a node.
@@ -59,7 +72,7 @@ func (d *document) submitRequest(node *world.Node, request *wire.Request, done f
 
 // wrapCallback adds the checks that hold for every response to a request that starts now.
 func (d *document) wrapCallback(through connection, done func(*wire.Response)) func(*wire.Response) {
-	didExist, isAnswered := d.isCreated || d.group.Configuration() != nil, false
+	didExist, wasDeleted, isAnswered := d.isCreated || d.group.Configuration() != nil, d.isDeleted(), false
 	return func(response *wire.Response) {
 		if !through.isOpen() {
 			return
@@ -74,6 +87,8 @@ func (d *document) wrapCallback(through connection, done func(*wire.Response)) f
 			d.reportf("I6 created twice", "two requests created %s", d.id)
 		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND && didExist:
 			d.reportf("I6 false not found", "%s did not find %s", through.node, d.id)
+		case wasDeleted && (response.Error == nil || len(response.Acks) > 0) && isEnabled("deposed_owner"):
+			d.reportf("I9 success after deletion", "%s served a request that began after the deletion of %s", through.node, d.id)
 		}
 		d.isCreated, isAnswered = d.isCreated || response.Created, true
 		done(response)
@@ -123,7 +138,10 @@ func (d *document) readPage(node *world.Node, reader *checker.Reader, limit *uin
 func (d *document) recordPage(reader *checker.Reader, page *wire.Page) {
 	if snapshot := page.Snapshot; snapshot != nil {
 		d.counters["client.received_snapshot"]++
-		if !bytes.Equal(snapshot.Data, d.makeSnapshot(snapshot.Seq).Data) {
+		isEqual := func(sent *wire.Snapshot) bool {
+			return sent.Seq == snapshot.Seq && bytes.Equal(sent.Data, snapshot.Data)
+		}
+		if !slices.ContainsFunc(d.snapshots, isEqual) {
 			d.reportf("wrong snapshot", "%s has %.40q at seq %d", d.id, snapshot.Data, snapshot.Seq)
 		}
 		reader.RecordSnapshot(snapshot.Seq)
@@ -137,16 +155,18 @@ func (d *document) recordPage(reader *checker.Reader, page *wire.Page) {
 }
 
 func (d *document) makeSnapshot(seq uint64) *wire.Snapshot {
-	data := fmt.Appendf(nil, "%s up to %d", d.id, seq)
+	data := fmt.Appendf(nil, "number %d of %s up to %d;", len(d.snapshots), d.id, seq)
 	if slices.Contains(d.largeSnapshotSeqs, seq) {
 		data = bytes.Repeat(data, largeSnapshotBytes/len(data))
 	}
+	d.snapshots = append(d.snapshots, &wire.Snapshot{Seq: seq, Data: data})
 	return &wire.Snapshot{Seq: seq, Data: data}
 }
 
 func (d *document) writeSnapshot(node *world.Node, seq uint64) {
 	d.maxSnapshotSeq = max(d.maxSnapshotSeq, seq)
-	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: d.makeSnapshot(seq)}}, d.checkCommand)
+	snapshot := d.makeSnapshot(seq)
+	d.submitWrite(node, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, invariant.NewSnapshotEffect(snapshot.Data), d.checkCommand)
 }
 
 func (d *document) requestMove(node *world.Node, site string) {
@@ -154,7 +174,7 @@ func (d *document) requestMove(node *world.Node, site string) {
 }
 
 func (d *document) requestDeletion(node *world.Node) {
-	d.submitRequest(node, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, func(response *wire.Response) {
+	d.submitWrite(node, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, invariant.DeletionEffect, func(response *wire.Response) {
 		d.checkCommand(response)
 		if response.Error == nil && !d.isDeleted() {
 			d.reportf("I6 deletion before commit", "the deletion of %s succeeded", d.id)

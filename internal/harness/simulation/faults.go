@@ -8,10 +8,11 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// fault is a failure that loses no synced data. Any number of them may overlap.
+// fault is a kind of failure.
 type fault struct {
 	name string
-	// inject starts the fault on targets and returns the function that ends it.
+	// inject starts the fault on targets and returns the function that ends it. It returns nil if the
+	// fault is impossible now, or would exceed the fault bound.
 	inject func(n *injector, targets []*world.Node) (heal func())
 }
 
@@ -19,13 +20,21 @@ var (
 	crashFault     = fault{"crash", onEachNode((*world.Node).Crash, (*world.Node).Start)}
 	pauseFault     = fault{"pause", onEachNode((*world.Node).Pause, (*world.Node).Resume)}
 	isolationFault = fault{"isolate", (*injector).isolateNodes}
+	drainFault     = fault{"drain", onEachNode(
+		func(node *world.Node) { setDraining(node, true) }, func(node *world.Node) { setDraining(node, false) })}
 )
 
-var faults = []weighted[fault]{
+// outages holds the faults that take a node away, and return it with its disk.
+var outages = []weighted[fault]{
 	{4, crashFault},
 	{4, fault{"power_loss", onEachNode((*world.Node).CutPower, (*world.Node).Start)}},
 	{3, pauseFault},
 	{3, isolationFault},
+	{2, fault{"planned_restart", onEachNode(handOver, restartNode)}},
+}
+
+// disturbances holds the other faults that lose no synced data.
+var disturbances = []weighted[fault]{
 	{2, fault{"one_way_partition", (*injector).blockOneWay}},
 	{2, fault{"partial_partition", (*injector).blockSomePeers}},
 	{2, fault{"random_partition", (*injector).splitCluster}},
@@ -37,10 +46,16 @@ var faults = []weighted[fault]{
 	{2, fault{"connection_reset", onEachNode(func(node *world.Node) { node.ResetConnections(nil) }, func(*world.Node) {})}},
 	{3, fault{"dropped_step", (*injector).dropStep}},
 	{1, fault{"clock_skew", (*injector).skewClocks}},
-	{1, fault{"planned_restart", onEachNode(handOver, func(node *world.Node) { node.Crash(); node.Start() })}},
-	{1, fault{"drain", onEachNode(func(node *world.Node) { setDraining(node, true) }, func(node *world.Node) {
-		setDraining(node, false)
-	})}},
+	{1, drainFault},
+	{3, fault{"late_delivery", (*injector).holdConnections}},
+	{2, fault{"cut_link", (*injector).cutLink}},
+	{2, fault{"cut_off_region", (*injector).isolateRegion}},
+	{2, fault{"lagging_home_shard", (*injector).blockPublications}},
+	{2, fault{"new_address", (*injector).assignNewAddresses}},
+	{1, fault{"swapped_address", (*injector).swapAddresses}},
+	{1, fault{"wrong_failure_domain", (*injector).misconfigureFailureDomain}},
+	{1, fault{"replica_count", (*injector).changeReplicaCount}},
+	{1, fault{"new_node", (*injector).growSite}},
 	{1, fault{"cluster_power_loss", (*injector).cutAllPower}},
 }
 
@@ -57,6 +72,11 @@ func onEachNode(start, end func(*world.Node)) func(*injector, []*world.Node) fun
 			}
 		}
 	}
+}
+
+func restartNode(node *world.Node) {
+	node.Crash()
+	node.Start()
 }
 
 func handOver(node *world.Node) { node.Do(func() { getFabric(node).HandOver() }) }
@@ -82,8 +102,46 @@ func (n *injector) drawHalf() []*world.Node {
 }
 
 func (n *injector) blockSomePeers(targets []*world.Node) func() {
-	peers := n.drawHalf()
-	n.tracef("blocked peers: %v", peers)
+	return n.blockPeers(targets, n.drawHalf())
+}
+
+// cutLink separates targets from one other site, which usually holds a replica.
+func (n *injector) cutLink(targets []*world.Node) func() {
+	site := n.drawTarget(drawOne(n.cluster, n.documents...).group.Configuration()).Self.Site
+	return n.blockPeers(targets, n.listNodes(func(node *world.Node) bool { return node.Self.Site == site && !slices.Contains(targets, node) }))
+}
+
+// isolateRegion cuts off the nodes that are near targets.
+func (n *injector) isolateRegion(targets []*world.Node) func() {
+	maxRTT := n.getRTT(targets[0], n.drawNode())
+	region := n.listNodes(func(node *world.Node) bool { return n.getRTT(targets[0], node) <= maxRTT })
+	n.tracef("FAULT region: %v", region)
+	return n.isolateNodes(region)
+}
+
+// holdConnections delays what the present connections carry from targets, or toward them. Routers
+// repeat their requests on other connections, and the abandoned attempts arrive at the heal.
+func (n *injector) holdConnections(targets []*world.Node) func() {
+	senders, receivers := targets, drawOne(n.cluster, n.listAllNodes(), n.drawHalf())
+	if n.DrawBool(0.7) {
+		senders, receivers = receivers, senders
+	}
+	n.tracef("FAULT held from %v to %v", senders, receivers)
+	var releases []func()
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			releases = append(releases, sender.HoldConnections(receiver))
+		}
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
+}
+
+func (n *injector) blockPeers(targets, peers []*world.Node) func() {
+	n.tracef("FAULT blocked peers: %v", peers)
 	return n.Block(func(from, to *world.Node) bool {
 		return slices.Contains(targets, from) && slices.Contains(peers, to) || slices.Contains(targets, to) && slices.Contains(peers, from)
 	}).Heal
@@ -91,7 +149,7 @@ func (n *injector) blockSomePeers(targets []*world.Node) func() {
 
 func (n *injector) splitCluster(targets []*world.Node) func() {
 	side := append(n.drawHalf(), targets...)
-	n.tracef("one side: %v", side)
+	n.tracef("FAULT one side: %v", side)
 	return n.isolateNodes(side)
 }
 
@@ -122,8 +180,23 @@ func (n *injector) cutAllPower([]*world.Node) func() {
 // dropStep drops half of the frames that carry one protocol step.
 func (n *injector) dropStep([]*world.Node) func() {
 	step := drawOne(n.cluster, triggerSteps...)
-	n.droppedSteps[step]++
-	return func() { n.droppedSteps[step]-- }
+	n.tracef("FAULT dropped step: %s", step)
+	return countStep(n.droppedSteps, step)
+}
+
+// blockPublications keeps every new record from the home shards, which still answer reads.
+func (n *injector) blockPublications([]*world.Node) func() {
+	return countStep(n.blockedSteps, stepPublish)
+}
+
+func countStep(counts map[string]int, step string) (undo func()) {
+	counts[step]++
+	return func() {
+		counts[step]--
+		if counts[step] == 0 {
+			delete(counts, step)
+		}
+	}
 }
 
 func (n *injector) handleStep(step string, from, to *world.Node, _ *wire.Message) bool {
@@ -139,5 +212,5 @@ func (n *injector) handleStep(step string, from, to *world.Node, _ *wire.Message
 			n.scheduleFault(n.DrawDuration(0, n.getRTT(from, to)+n.config.world.SyncDuration), func() { armed[0](target) })
 		}
 	}
-	return n.droppedSteps[step] == 0 || n.DrawBool(0.5)
+	return n.blockedSteps[step] == 0 && (n.droppedSteps[step] == 0 || n.DrawBool(0.5))
 }

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"math"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -10,25 +10,30 @@ import (
 )
 
 // injector injects the faults of one run, in rounds. The fault model allows any number of faults
-// that lose no synced data, and the loss or rollback of the disks of one failure domain until the
-// cluster has repaired that. So the disk losses of a round are in one failure domain.
+// that lose no synced data. For each other fault, the injector first asks the monitor whether it
+// stays within the fault bound.
 type injector struct {
 	*cluster
-	// roundEnd is when the faults of the current round heal.
-	roundEnd time.Duration
-	heals    []func()
+	// These hold the kinds that the run enables.
+	outages, disturbances, nodeRemovals, diskLosses []weighted[fault]
+	// roundCount counts the rounds that have ended.
+	roundCount int
+	active     []*activeFault
+	// changedAt is when a fault last started or ended.
+	changedAt time.Duration
 	// triggers holds the faults that wait for each protocol step.
-	triggers     map[string][]func(target *world.Node)
-	droppedSteps map[string]int
-	// images holds earlier copies of each node's disk.
-	images    map[*world.Node][]world.Image
-	destroyed []*world.Node
+	triggers map[string][]func(target *world.Node)
+	// droppedSteps counts the faults that drop half of a step's frames, and blockedSteps those that drop all.
+	droppedSteps, blockedSteps map[string]int
+	// images holds earlier copies of all disks, oldest first, by node name.
+	images   []map[string]world.Image
+	removals []*removal
 }
 
+type activeFault struct{ heal func() }
+
 func newInjector(c *cluster) *injector {
-	n := &injector{
-		cluster: c, triggers: map[string][]func(*world.Node){}, droppedSteps: map[string]int{}, images: map[*world.Node][]world.Image{},
-	}
+	n := &injector{cluster: c, triggers: map[string][]func(*world.Node){}, droppedSteps: map[string]int{}, blockedSteps: map[string]int{}}
 	c.onStep = n.handleStep
 	return n
 }
@@ -37,28 +42,23 @@ func (c *cluster) drawLogUniform(minimum, maximum time.Duration) time.Duration {
 	return time.Duration(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), c.Random.Float64())).Round(time.Microsecond)
 }
 
-// startRound schedules the faults of the next duration.
-func (n *injector) startRound(duration time.Duration) {
-	n.roundEnd = n.Now() + duration
-	if n.DrawBool(0.5) {
-		n.MessageFaults = world.MessageFaults{
-			DropProbability: drawOne(n.cluster, 0, 0.002, 0.02, 0.1), DelayProbability: drawOne(n.cluster, 0, 0.5),
-			DuplicateProbability: drawOne(n.cluster, 0, 0.02, 0.2), ReorderProbability: drawOne(n.cluster, 0, 0.05, 0.3),
-		}
-		n.tracef("FAULT messages %+v", n.MessageFaults)
-	}
-	n.copyDisks()
-	for range 4 {
-		n.scheduleOnTarget(duration, func(*world.Node) { n.copyDisks() })
-	}
-	mix := drawMix(n.cluster, faults)
-	for range drawOne(n.cluster, 0, 1, 2, 4, 8, 16) {
-		chosen := drawOne(n.cluster, mix...)
-		n.scheduleOnTarget(duration, func(target *world.Node) { n.injectFault(chosen, target) })
-	}
-	if n.DrawBool(0.7) {
-		chosen := drawOne(n.cluster, diskLosses...)
-		n.scheduleOnTarget(duration, func(target *world.Node) { n.injectFault(chosen, target) })
+// enableRandomFaults draws the kinds of fault of the run. A failure that needs three particular
+// kinds in a row is far likelier in a run that has few others.
+func (n *injector) enableRandomFaults() {
+	n.outages, n.disturbances = drawSubset(n.cluster, outages), drawSubset(n.cluster, listEnabled(disturbances))
+	n.nodeRemovals, n.diskLosses = drawSubset(n.cluster, nodeRemovals), drawSubset(n.cluster, listEnabled(diskLosses))
+	n.IsUnusedAddressSilent = n.DrawBool(0.5)
+	n.monitor.OnConfiguration = n.checkFaultBound
+	n.repeatEvery(pollInterval, n.monitor.NoteRepairs)
+}
+
+// checkFaultBound ends a run that has left the bound without a further fault, as when a move that was
+// already proposed promotes a learner whose disk is lost.
+func (n *injector) checkFaultBound() {
+	if !n.hasEnded() && !n.monitor.IsWithinFaultBound(nil) {
+		n.counters["run.beyond_fault_bound"]++
+		n.tracef("END the damage exceeds the fault bound")
+		n.isBeyondFaultBound = true
 	}
 }
 
@@ -66,7 +66,7 @@ func (n *injector) startRound(duration time.Duration) {
 func (n *injector) scheduleOnTarget(duration time.Duration, action func(target *world.Node)) {
 	n.scheduleFault(n.DrawDuration(0, duration), func() {
 		if n.DrawBool(0.4) {
-			action(n.drawTarget())
+			action(n.drawTarget(drawOne(n.cluster, n.documents...).group.Configuration()))
 			return
 		}
 		isDone := false
@@ -82,58 +82,89 @@ func (n *injector) scheduleOnTarget(duration time.Duration, action func(target *
 	})
 }
 
+// scheduleFault runs action after delay, unless the round has ended by then.
 func (n *injector) scheduleFault(delay time.Duration, action func()) {
-	if n.Now()+delay < n.roundEnd {
-		n.AfterFunc(delay, action)
-	}
+	roundCount := n.roundCount
+	n.AfterFunc(delay, func() {
+		if n.roundCount == roundCount {
+			action()
+		}
+	})
 }
 
-// drawTarget prefers the nodes that hold a document.
-func (n *injector) drawTarget() *world.Node {
-	if members := drawOne(n.cluster, n.documents...).group.Configuration().GetMembers(); len(members) > 0 && n.DrawBool(0.7) {
+// drawTarget prefers the members of configuration, which may be nil.
+func (n *injector) drawTarget(configuration *wire.Configuration) *world.Node {
+	if members := configuration.GetMembers(); len(members) > 0 && n.DrawBool(0.7) {
 		return n.getNamedNode(drawOne(n.cluster, members[0], drawOne(n.cluster, members...)).Node.Name)
 	}
 	return n.drawNode()
 }
 
-// injectFault starts a fault on target, its site or its failure domain.
-func (n *injector) injectFault(chosen fault, target *world.Node) {
-	targets := n.listNodes(drawOne(n.cluster,
+// drawScope returns target, its site or its failure domain.
+func (n *injector) drawScope(target *world.Node) []*world.Node {
+	return n.listNodes(drawOne(n.cluster,
 		func(node *world.Node) bool { return node == target },
 		func(node *world.Node) bool { return node.Self.Site == target.Self.Site },
-		func(node *world.Node) bool { return node.Self.FailureDomain == target.Self.FailureDomain }))
-	n.counters["fault."+chosen.name]++
+		func(node *world.Node) bool {
+			return n.failureDomains[node.Self.Site] == n.failureDomains[target.Self.Site]
+		}))
+}
+
+// injectFault starts a fault on targets. It returns nil if that is impossible now.
+func (n *injector) injectFault(chosen fault, targets []*world.Node) *activeFault {
+	if len(targets) == 0 {
+		return nil
+	}
 	n.tracef("FAULT %s %v", chosen.name, targets)
-	end := chosen.inject(n, targets)
-	n.healAfter(drawOne(n.cluster, n.drawLogUniform(time.Millisecond, time.Second), n.drawLogUniform(300*time.Millisecond, time.Minute)), func() {
-		// The target's view is most outdated now.
+	heal := chosen.inject(n, targets)
+	if heal == nil {
+		n.counters["fault.skipped"]++
+		n.tracef("FAULT %s is skipped", chosen.name)
+		return nil
+	}
+	n.counters["fault."+chosen.name]++
+	return n.addActiveFault(func() {
+		// The targets' view is most outdated now.
 		for _, d := range n.documents {
-			d.readPage(target, d.history.BeginRead("a read", 0), new(uint32(0)), func(*wire.Response) {})
+			d.readPage(drawOne(n.cluster, targets...), d.history.BeginRead("a read", 0), new(uint32(0)), func(*wire.Response) {})
 		}
 		n.tracef("HEAL %s %v", chosen.name, targets)
-		end()
+		heal()
 	})
 }
 
-// healAfter runs end after duration, or at the end of the round if that is earlier.
-func (n *injector) healAfter(duration time.Duration, end func()) {
-	heal := sync.OnceFunc(end)
-	n.heals = append(n.heals, heal)
-	n.AfterFunc(duration, heal)
+// addActiveFault makes sure that heal runs once, at the end of the round at the latest.
+func (n *injector) addActiveFault(heal func()) *activeFault {
+	n.changedAt = n.Now()
+	n.active = append(n.active, &activeFault{heal})
+	return n.active[len(n.active)-1]
+}
+
+// healFault ends a fault, unless it is nil or has ended.
+func (n *injector) healFault(ending *activeFault) {
+	if index := slices.Index(n.active, ending); index >= 0 {
+		n.changedAt = n.Now()
+		n.active = slices.Delete(n.active, index, index+1)
+		ending.heal()
+	}
+}
+
+func (n *injector) healAfter(duration time.Duration, ending *activeFault) {
+	n.AfterFunc(duration, func() { n.healFault(ending) })
 }
 
 // healAll ends the round. Afterwards every node that is not destroyed runs and is reachable.
 func (n *injector) healAll() {
+	n.roundCount++
 	clear(n.triggers)
 	n.MessageFaults = world.MessageFaults{}
-	for _, heal := range n.heals {
-		heal()
+	for len(n.active) > 0 {
+		n.healFault(n.active[0])
 	}
-	n.heals = nil
 	for _, node := range n.listAllNodes() {
 		setDraining(node, false)
 	}
-	n.declareLost(n.destroyed...)
-	n.destroyed = nil
+	n.completeRemovals()
+	n.changedAt = n.Now()
 	n.tracef("HEAL all")
 }

@@ -61,7 +61,7 @@ func drawClusterConfig(seed uint64) clusterConfig {
 		},
 	}
 	config.fabric.Overlay.SiteCacheSize = -random.IntN(2)
-	domainCount := config.fabric.ReplicaCount + []int{0, 1, 2, 3, 3, 4, 5, 10}[random.IntN(8)]
+	domainCount := config.fabric.ReplicaCount + []int{0, 0, 1, 1, 2, 3, 3, 4, 5, 10}[random.IntN(10)]
 	areaCount, maxNodeCount := 1+random.IntN(3), []int{1, 1, 2, 3}[random.IntN(4)]
 	var sites []geography.Site
 	for index := range domainCount + random.IntN(2) {
@@ -84,8 +84,12 @@ func getSiteName(index int) string { return string(rune('A' + index)) }
 func (c *cluster) runRounds() {
 	c.initializeCluster()
 	clients, injected := newWorkload(c), newInjector(c)
+	injected.enableRandomFaults()
+	if isEnabled("deposed_owner") {
+		c.repeatEvery(time.Second, func() { clients.checkSubscribers(injected) })
+	}
 	for range 1 + c.Random.IntN(4) {
-		if c.violation == nil {
+		if !c.hasEnded() {
 			c.runRound(clients, injected)
 		}
 	}
@@ -100,13 +104,13 @@ func (c *cluster) runRounds() {
 }
 
 func (c *cluster) runRound(clients *workload, injected *injector) {
-	// The longest rounds close documents and start their repair.
-	duration := drawOne[time.Duration](c, 1, 2, 4, 4, 8, 8, 15, 45) * time.Second
-	clients.scheduleActions(c.documents[:1+c.Random.IntN(len(c.documents))],
-		drawOne(c, duration, duration, duration/4), drawOne(c, 5, 30, 100, 200))
-	injected.startRound(duration)
-	c.advanceTime(duration)
-	if c.violation != nil {
+	if c.DrawBool(0.3) && isEnabled("sequence") {
+		c.counters["round.sequence"]++
+		injected.runSequence(clients)
+	} else {
+		injected.runBurst(clients)
+	}
+	if c.hasEnded() {
 		return
 	}
 	injected.healAll()

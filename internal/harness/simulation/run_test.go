@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,11 +27,8 @@ func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 		"client.repeated_ack", "client.received_snapshot", "client.expected_seq_mismatch",
 		"client.ERROR_CODE_DELETED", "client.ERROR_CODE_NOT_FOUND", "client.ERROR_CODE_SITE_ISOLATED", "fault.at_protocol_step",
 	}, triggerSteps...)
-	for _, entry := range faults {
+	for _, entry := range listEnabled(slices.Concat(outages, disturbances, nodeRemovals, diskLosses)) {
 		expected = append(expected, "fault."+entry.choice.name)
-	}
-	for _, loss := range diskLosses {
-		expected = append(expected, "fault."+loss.name)
 	}
 	for _, name := range expected {
 		require.Positive(t, total[name], "no seed reached %s", name)

@@ -184,7 +184,7 @@ func (s *script) partitionSites(sites, others string) (heal func()) {
 	heal = s.Block(func(from, to *world.Node) bool {
 		return isAtSite(from, sites) != isAtSite(to, sites) && (isAtSite(from, others) || isAtSite(to, others))
 	}).Heal
-	s.injected.heals = append(s.injected.heals, heal)
+	s.injected.addActiveFault(heal)
 	return heal
 }
 

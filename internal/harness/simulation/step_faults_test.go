@@ -15,8 +15,8 @@ import (
 
 // TestEveryFaultAtEveryStep injects each fault at the sender and at the receiver of each step.
 func TestEveryFaultAtEveryStep(t *testing.T) {
-	allFaults := slices.CompactFunc(slices.Clone(diskLosses), func(a, b fault) bool { return a.name == b.name })
-	for _, entry := range faults {
+	var allFaults []fault
+	for _, entry := range listEnabled(slices.Concat(outages, disturbances, nodeRemovals, diskLosses)) {
 		allFaults = append(allFaults, entry.choice)
 	}
 	for _, operation := range []struct {

@@ -41,9 +41,17 @@ func drawMix[T any](c *cluster, choices []weighted[T]) []T {
 	return mix
 }
 
+// drawSubset returns at least one of choices, in their order.
+func drawSubset[T any](c *cluster, choices []T) (subset []T) {
+	for probability := drawOne(c, 0.15, 0.3, 0.6, 1); len(subset) == 0; {
+		subset = slices.DeleteFunc(slices.Clone(choices), func(T) bool { return !c.DrawBool(probability) })
+	}
+	return subset
+}
+
 func newWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, largeWriteCount: drawOne(c, 0, 0, 0, 0, 0, 0, 1, 5)}
-	w.checkConnections()
+	c.repeatEvery(pollInterval, w.checkConnections)
 	return w
 }
 
@@ -52,20 +60,20 @@ func (w *workload) checkConnections() {
 	for _, c := range w.clients {
 		c.checkConnection()
 	}
-	w.AfterFunc(pollInterval, w.checkConnections)
 }
 
-// scheduleActions spreads actionCount random actions on documents over duration.
-func (w *workload) scheduleActions(documents []*document, duration time.Duration, actionCount int) {
+// scheduleActions spreads actionCount random actions on documents over duration, and at most one deletion.
+func (w *workload) scheduleActions(documents []*document, duration time.Duration, actionCount int, deletionProbability float64) {
 	actions := drawMix(w.cluster, []weighted[func(*document)]{
 		{40, w.submitEdits}, {8, w.startClient}, {8, w.startRead}, {6, w.startMove}, {4, w.disturbClient},
 		{3, w.startSnapshot}, {2, w.raceCreations}, {2, w.startLocate},
+		{4, w.startPrematureAppend}, {2, w.repeatAppend}, {2, w.continueRead},
 	})
 	for range actionCount {
 		action, target := drawOne(w.cluster, actions...), drawOne(w.cluster, documents...)
 		w.AfterFunc(w.DrawDuration(0, duration), func() { action(target) })
 	}
-	if target := drawOne(w.cluster, documents...); w.DrawBool(0.15) {
+	if target := drawOne(w.cluster, documents...); w.DrawBool(deletionProbability) {
 		w.AfterFunc(w.DrawDuration(0, duration), func() { target.requestDeletion(w.drawNode()) })
 	}
 }
@@ -77,9 +85,13 @@ func (w *workload) startClient(d *document) {
 	}
 }
 
+func (w *workload) listClients(d *document) []*client {
+	return slices.DeleteFunc(slices.Clone(w.clients), func(c *client) bool { return c.document != d })
+}
+
 // drawClient returns a client of d, or starts one and returns nil.
 func (w *workload) drawClient(d *document) *client {
-	candidates := slices.DeleteFunc(slices.Clone(w.clients), func(c *client) bool { return c.document != d })
+	candidates := w.listClients(d)
 	if len(candidates) == 0 {
 		w.startClient(d)
 		return nil
@@ -121,11 +133,15 @@ func (w *workload) startRead(d *document) {
 func (w *workload) startMove(d *document) { d.requestMove(w.drawNode(), w.drawNode().Self.Site) }
 
 func (w *workload) startSnapshot(d *document) {
-	if lastSeq := d.history.LastSeq(); lastSeq > d.maxSnapshotSeq && w.largeWriteCount > 0 && w.DrawBool(0.3) {
+	lastSeq := d.history.LastSeq()
+	switch {
+	case lastSeq > d.maxSnapshotSeq && w.largeWriteCount > 0 && w.DrawBool(0.3):
 		w.largeWriteCount--
 		d.largeSnapshotSeqs = append(d.largeSnapshotSeqs, lastSeq)
 		d.writeSnapshot(w.drawNode(), lastSeq)
-	} else if lastSeq > 0 {
+	case d.maxSnapshotSeq > 0 && !slices.Contains(d.largeSnapshotSeqs, d.maxSnapshotSeq) && w.DrawBool(0.4):
+		d.writeSnapshot(w.drawNode(), d.maxSnapshotSeq)
+	case lastSeq > 0:
 		d.writeSnapshot(w.drawNode(), drawOne(w.cluster, lastSeq, 1+w.Random.Uint64N(lastSeq)))
 	}
 }

@@ -39,6 +39,7 @@ type replicaHistory struct {
 	committed replication.Position
 	// candidates holds the best log with which each replica has asked for a vote.
 	candidates map[uint64]replication.Position
+	campaign   campaign
 	// reporters holds the names of the nodes that have answered a query of this boot.
 	reporters []string
 }

@@ -17,6 +17,9 @@ const firstEntryIndex = 2
 
 // Group is what one group has committed.
 type Group struct {
+	// OnEffect receives each change of a document as it commits.
+	OnEffect func(Effect)
+
 	key     string
 	id      uint64
 	leaders map[uint64]leader // by term
@@ -26,6 +29,11 @@ type Group struct {
 	seq            uint64
 	// clientSeqs holds the seq of each edit of each client.
 	clientSeqs map[string][]uint64
+	// snapshot is the last one, and partPrefixes holds the start of each snapshot part by its log index.
+	snapshot     Effect
+	partPrefixes map[uint64][]byte
+	// repairedLossCounts holds, by replica ID, the number of its node's disk losses that do not damage the replica.
+	repairedLossCounts map[uint64]int
 	registration
 }
 
@@ -75,6 +83,7 @@ func (b *bootHistory) checkElection(key string, groupID, replicaID, term uint64)
 		return
 	}
 	group, elected := b.monitor.getStartedGroup(key, groupID), leader{replicaID, b.env.BootID}
+	b.checkElectedLog(group, replicaID, term)
 	if earlier, found := group.leaders[term]; found {
 		b.monitor.reportf("P3 two owners", "%s elected replicas %d and %d in term %d", key, earlier.replicaID, replicaID, term)
 	}
@@ -141,7 +150,9 @@ func (m *Monitor) applyEntry(group *Group, entry *wire.Entry) {
 		m.applyShardCommand(disk.Decode[wire.ShardCommand](entry.Data))
 		return
 	}
-	for _, edit := range disk.Decode[wire.DocumentCommand](entry.Data).Edits {
+	command := disk.Decode[wire.DocumentCommand](entry.Data)
+	group.reportEffects(entry.Index, command)
+	for _, edit := range command.Edits {
 		group.seq++
 		group.clientSeqs[edit.ClientId] = append(group.clientSeqs[edit.ClientId], group.seq)
 		if expected := uint64(len(group.clientSeqs[edit.ClientId])); edit.Seq != group.seq || edit.ClientSeq != expected {
@@ -175,4 +186,8 @@ func (m *Monitor) addConfiguration(group *Group, next *wire.Configuration) {
 			m.reportf("I7 reused replica ID", "configuration %d of %s reuses replica %d", next.Index, group.key, member.ReplicaId)
 		}
 	}
+	if next.Deleted {
+		group.OnEffect(DeletionEffect)
+	}
+	m.addMembers(group, next)
 }

@@ -20,6 +20,7 @@ func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) 
 	boot := m.boots[from]
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
+		boot.noteCampaign(message.Key, body.Raft)
 		boot.checkRaftMessage(message.Key, body.Raft)
 	case *wire.Message_Request:
 		boot.checkForward(message.Key, body.Request)

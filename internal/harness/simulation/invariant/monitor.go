@@ -1,4 +1,4 @@
-// Package invariant checks I2 to I8 from inside a simulated cluster, at the moment each could break.
+// Package invariant checks I2 to I9 from inside a simulated cluster, at the moment each could break.
 // It watches elections, applied entries, frames and disk writes, and trusts no node's claims.
 package invariant
 
@@ -25,20 +25,29 @@ func (v *Violation) Error() string { return v.Kind + ": " + v.Detail }
 
 // Monitor holds the true history of every group.
 type Monitor struct {
+	// OnConfiguration runs after each commit of a configuration.
+	OnConfiguration func()
+
 	report func(*Violation)
 	groups map[string]*Group
 	nodes  map[string]*nodeHistory
 	// boots holds the last boot of each machine.
 	boots map[*world.Node]*bootHistory
+	// bootLossCounts holds, by boot ID, the number of disks that the node had lost when that boot started.
+	bootLossCounts map[uint64]int
 }
 
 // nodeHistory is the history of one name.
 type nodeHistory struct {
 	// failureDomain is the true one, whatever a later boot is configured with.
 	failureDomain string
-	// machines holds the node and its clones.
+	// machines holds the node and its clones, unless they are destroyed.
 	machines       []*world.Node
 	isDeclaredLost bool
+	// declarerDisk is the disk of the node that declared this one lost, as it was then.
+	declarerDisk host.Reader
+	// finalIndexes holds each group's commit index at the destruction of the node's last machine.
+	finalIndexes map[*Group]uint64
 	// lostDisks holds what the disk held each time that it was wiped or rolled back.
 	lostDisks []host.Reader
 }
@@ -51,7 +60,10 @@ func (n *nodeHistory) hasDisk(matches func(host.Reader) bool) bool {
 
 // NewMonitor returns a monitor that passes each violation to report.
 func NewMonitor(report func(*Violation)) *Monitor {
-	return &Monitor{report: report, groups: map[string]*Group{}, nodes: map[string]*nodeHistory{}, boots: map[*world.Node]*bootHistory{}}
+	return &Monitor{
+		OnConfiguration: func() {}, report: report, groups: map[string]*Group{}, nodes: map[string]*nodeHistory{},
+		boots: map[*world.Node]*bootHistory{}, bootLossCounts: map[uint64]int{},
+	}
 }
 
 func (m *Monitor) reportf(kind, format string, arguments ...any) {
@@ -68,6 +80,7 @@ func (m *Monitor) ObserveBoot(node *world.Node, env *host.Environment) fabric.Ob
 	if !slices.Contains(history.machines, node) {
 		history.machines = append(history.machines, node)
 	}
+	m.bootLossCounts[env.BootID] = len(history.lostDisks)
 	boot := newBootHistory(m, node, env)
 	m.boots[node], env.Disk.Store = boot, boot
 	return fabric.Observer{OnElected: boot.checkElection, OnApplied: boot.checkAppliedEntry}
@@ -79,14 +92,31 @@ func (m *Monitor) NoteDiskLoss(node *world.Node) {
 	history.lostDisks = append(history.lostDisks, node.Disk.Synced())
 }
 
-// NoteDeclaredLost notes that recovering replicas need no report from node.
-func (m *Monitor) NoteDeclaredLost(node *world.Node) { m.nodes[node.Self.Name].isDeclaredLost = true }
+// NoteDestruction notes that the machine never starts again.
+func (m *Monitor) NoteDestruction(node *world.Node) {
+	history := m.nodes[node.Self.Name]
+	history.machines = slices.DeleteFunc(history.machines, func(machine *world.Node) bool { return machine == node })
+	history.finalIndexes = map[*Group]uint64{}
+	for _, group := range m.groups {
+		history.finalIndexes[group] = group.LastCommitted().Index
+	}
+}
+
+// NoteDeclaredLost notes that declarer removes node, so recovering replicas need no report from it.
+func (m *Monitor) NoteDeclaredLost(node, declarer *world.Node) {
+	if history := m.nodes[node.Self.Name]; !history.isDeclaredLost {
+		history.isDeclaredLost, history.declarerDisk = true, declarer.Disk.Synced()
+	}
+}
 
 // GetGroup returns the history of key, which is empty before its first commit.
 func (m *Monitor) GetGroup(key string) *Group {
 	group := m.groups[key]
 	if group == nil {
-		group = &Group{key: key, leaders: map[uint64]leader{}, clientSeqs: map[string][]uint64{}}
+		group = &Group{
+			OnEffect: func(Effect) {}, key: key, leaders: map[uint64]leader{}, clientSeqs: map[string][]uint64{},
+			repairedLossCounts: map[uint64]int{}, partPrefixes: map[uint64][]byte{},
+		}
 		m.groups[key] = group
 	}
 	return group

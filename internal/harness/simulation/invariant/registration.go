@@ -9,7 +9,7 @@ import (
 
 // registration is what the home shard has committed about a document.
 type registration struct {
-	chosenID       uint64
+	chosen         *wire.Configuration
 	abortedIDs     []uint64
 	publishedIndex uint64
 }
@@ -28,17 +28,18 @@ func (m *Monitor) applyShardCommand(command *wire.ShardCommand) {
 	}
 	if created := command.Create; created != nil {
 		group, configuration := m.GetGroup(created.Key), created.Record.Configuration
-		if group.chosenID == 0 && !slices.Contains(group.abortedIDs, configuration.GroupId) {
-			group.chosenID, group.publishedIndex = configuration.GroupId, configuration.Index
+		if group.chosen == nil && !slices.Contains(group.abortedIDs, configuration.GroupId) {
+			group.chosen, group.publishedIndex = configuration, configuration.Index
+			m.addMembers(group, configuration)
 		}
 	}
 }
 
 // startGroup checks I6 when the first replica of a key starts.
 func (m *Monitor) startGroup(group *Group, configuration *wire.Configuration) {
-	if !location.IsShardKey(group.key) && configuration.GroupId != group.chosenID {
+	if !location.IsShardKey(group.key) && configuration.GroupId != group.chosen.GetGroupId() {
 		m.reportf("I6 group was not chosen", "%s started as group %x, and its home shard chose %x",
-			group.key, configuration.GroupId, group.chosenID)
+			group.key, configuration.GroupId, group.chosen.GetGroupId())
 	}
 	m.addConfiguration(group, configuration)
 }

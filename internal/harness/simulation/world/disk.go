@@ -24,6 +24,9 @@ type Disk struct {
 // Image is a crash-consistent copy of a disk.
 type Image struct{ store *memory.Store }
 
+// Contents returns what the copy holds.
+func (i Image) Contents() host.Reader { return i.store }
+
 // Synced returns what the disk would hold after a power loss now.
 func (d *Disk) Synced() host.Reader { return d.CopyImage().store }
 
