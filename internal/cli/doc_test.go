@@ -110,7 +110,12 @@ func TestTokenCommandGrantsAccess(t *testing.T) {
 	requireCommandError(t, "keygen", "", "token", "--key", keyFile, "--document=notes")
 	captureOutput(t, "", "token", "keygen", "--key", keyFile, "--public-key", publicKeyFile)
 	requireCommandError(t, "file exists", "", "token", "keygen", "--key", keyFile, "--public-key", publicKeyFile)
-	requireCommandError(t, `"root" is not`, "", "token", "--key", keyFile, "--prefix=", "--permissions=root")
+	requireCommandError(t, `"root" is not`, "", "token", "--key", keyFile, "--all", "--permissions=root")
+	for _, scope := range []string{"--prefix=", "--all=false"} {
+		requireCommandError(t, "use --all", "", "token", "--key", keyFile, scope, "--permissions=admin")
+	}
+	requireCommandError(t, "must not be empty", "", "token", "--key", keyFile, "--all", "--subject=")
+	requireCommandError(t, "another value", "", "token", "--key", keyFile, "--document=a", "--document=b")
 	verifier, err := auth.NewVerifier(auth.Config{KeyFiles: []string{publicKeyFile}})
 	require.NoError(t, err)
 	startGateway(t, verifier)

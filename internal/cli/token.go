@@ -20,7 +20,7 @@ type tokenFlags struct {
 	subject, issuer, audience string
 	permissions               []string
 	lifetime                  time.Duration
-	json                      bool
+	json, all                 bool
 }
 
 func newTokenCommand() *cobra.Command {
@@ -30,23 +30,25 @@ func newTokenCommand() *cobra.Command {
 		Short: "Sign an access token",
 		Example: `  bivane token keygen
   bivane token --document notes --permissions write
-  bivane token --prefix "" --permissions admin --ttl 8h`,
+  bivane token --all --permissions admin --ttl 8h`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.printToken(command) },
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.keyFile, "key", defaultTokenKeyFile, "private key, as PKCS #8 PEM")
 	flags.StringVar(&f.document, "document", "", "grant access to this document")
-	flags.StringVar(&f.prefix, "prefix", "", `grant access to every document whose ID starts with this; "" is all`)
+	flags.StringVar(&f.prefix, "prefix", "", "grant access to the documents under this prefix, such as team-7/")
+	flags.BoolVar(&f.all, "all", false, "grant access to all documents; with admin or monitor, also to the admin port")
 	flags.StringSliceVar(&f.permissions, "permissions", []string{string(auth.Read)},
 		"read, write, snapshot or admin, which each include read; monitor, for metrics only")
 	flags.DurationVar(&f.lifetime, "ttl", time.Hour, "time until the token expires")
-	flags.StringVar(&f.subject, "subject", "", `the "sub" claim`)
+	flags.StringVar(&f.subject, "subject", "", `the "sub" claim: the user who owns the token's edits and presence`)
 	flags.StringVar(&f.issuer, "issuer", "", `the "iss" claim`)
 	flags.StringVar(&f.audience, "audience", "", `the "aud" claim`)
 	flags.BoolVar(&f.json, "json", false, "print JSON")
-	command.MarkFlagsOneRequired("document", "prefix")
-	command.MarkFlagsMutuallyExclusive("document", "prefix")
+	command.MarkFlagsOneRequired("document", "prefix", "all")
+	command.MarkFlagsMutuallyExclusive("document", "prefix", "all")
+	refuseEmptyFlags(flags, "subject", "issuer", "audience")
 	command.AddCommand(newTokenKeygenCommand())
 	return command
 }
@@ -63,6 +65,8 @@ func (f *tokenFlags) buildClaims(isForDocument bool) (*auth.Claims, error) {
 			return nil, failure
 		}
 		claims.Document, claims.Prefix = &f.document, nil
+	} else if f.prefix == "" && !f.all {
+		return nil, errors.New("--prefix is empty; to grant access to all documents, use --all")
 	}
 	if f.audience != "" {
 		claims.Audience = jwt.ClaimStrings{f.audience}

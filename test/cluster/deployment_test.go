@@ -75,7 +75,7 @@ func (d *deployment) issueCertificate(machine int, site, host string) {
 func (d *deployment) createTokenKey() {
 	d.removeFiles("token.key", "token.pub")
 	requireSuccess(d.t, d.directory, "token", "keygen")
-	d.token = strings.TrimSpace(requireSuccess(d.t, d.directory, "token", "--prefix=", "--permissions=admin"))
+	d.token = strings.TrimSpace(requireSuccess(d.t, d.directory, "token", "--all", "--permissions=admin"))
 }
 
 func (d *deployment) buildNodeArguments(machine, seedMachine int, overrides ...string) []string {
@@ -139,7 +139,7 @@ func TestDeploymentRequiresTokensAndReloadsItsKeys(t *testing.T) {
 	d.waitUntilWritable(0)
 
 	documentURL, adminURL := "https://"+d.getAddress(0, clientPort)+"/v1/docs/notes", "http://"+d.getAddress(0, adminPort)
-	writerToken := strings.TrimSpace(requireSuccess(t, d.directory, "token", "--prefix=", "--permissions=write"))
+	writerToken := strings.TrimSpace(requireSuccess(t, d.directory, "token", "--all", "--permissions=write"))
 	require.Equal(t, http.StatusUnauthorized, d.getStatus(http.MethodGet, documentURL, ""))
 	require.Equal(t, http.StatusOK, d.getStatus(http.MethodGet, adminURL+"/healthz", ""))
 	for _, path := range []string{"/metrics", "/debug/pprof/heap", admin.PathStatistics} {

@@ -36,7 +36,7 @@ func readFile(t *testing.T, path string) string {
 
 func newClaims() auth.Claims {
 	registered := jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(time.Now().Add(time.Hour))}
-	return auth.Claims{RegisteredClaims: registered, Prefix: new("no"), Permissions: []auth.Permission{auth.Write}}
+	return auth.Claims{RegisteredClaims: registered, Prefix: new("notes"), Permissions: []auth.Permission{auth.Write}}
 }
 
 func TestMalformedAndForgedTokensAreInvalid(t *testing.T) {

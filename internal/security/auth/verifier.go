@@ -2,6 +2,8 @@ package auth
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,15 +27,18 @@ var errExpired = protocol.NewError(protocol.CodeTokenExpired, "the token has exp
 type Config struct {
 	// KeyFiles are PEM files with one or more public keys each. Any of the keys may sign a token.
 	KeyFiles []string
-	// Issuer and Audience, if set, must match the "iss" and "aud" claims.
+	// Issuer and Audience, if set, must match the "iss" and "aud" claims. Without Audience, a token
+	// that has "aud" is meant for another service.
 	Issuer, Audience string
+	// ReadClock returns the time by which tokens expire. The default is time.Now.
+	ReadClock func() time.Time
 }
 
 // Verifier checks tokens. It is safe for concurrent use. A nil Verifier allows everything.
 type Verifier struct {
-	keyFiles []string
-	parser   *jwt.Parser
-	keySet   atomic.Pointer[keySet]
+	config Config
+	parser *jwt.Parser
+	keySet atomic.Pointer[keySet]
 
 	mutex   sync.Mutex
 	watches map[*watch]struct{}
@@ -50,14 +55,17 @@ func NewVerifier(config Config) (*Verifier, error) {
 	if len(config.KeyFiles) == 0 {
 		return nil, errors.New("at least one public key file is required")
 	}
+	if config.ReadClock == nil {
+		config.ReadClock = time.Now
+	}
 	options := []jwt.ParserOption{
-		jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithStrictDecoding(),
+		jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithStrictDecoding(), jwt.WithTimeFunc(config.ReadClock),
 		jwt.WithExpirationRequired(), jwt.WithLeeway(notBeforeLeeway), jwt.WithIssuer(config.Issuer),
 	}
 	if config.Audience != "" {
 		options = append(options, jwt.WithAudience(config.Audience))
 	}
-	verifier := &Verifier{keyFiles: config.KeyFiles, parser: jwt.NewParser(options...), watches: map[*watch]struct{}{}}
+	verifier := &Verifier{config: config, parser: jwt.NewParser(options...), watches: map[*watch]struct{}{}}
 	if err := verifier.Reload(); err != nil {
 		return nil, err
 	}
@@ -70,7 +78,7 @@ func (v *Verifier) Reload() error {
 	if v == nil {
 		return nil
 	}
-	keys, err := loadPublicKeys(v.keyFiles)
+	keys, err := loadPublicKeys(v.config.KeyFiles)
 	if err != nil {
 		return err
 	}
@@ -131,17 +139,36 @@ func (v *Verifier) verifyToken(token string) (*Grant, *protocol.Error) {
 		}
 		keySet.grants.Add(token, grant)
 	}
-	if time.Until(grant.claims.ExpiresAt.Time) <= 0 {
+	if v.getLifetime(grant) <= 0 {
 		return nil, errExpired
 	}
 	return grant, nil
+}
+
+func (v *Verifier) getLifetime(grant *Grant) time.Duration {
+	return grant.claims.ExpiresAt.Sub(v.config.ReadClock())
+}
+
+// checkRestrictions refuses what the JWT library ignores, and RFC 7515 and RFC 7519 forbid ignoring.
+func (v *Verifier) checkRestrictions(header map[string]any, claims *Claims) error {
+	if _, found := header["crit"]; found {
+		return errors.New(`the token has the header "crit", and this node supports no extension`)
+	}
+	if claims.Audience != nil && v.config.Audience == "" {
+		return fmt.Errorf(`the token has "aud" %.100q, and this node has no token_audience`, strings.Join(claims.Audience, ", "))
+	}
+	return nil
 }
 
 // parseToken tries each key. The parser validates claims only after the signature.
 func (v *Verifier) parseToken(token string, keys []publicKey) (grant *Grant, err error) {
 	for _, key := range keys {
 		grant = &Grant{key: key}
-		_, err = v.parser.ParseWithClaims(token, &grant.claims, func(*jwt.Token) (any, error) { return key, nil })
+		var parsed *jwt.Token
+		parsed, err = v.parser.ParseWithClaims(token, &grant.claims, func(*jwt.Token) (any, error) { return key, nil })
+		if err == nil {
+			return grant, v.checkRestrictions(parsed.Header, &grant.claims)
+		}
 		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
 			break
 		}

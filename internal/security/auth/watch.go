@@ -15,9 +15,10 @@ var errKeyRemoved = protocol.NewError(protocol.CodeTokenExpired, "the key that s
 
 // watch follows one grant. Verifier.mutex guards it.
 type watch struct {
-	grant  *Grant
-	timer  *time.Timer
-	warnAt time.Time
+	grant *Grant
+	timer *time.Timer
+	// warningLifetime is the remaining lifetime at which onExpiring is due.
+	warningLifetime time.Duration
 	// onExpiring is nil once it has been called.
 	onExpiring func()
 	onEnd      func(*protocol.Error)
@@ -29,14 +30,13 @@ func (v *Verifier) Watch(grant *Grant, onExpiring func(), onEnd func(*protocol.E
 	if v == nil {
 		return func() {}
 	}
-	expiresAt := grant.claims.ExpiresAt.Time
-	w := &watch{grant: grant, onExpiring: onExpiring, onEnd: onEnd}
-	w.warnAt = expiresAt.Add(-min(expiryWarning, time.Until(expiresAt)/2))
+	lifetime := v.getLifetime(grant)
+	w := &watch{grant: grant, onExpiring: onExpiring, onEnd: onEnd, warningLifetime: min(expiryWarning, lifetime/2)}
 
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.watches[w] = struct{}{}
-	w.timer = time.AfterFunc(time.Until(w.warnAt), func() {
+	w.timer = time.AfterFunc(lifetime-w.warningLifetime, func() {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		if _, active := v.watches[w]; active {
@@ -66,7 +66,7 @@ func (v *Verifier) recheckWatches() {
 
 // checkWatch starts the callback that is due and schedules the next check.
 func (v *Verifier) checkWatch(w *watch) {
-	lifetime := time.Until(w.grant.claims.ExpiresAt.Time)
+	lifetime := v.getLifetime(w.grant)
 	switch {
 	case lifetime <= 0:
 		v.removeWatch(w)
@@ -74,8 +74,8 @@ func (v *Verifier) checkWatch(w *watch) {
 	case !slices.ContainsFunc(v.keySet.Load().keys, func(key publicKey) bool { return key.Equal(w.grant.key) }):
 		v.removeWatch(w)
 		go w.onEnd(errKeyRemoved)
-	case time.Until(w.warnAt) > 0:
-		w.timer.Reset(time.Until(w.warnAt))
+	case lifetime > w.warningLifetime:
+		w.timer.Reset(lifetime - w.warningLifetime)
 	default:
 		if w.onExpiring != nil {
 			go w.onExpiring()

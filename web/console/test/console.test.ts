@@ -91,7 +91,7 @@ test("asks for an admin token, and a monitor token reads only the metrics", asyn
   const node = cluster.getNode("frankfurt");
   await runBivane("token", "keygen");
   await requireTokens(cluster, node, join(cluster.directory, "token.pub"));
-  const monitorToken = await runBivane("token", "--prefix", "", "--permissions", "monitor");
+  const monitorToken = await runBivane("token", "--all", "--permissions", "monitor");
   const headers = { Authorization: `Bearer ${monitorToken}` };
   expect((await fetch(`${node.admin_url}/metrics`)).status).toBe(401);
   expect((await fetch(`${node.admin_url}/metrics`, { headers })).status).toBe(200);
@@ -103,7 +103,7 @@ test("asks for an admin token, and a monitor token reads only the metrics", asyn
   await pollFirstText(page, "#failure").toContain('does not grant "admin"');
   await page
     .getByLabel("Admin token")
-    .fill(await runBivane("token", "--prefix", "", "--permissions", "admin"));
+    .fill(await runBivane("token", "--all", "--permissions", "admin"));
   await page.keyboard.press("Enter");
   await pollFirstText(page, "#totals").toMatch(/Sites reachable\s+5 \/ 5/);
 });
