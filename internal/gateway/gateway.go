@@ -133,10 +133,26 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:
 		problem.Write(w, problem.RefuseMethod(w, r, http.MethodGet, http.MethodHead))
 	case path == socketPath:
-		g.native.ServeHTTP(w, r)
+		g.serveSocket(w, r)
 	default:
-		httpapi.WriteSites(w, g.config.Site, g.config.Node, g.listSites())
+		g.serveSites(w, r)
 	}
+}
+
+func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
+	if failure := httpapi.CheckPlainRequest(w, r, native.Parameters...); failure != nil {
+		problem.Write(w, failure)
+		return
+	}
+	g.native.ServeHTTP(w, r)
+}
+
+func (g *Gateway) serveSites(w http.ResponseWriter, r *http.Request) {
+	if failure := httpapi.CheckPlainRequest(w, r); failure != nil {
+		problem.Write(w, failure)
+		return
+	}
+	httpapi.WriteSites(w, g.config.Site, g.config.Node, g.listSites())
 }
 
 func (g *Gateway) serveYjsDocument(w http.ResponseWriter, r *http.Request, escapedID string) {

@@ -101,6 +101,8 @@ func TestViolationsEndOnlyTheirConnection(t *testing.T) {
 		"protocol_violation: text":          ws.NewTextFrame([]byte("{}")),
 		"protocol_violation: reserved":      ws.NewFrame(3, true, nil),
 		"protocol_violation: invalid tag":   ws.NewBinaryFrame([]byte{0}),
+		"protocol_violation: unknown field": ws.NewBinaryFrame([]byte{0x10, 0x01}),
+		"protocol_violation: unopened ID":   ws.NewBinaryFrame(encodeFrame(t, `id: 2 append {first_client_seq: 1 edits: "x"}`)),
 		"protocol_violation: long varint":   ws.NewBinaryFrame(bytes.Repeat([]byte{0xff}, 11)),
 		"protocol_violation: truncated":     ws.NewBinaryFrame(encodeFrame(t, formatAppend(1, 100))[:50]),
 		"protocol_violation: no body":       ws.NewBinaryFrame(encodeFrame(t, `id: 1`)),
@@ -139,9 +141,8 @@ func TestInvalidAppendsAreRefusedAndSessionContinues(t *testing.T) {
 
 func TestFragmentsMaySplitAMessageAnywhere(t *testing.T) {
 	s := startGateway(t, gateway.Config{}).dialSocket()
-	unknownFields := []byte{0x10, 0x01, 0x1a, 0x02, 0xff, 0xff}
 	opCode := ws.OpBinary
-	for _, value := range append(unknownFields, encodeFrame(t, openEditor, formatAppend(1, 200))...) {
+	for _, value := range encodeFrame(t, openEditor, formatAppend(1, 200)) {
 		require.NoError(t, ws.WriteFrame(s, ws.MaskFrame(ws.NewFrame(opCode, false, []byte{value}))))
 		require.NoError(t, ws.WriteFrame(s, ws.MaskFrame(ws.NewPingFrame(nil))))
 		opCode = ws.OpContinuation

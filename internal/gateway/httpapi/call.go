@@ -30,6 +30,7 @@ type call struct {
 	request    *http.Request
 	controller *http.ResponseController
 	documentID string
+	query      *query
 	grant      *auth.Grant
 	// historyID is the history that the request names, or 0.
 	historyID uint64

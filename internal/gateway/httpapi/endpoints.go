@@ -45,14 +45,12 @@ func (c *call) deleteDocument() *protocol.Error {
 	return failure
 }
 
-// parseAppend returns the append that rawQuery describes, without its edit.
-func parseAppend(rawQuery string) (*wire.Append, *protocol.Error) {
-	query := parseQuery(rawQuery)
-	query.refuseMisspellings("client_id", "client_seq", "expected_seq")
+// parseAppend returns the append that query describes, without its edit.
+func parseAppend(query *query) (*wire.Append, *protocol.Error) {
 	clientID, identified := query.getString("client_id")
 	clientSeq, expectedSeq := query.getNumber("client_seq", 1), query.getNumber("expected_seq", 0)
-	if identified && clientSeq == nil {
-		query.recordError("the parameter client_id requires client_seq")
+	if identified != (clientSeq != nil) {
+		query.recordError("the parameters client_id and client_seq require each other")
 	}
 	if query.failure != nil {
 		return nil, query.failure
@@ -65,7 +63,7 @@ func parseAppend(rawQuery string) (*wire.Append, *protocol.Error) {
 }
 
 func (c *call) appendEdit() *protocol.Error {
-	edits, failure := parseAppend(c.request.URL.RawQuery)
+	edits, failure := parseAppend(c.query)
 	if failure != nil {
 		return failure
 	}
@@ -88,13 +86,11 @@ func (c *call) appendEdit() *protocol.Error {
 }
 
 func (c *call) readDocument() *protocol.Error {
-	query, read := parseQuery(c.request.URL.RawQuery), &wire.Read{}
+	query, read := c.query, &wire.Read{}
 	if after := query.getNumber("after", 0); after != nil {
 		read.After = *after
 	}
-	if knownSeq := query.getNumber("known_seq", 0); knownSeq != nil {
-		read.KnownSeq = *knownSeq
-	}
+	query.getNumber("known_seq", 0) // A linearizable page is at least as recent as any that the client knows.
 	if limit := query.getNumber("limit", 0); limit != nil {
 		read.Limit = new(uint32(min(*limit, math.MaxInt32)))
 	}
@@ -117,7 +113,7 @@ func (c *call) readDocument() *protocol.Error {
 }
 
 func (c *call) writeSnapshot() *protocol.Error {
-	query := parseQuery(c.request.URL.RawQuery)
+	query := c.query
 	seq := query.getNumber("seq", 1)
 	if seq == nil {
 		query.recordError("the parameter seq is required")
@@ -149,11 +145,7 @@ func (c *call) locateDocument() *protocol.Error {
 }
 
 func (c *call) moveDocument() *protocol.Error {
-	query := parseQuery(c.request.URL.RawQuery)
-	site, _ := query.getString("site")
-	if query.failure != nil {
-		return query.failure
-	}
+	site, _ := c.query.getString("site")
 	if failure := protocol.ValidateSiteName(site); failure != nil {
 		return failure
 	}

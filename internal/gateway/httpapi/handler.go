@@ -2,13 +2,13 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -50,20 +50,32 @@ type Handler struct {
 type endpoint struct {
 	permission auth.Permission
 	serve      func(*call) *protocol.Error
+	// parameters are those that serve reads. Every endpoint also takes history_id.
+	parameters []string
+	hasBody    bool
 }
+
+var (
+	readEndpoint = endpoint{
+		permission: auth.Read, serve: (*call).readDocument, parameters: []string{"after", "limit", "known_seq"},
+	}
+	appendEndpoint = endpoint{
+		permission: auth.Write, serve: (*call).appendEdit, parameters: []string{"client_id", "client_seq", "expected_seq"}, hasBody: true,
+	}
+)
 
 // endpoints is indexed by the path after the document ID, and then by method.
 var endpoints = map[string]map[string]endpoint{
 	"": {
-		http.MethodPut:    {auth.Write, (*call).createDocument},
-		http.MethodGet:    {auth.Read, (*call).readDocument},
-		http.MethodHead:   {auth.Read, (*call).readDocument},
-		http.MethodDelete: {auth.Admin, (*call).deleteDocument},
+		http.MethodPut:    {permission: auth.Write, serve: (*call).createDocument},
+		http.MethodGet:    readEndpoint,
+		http.MethodHead:   readEndpoint,
+		http.MethodDelete: {permission: auth.Admin, serve: (*call).deleteDocument},
 	},
-	"/edits":    {http.MethodPost: {auth.Write, (*call).appendEdit}},
-	"/snapshot": {http.MethodPut: {auth.Snapshot, (*call).writeSnapshot}},
-	"/location": {http.MethodGet: {auth.Read, (*call).locateDocument}},
-	"/move":     {http.MethodPost: {auth.Admin, (*call).moveDocument}},
+	"/edits":    {http.MethodPost: appendEndpoint},
+	"/snapshot": {http.MethodPut: {permission: auth.Snapshot, serve: (*call).writeSnapshot, parameters: []string{"seq"}, hasBody: true}},
+	"/location": {http.MethodGet: {permission: auth.Read, serve: (*call).locateDocument}},
+	"/move":     {http.MethodPost: {permission: auth.Admin, serve: (*call).moveDocument, parameters: []string{"site"}}},
 }
 
 // New returns a Handler.
@@ -84,10 +96,7 @@ func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, path str
 }
 
 func (c *call) dispatchRequest(path string) (failure *protocol.Error) {
-	if c.request.ContentLength != 0 {
-		// net/http reads a body that the endpoint ignores, and would wait for it without limit.
-		_ = c.controller.SetReadDeadline(time.Now().Add(service.RequestTimeout))
-	}
+	limitBodyWait(c.response, c.request)
 	escapedID, _, _ := strings.Cut(path, "/")
 	methods, found := endpoints[path[len(escapedID):]]
 	if !found {
@@ -104,14 +113,22 @@ func (c *call) dispatchRequest(path string) (failure *protocol.Error) {
 	if c.grant, failure = c.config.Verifier.Authorize(auth.GetBearerToken(c.request), c.documentID, selected.permission); failure != nil {
 		return failure
 	}
-	query := parseQuery(c.request.URL.RawQuery)
-	if historyID := query.getNumber("history_id", 1); historyID != nil {
-		c.historyID = *historyID
-	}
-	if query.failure != nil {
-		return query.failure
+	if failure = c.parseInput(selected); failure != nil {
+		return failure
 	}
 	return selected.serve(c)
+}
+
+// parseInput refuses each part of the request that selected would not use.
+func (c *call) parseInput(selected endpoint) *protocol.Error {
+	c.query = parseQuery(c.request.URL.RawQuery, append([]string{"history_id"}, selected.parameters...))
+	if historyID := c.query.getNumber("history_id", 1); historyID != nil {
+		c.historyID = *historyID
+	}
+	if failure := cmp.Or(c.query.failure, checkHeaders(c.request)); failure != nil || selected.hasBody {
+		return failure
+	}
+	return refuseBody(c.request)
 }
 
 // ParseDocumentID decodes and validates a percent-encoded document ID.

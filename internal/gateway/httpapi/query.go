@@ -16,11 +16,19 @@ type query struct {
 	failure *protocol.Error
 }
 
-func parseQuery(rawQuery string) *query {
+// parseQuery records an error unless each parameter is one of names and is given once.
+func parseQuery(rawQuery string, names []string) *query {
 	values, err := url.ParseQuery(rawQuery)
 	q := &query{values: values}
 	if err != nil {
 		q.recordError("the query is malformed: %v", err)
+	}
+	for name, given := range values {
+		if !slices.Contains(names, name) {
+			q.recordError("the parameter %.100q is unknown; this endpoint takes %q", name, names)
+		} else if len(given) > 1 {
+			q.recordError("the parameter %s is given %d times", name, len(given))
+		}
 	}
 	return q
 }
@@ -31,26 +39,7 @@ func (q *query) recordError(format string, arguments ...any) {
 	}
 }
 
-// refuseMisspellings records an error for a parameter that differs from one of names only in case or
-// separators. Ignoring "expectedSeq" would silently drop the condition of a write.
-func (q *query) refuseMisspellings(names ...string) {
-	for given := range q.values {
-		if slices.Contains(names, given) {
-			continue
-		}
-		separators := strings.NewReplacer("_", "", "-", "")
-		for _, name := range names {
-			if strings.EqualFold(separators.Replace(given), separators.Replace(name)) {
-				q.recordError("the parameter %.100q is spelled %s", given, name)
-			}
-		}
-	}
-}
-
 func (q *query) getString(name string) (value string, found bool) {
-	if len(q.values[name]) > 1 {
-		q.recordError("the parameter %s is given %d times", name, len(q.values[name]))
-	}
 	return strings.Clone(q.values.Get(name)), q.values.Has(name)
 }
 

@@ -65,7 +65,7 @@ func (s *session) validateAppend(request *protocol.Append) *protocol.Error {
 			return failure
 		}
 	}
-	return nil
+	return checkFields(request)
 }
 
 // sendResult runs on the event loop if response has acks.

@@ -17,6 +17,8 @@ type connection struct {
 	socket *socket.Conn
 	// lastID is the ID of the last Open or Request. The reader owns it.
 	lastID uint32
+	// message is the one that the reader is handling. As a local variable it would escape to the heap.
+	message protocol.ClientMessage
 
 	// mutex guards sessions and orders calls to the Service. Those may block, so the event loop
 	// never takes it.
@@ -83,7 +85,7 @@ func (c *connection) closeIfUnhealthy() (closed bool) {
 func (c *connection) readFrame() error {
 	frame, err := c.socket.NextMessage()
 	for err == nil {
-		isMessage, size, headerErr := readFieldHeader(frame)
+		size, headerErr := readMessageSize(frame)
 		switch {
 		case errors.Is(headerErr, io.EOF):
 			return nil
@@ -92,7 +94,7 @@ func (c *connection) readFrame() error {
 		case size > protocol.MaxMessageBytes:
 			err = protocol.NewError(protocol.CodeMessageTooLarge,
 				"the message has %d bytes; the limit is %d, for an edit of 4 MiB", size, protocol.MaxMessageBytes)
-		case !isMessage, size > upload.ChunkBytes && !c.hasSessions():
+		case size > upload.ChunkBytes && !c.hasSessions():
 			// Only an Append is this large, and its session has been refused or has ended. So a client
 			// without a valid token cannot use the upload budget.
 			err = c.socket.DiscardPart(size)
@@ -116,11 +118,11 @@ func (c *connection) readMessage(size int64) error {
 	if err != nil {
 		return err
 	}
-	var message protocol.ClientMessage
-	if err := decodeMessage(data, &message); err != nil {
+	defer c.message.Reset()
+	if err := decodeMessage(data, &c.message); err != nil {
 		return err
 	}
-	return c.handleMessage(&message, len(data))
+	return c.handleMessage(&c.message, len(data))
 }
 
 func (c *connection) handleMessage(message *protocol.ClientMessage, size int) error {
@@ -130,6 +132,8 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		}
 		c.lastID = message.Id
 		c.socket.WaitForDrain() // Their answers are large.
+	} else if message.GetPing() == nil && (message.Id == 0 || message.Id > c.lastID) {
+		return newViolation("no Open has had the ID %d", message.Id)
 	}
 	switch body := message.Body.(type) {
 	case *protocol.ClientMessage_Append:
@@ -139,9 +143,9 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 	case *protocol.ClientMessage_Open:
 		c.handleOpen(message.Id, body.Open)
 	case *protocol.ClientMessage_SetPresence:
-		c.withSession(message.Id, func(s *session) { s.setPresence(body.SetPresence.Data) })
+		c.withSession(message.Id, func(s *session) { s.setPresence(body.SetPresence) })
 	case *protocol.ClientMessage_RefreshToken:
-		c.withSession(message.Id, func(s *session) { s.refreshToken(body.RefreshToken.Token) })
+		c.withSession(message.Id, func(s *session) { s.refreshToken(body.RefreshToken) })
 	case *protocol.ClientMessage_Close:
 		c.withSession(message.Id, func(s *session) { s.endSession(nil) })
 	case *protocol.ClientMessage_Ping:

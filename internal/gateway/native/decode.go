@@ -1,12 +1,14 @@
 package native
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -22,35 +24,21 @@ func newViolation(format string, arguments ...any) *protocol.Error {
 	return protocol.NewError(protocol.CodeProtocolViolation, format, arguments...)
 }
 
-// readFieldHeader reads the tag and length of the next field of a ClientFrame, which is never held in
+// readMessageSize reads the tag and length of the next message of a ClientFrame, which is never held in
 // memory as a whole. It returns io.EOF at the end of the frame.
-func readFieldHeader(frame io.ByteReader) (isMessage bool, size int64, err error) {
+func readMessageSize(frame io.ByteReader) (int64, error) {
 	tag, err := binary.ReadUvarint(frame)
 	if err != nil {
-		return false, 0, err
+		return 0, err
 	}
-	number, wireType := protowire.DecodeTag(tag)
-	var value uint64
-	switch wireType {
-	case protowire.Fixed32Type:
-		size = 4
-	case protowire.Fixed64Type:
-		size = 8
-	case protowire.VarintType:
-		_, err = binary.ReadUvarint(frame)
-	case protowire.BytesType:
-		value, err = binary.ReadUvarint(frame)
-		size = int64(min(value, math.MaxInt64))
-	default:
-		number = 0
+	if tag != protowire.EncodeTag(messagesField, protowire.BytesType) {
+		return 0, newViolation("the ClientFrame has the unknown tag %d", tag)
 	}
+	size, err := binary.ReadUvarint(frame)
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
-	if err == nil && (!number.IsValid() || number == 1 && wireType != protowire.BytesType) {
-		err = newViolation("the ClientFrame has the invalid tag %d", tag)
-	}
-	return number == 1, size, err
+	return int64(min(size, math.MaxInt64)), err
 }
 
 // decodeMessage decodes data into message, which keeps no reference to data.
@@ -61,6 +49,9 @@ func decodeMessage(data []byte, message *protocol.ClientMessage) error {
 	}
 	if err := message.UnmarshalVT(data); err != nil {
 		return newViolation("the ClientMessage is malformed: %v", err)
+	}
+	if failure := checkFields(message); failure != nil {
+		return newViolation("%s", failure.Message)
 	}
 	return nil
 }
@@ -81,4 +72,24 @@ func countFields(data []byte, depth int) (count int) {
 		data = data[fieldSize:]
 	}
 	return count
+}
+
+// checkFields refuses a message with a field that this node does not know. The field may be a condition
+// of a later version, without which the message must not take effect.
+func checkFields(message proto.Message) *protocol.Error {
+	reflected := message.ProtoReflect()
+	if unknown := reflected.GetUnknown(); len(unknown) > 0 {
+		number, _, _ := protowire.ConsumeTag(unknown)
+		return protocol.NewError(protocol.CodeInvalidRequest, "this node does not know field %d of %s", number, reflected.Descriptor().Name())
+	}
+	return nil
+}
+
+// checkOperationFields applies checkFields to request and to its operation.
+func checkOperationFields(request *protocol.Request) *protocol.Error {
+	reflected := request.ProtoReflect()
+	if operation := reflected.WhichOneof(reflected.Descriptor().Oneofs().ByName("operation")); operation != nil {
+		return cmp.Or(checkFields(request), checkFields(reflected.Get(operation).Message().Interface()))
+	}
+	return checkFields(request)
 }

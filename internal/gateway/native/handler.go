@@ -16,6 +16,9 @@ import (
 // maxSessions bounds the open sessions of one connection.
 const maxSessions = 1 << 16
 
+// Parameters are those of the handshake's URL.
+var Parameters = []string{"sites"}
+
 var limits = &protocol.Limits{
 	MaxEditBytes:           protocol.MaxEditBytes,
 	MaxMessageBytes:        protocol.MaxMessageBytes,
@@ -49,13 +52,25 @@ type Handler struct {
 // New returns a Handler.
 func New(config Config) *Handler { return &Handler{config: config} }
 
-// ServeHTTP upgrades the request and returns, which frees net/http's buffers and its grown stack.
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func checkHandshake(r *http.Request) *protocol.Error {
 	offered := strings.FieldsFunc(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","), func(r rune) bool {
 		return r == ',' || r == ' '
 	})
 	if len(offered) > 0 && !slices.Contains(offered, protocol.Subprotocol) {
-		problem.Write(w, protocol.NewError(protocol.CodeInvalidRequest, "this node supports only the subprotocol %q", protocol.Subprotocol))
+		return protocol.NewError(protocol.CodeInvalidRequest, "this node supports only the subprotocol %q", protocol.Subprotocol)
+	}
+	for name, values := range r.URL.Query() {
+		if values[0] != "0" && values[0] != "1" {
+			return protocol.NewError(protocol.CodeInvalidRequest, "the parameter %s is %.32q; it must be 0 or 1", name, values[0])
+		}
+	}
+	return nil
+}
+
+// ServeHTTP upgrades the request and returns, which frees net/http's buffers and its grown stack.
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if failure := checkHandshake(r); failure != nil {
+		problem.Write(w, failure)
 		return
 	}
 	c := &connection{Handler: h, sessions: map[uint32]*session{}}

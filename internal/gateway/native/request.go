@@ -1,6 +1,8 @@
 package native
 
 import (
+	"cmp"
+
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
@@ -39,12 +41,12 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 
 // convertRequest returns the fabric's form of request and the permission that it needs.
 func convertRequest(request *protocol.Request) (*wire.Request, auth.Permission, *protocol.Error) {
-	if failure := protocol.ValidateDocumentID(request.DocumentId); failure != nil {
+	if failure := cmp.Or(protocol.ValidateDocumentID(request.DocumentId), checkOperationFields(request)); failure != nil {
 		return nil, "", failure
 	}
 	switch operation := request.Operation.(type) {
 	case *protocol.Request_Read:
-		read := &wire.Read{After: operation.Read.After, Limit: operation.Read.Limit, KnownSeq: operation.Read.KnownSeq}
+		read := &wire.Read{After: operation.Read.After, Limit: operation.Read.Limit}
 		return &wire.Request{HistoryId: operation.Read.HistoryId, Operation: &wire.Request_Read{Read: read}}, auth.Read, nil
 	case *protocol.Request_Create:
 		return &wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}}, auth.Write, nil

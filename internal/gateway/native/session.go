@@ -33,7 +33,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	if open.Editor {
 		s.permission = auth.Write
 	}
-	failure := cmp.Or(protocol.ValidateDocumentID(open.DocumentId), protocol.ValidateClientID(open.ClientId))
+	failure := cmp.Or(protocol.ValidateDocumentID(open.DocumentId), protocol.ValidateClientID(open.ClientId), checkFields(open))
 	if len(c.sessions) >= maxSessions {
 		failure = protocol.NewError(protocol.CodeTooManySessions, "the connection has reached its limit of %d sessions", maxSessions)
 	}
@@ -90,15 +90,17 @@ func (s *session) authorizeToken(token string) *protocol.Error {
 	return nil
 }
 
-func (s *session) refreshToken(token string) {
-	if failure := s.authorizeToken(token); failure != nil {
+func (s *session) refreshToken(refresh *protocol.RefreshToken) {
+	if failure := cmp.Or(checkFields(refresh), s.authorizeToken(refresh.Token)); failure != nil {
 		s.endSession(failure)
 	}
 }
 
-func (s *session) setPresence(data []byte) {
-	if failure := protocol.ValidatePresence(data); failure != nil {
-		s.endSession(failure)
+func (s *session) setPresence(presence *protocol.SetPresence) {
+	data := presence.Data
+	if failure := cmp.Or(protocol.ValidatePresence(data), checkFields(presence)); failure != nil {
+		s.connection.config.CountError(failure)
+		s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_PresenceRefused{PresenceRefused: failure}})
 	} else if len(data) == 0 {
 		s.handle.SetPresence(nil)
 	} else {

@@ -9,8 +9,8 @@ import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
  *
  * A client opens a WebSocket to /v1/ws with the subprotocol "bivane.v1". Each binary WebSocket
  * message holds one ClientFrame or ServerFrame. Frame boundaries have no meaning. The server sends
- * Hello first; the client need not wait for it. A receiver ignores unknown fields, and a client
- * ignores a ServerMessage whose body it does not know.
+ * Hello first; the client need not wait for it. A client ignores unknown fields, and a ServerMessage
+ * whose body it does not know. A server refuses a command with an unknown field.
  */
 
 /** ClientFrame is one WebSocket message from the client. */
@@ -80,7 +80,11 @@ export interface ServerMessage {
    * once, after "site_isolated" another site at once, and after other retryable errors any node.
    * An error that is not retryable reports a protocol violation by the client.
    */
-  goAway?: Error | undefined;
+  goAway?:
+    | Error
+    | undefined;
+  /** A SetPresence was refused. The session stays open, with its previous state. */
+  presenceRefused?: Error | undefined;
 }
 
 /**
@@ -346,8 +350,8 @@ export interface Read {
     | number
     | undefined;
   /**
-   * The seq of an earlier page that this read continues. The page is then at least that recent but
-   * need not be linearizable, which saves a round trip to a replica.
+   * The seq of an earlier page that this read continues. Every page is at least that recent, so a
+   * client need not set it.
    */
   knownSeq: number;
   /** If not 0, a document with another history answers "history_changed". */
@@ -682,6 +686,7 @@ function createBaseServerMessage(): ServerMessage {
     response: undefined,
     pong: undefined,
     goAway: undefined,
+    presenceRefused: undefined,
   };
 }
 
@@ -725,6 +730,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
     }
     if (message.goAway !== undefined) {
       Error.encode(message.goAway, writer.uint32(106).fork()).join();
+    }
+    if (message.presenceRefused !== undefined) {
+      Error.encode(message.presenceRefused, writer.uint32(114).fork()).join();
     }
     return writer;
   },
@@ -844,6 +852,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             }
 
             message.goAway = Error.decode(reader, reader.uint32());
+            continue;
+          }
+          case 14: {
+            if (tag !== 114) {
+              break;
+            }
+
+            message.presenceRefused = Error.decode(reader, reader.uint32());
             continue;
           }
         }
