@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
@@ -21,9 +22,8 @@ type editQueue struct {
 }
 
 type queuedEdit struct {
-	data        []byte
-	expectedSeq *uint64
-	sendCount   int
+	PendingEdit
+	sendCount int
 	// ack is set if the edit was acknowledged before an earlier one.
 	ack *Ack
 	// outcome is nil unless a caller waits for the edit.
@@ -37,23 +37,24 @@ type outcome struct {
 	err  error
 }
 
-// Submit queues an edit and returns at once; OnAck reports when it is saved. It keeps data, which
-// must not change. The returned client_seq falls by one for each earlier AppendIf that then fails.
+// Submit queues a copy of data as an edit and returns at once; OnAck reports when it is saved.
+// The returned client_seq falls by one for each earlier AppendIf that then fails.
 //
 // If the fabric refuses the edit, the session ends, because later edits may depend on it.
 func (s *Session) Submit(data []byte) (clientSeq uint64, err error) {
-	return s.enqueueEdit(queuedEdit{data: data})
+	return s.enqueueEdit(PendingEdit{Data: data}, nil)
 }
 
-// Append is Submit that waits for the ack. If ctx ends first, the edit stays queued.
+// Append is Submit that waits for the ack. If ctx has already ended, nothing is queued. If it ends during
+// the wait, the edit stays queued.
 func (s *Session) Append(ctx context.Context, data []byte) (Ack, error) {
-	return s.appendAndWait(ctx, queuedEdit{data: data})
+	return s.appendAndWait(ctx, PendingEdit{Data: data})
 }
 
 // AppendIf is Append on the condition that expectedSeq is the document's last seq. Otherwise it
 // fails with protocol.CodeExpectedSeqMismatch, and the session continues.
 func (s *Session) AppendIf(ctx context.Context, expectedSeq uint64, data []byte) (Ack, error) {
-	return s.appendAndWait(ctx, queuedEdit{data: data, expectedSeq: &expectedSeq})
+	return s.appendAndWait(ctx, PendingEdit{Data: data, ExpectedSeq: &expectedSeq})
 }
 
 // Flush waits until every edit that was submitted before it has its result.
@@ -79,31 +80,27 @@ func (s *Session) PendingCount() int {
 	return len(s.queue.edits)
 }
 
-// PendingEdits returns the unacknowledged edits, also after the session has ended. Submitted in order
-// to a session with the same ClientID and NextClientSeq = firstClientSeq, each is applied once.
-func (s *Session) PendingEdits() (firstClientSeq uint64, edits [][]byte) {
-	s.client.mutex.Lock()
-	defer s.client.unlock()
-	for _, edit := range s.queue.edits {
-		edits = append(edits, edit.data)
-	}
-	return s.queue.firstClientSeq, edits
-}
-
-func (s *Session) appendAndWait(ctx context.Context, edit queuedEdit) (Ack, error) {
-	edit.outcome = &outcome{done: make(chan struct{})}
-	if _, err := s.enqueueEdit(edit); err != nil {
+func (s *Session) appendAndWait(ctx context.Context, edit PendingEdit) (Ack, error) {
+	if err := ctx.Err(); err != nil {
 		return Ack{}, err
 	}
-	if err := s.waitForOutcome(ctx, edit.outcome); err != nil {
+	result := &outcome{done: make(chan struct{})}
+	if _, err := s.enqueueEdit(edit, result); err != nil {
 		return Ack{}, err
 	}
-	return edit.outcome.ack, edit.outcome.err
+	if err := s.waitForOutcome(ctx, result); err != nil {
+		return Ack{}, err
+	}
+	return result.ack, result.err
 }
 
 func (s *Session) waitForOutcome(ctx context.Context, result *outcome) (err error) {
+	blocked := s.client.beginWait()
+	defer s.client.endWait()
 	select {
 	case <-result.done:
+	case <-blocked:
+		err = ErrCallbackBlocked
 	case <-s.ended:
 		err = s.Err()
 	case <-ctx.Done():
@@ -119,10 +116,11 @@ func (s *Session) waitForOutcome(ctx context.Context, result *outcome) (err erro
 	}
 }
 
-func (s *Session) enqueueEdit(edit queuedEdit) (clientSeq uint64, err error) {
-	if failure := protocol.ValidateEdit(edit.data); failure != nil {
+func (s *Session) enqueueEdit(edit PendingEdit, result *outcome) (clientSeq uint64, err error) {
+	if failure := protocol.ValidateEdit(edit.Data); failure != nil {
 		return 0, failure
 	}
+	edit.Data = bytes.Clone(edit.Data)
 	s.client.mutex.Lock()
 	defer s.client.unlock()
 	if s.err != nil {
@@ -132,11 +130,15 @@ func (s *Session) enqueueEdit(edit queuedEdit) (clientSeq uint64, err error) {
 		return 0, ErrQueueFull
 	}
 	clientSeq = s.queue.firstClientSeq + uint64(len(s.queue.edits))
-	s.queue.edits = append(s.queue.edits, edit)
-	s.queue.byteCount += len(edit.data) + editOverheadBytes
+	s.queue.addEdit(edit, result)
 	s.client.expediteReconnect()
 	s.scheduleAppend()
 	return clientSeq, nil
+}
+
+func (q *editQueue) addEdit(edit PendingEdit, result *outcome) {
+	q.edits = append(q.edits, queuedEdit{PendingEdit: edit, outcome: result})
+	q.byteCount += len(edit.Data) + editOverheadBytes
 }
 
 // finishFirst removes the first edit and gives its result to any waiting caller.
@@ -146,7 +148,7 @@ func (q *editQueue) finishFirst(ack Ack, err error) {
 		first.outcome.ack, first.outcome.err = ack, err
 		close(first.outcome.done)
 	}
-	q.byteCount -= len(first.data) + editOverheadBytes
+	q.byteCount -= len(first.Data) + editOverheadBytes
 	*first = queuedEdit{}
 	if len(q.edits) == 1 {
 		q.edits = q.edits[:0] // A typist's queue keeps its one slot.

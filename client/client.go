@@ -5,8 +5,8 @@
 // are applied once, and resumes each subscription without a gap. The application sees only a delay.
 //
 // Every method is safe for concurrent use. The callbacks of one Client run one at a time and in
-// order, never inside a method call. While one runs nothing is received, so it must not wait for an
-// answer: it may call Submit, but not Append or Read.
+// order, never inside a method call. A callback may call any method, Append and Read included, but the
+// callbacks of all sessions wait until it returns.
 package client
 
 import (
@@ -71,9 +71,7 @@ type Client struct {
 	// mainSession is the editor whose document is the default of Config.DocumentID, or nil.
 	mainSession *Session
 	failover
-
-	callbacks   []func()
-	dispatching bool
+	callbackQueue
 }
 
 // New returns a Client, which connects in the background.
@@ -99,6 +97,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config: config, sites: config.Sites, seedURLs: config.URLs, connected: make(chan struct{}), sessions: map[*Session]struct{}{},
 	}
+	c.backlogChanged.L, c.blocked = &c.mutex, make(chan struct{})
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
 	defer c.unlock()
@@ -163,38 +162,4 @@ func (c *Client) Close() {
 	for session := range c.sessions {
 		session.endSession(ErrClosed)
 	}
-}
-
-// queueCallback makes callback run after c.mutex is released.
-func (c *Client) queueCallback(callback func()) { c.callbacks = append(c.callbacks, callback) }
-
-// unlock releases c.mutex. Queued callbacks run on another goroutine, because the caller may hold a
-// lock that they take.
-func (c *Client) unlock() {
-	if len(c.callbacks) > 0 && !c.dispatching {
-		go func() {
-			c.mutex.Lock()
-			c.unlockAndDispatch()
-		}()
-	}
-	c.mutex.Unlock()
-}
-
-// unlockAndDispatch releases c.mutex and runs the queued callbacks on the calling goroutine.
-func (c *Client) unlockAndDispatch() {
-	for len(c.callbacks) > 0 && !c.dispatching {
-		batch := c.callbacks
-		c.callbacks, c.dispatching = nil, true
-		c.mutex.Unlock()
-		for _, callback := range batch {
-			callback()
-		}
-		clear(batch)
-		c.mutex.Lock()
-		c.dispatching = false
-		if c.callbacks == nil {
-			c.callbacks = batch[:0]
-		}
-	}
-	c.mutex.Unlock()
 }

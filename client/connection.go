@@ -46,6 +46,7 @@ type connection struct {
 	sessions  map[uint32]*Session
 	requests  map[uint32]chan<- *protocol.Response
 	liveness
+	transfer
 	output
 }
 
@@ -66,8 +67,9 @@ func (c *connection) allocateID() uint32 {
 func (c *connection) runReader() {
 	for client := c.client; c.ctx.Err() == nil; {
 		var storage [16]*protocol.ServerMessage
-		messages, err := c.readMessages(storage[:0])
+		messages, frameBytes, err := c.readMessages(storage[:0])
 		client.mutex.Lock()
+		callbackCount := len(client.callbacks)
 		for _, message := range messages {
 			if client.connection == c {
 				c.handleMessage(message)
@@ -81,12 +83,17 @@ func (c *connection) runReader() {
 		} else if client.connection == c {
 			c.handleInput()
 		}
-		client.unlockAndDispatch()
+		if len(client.callbacks) > callbackCount {
+			client.backlogBytes += frameBytes
+		}
+		if !c.unlockAfterFrame() {
+			return
+		}
 	}
 }
 
 // readMessages appends the messages of the next ServerFrame. It runs without Client.mutex.
-func (c *connection) readMessages(messages []*protocol.ServerMessage) ([]*protocol.ServerMessage, error) {
+func (c *connection) readMessages(messages []*protocol.ServerMessage) (_ []*protocol.ServerMessage, frameBytes int, _ error) {
 	header, err := c.frames.NextFrame()
 	for err == nil && header.OpCode.IsControl() {
 		if err = c.handleControlFrame(header, &c.frames); err == nil {
@@ -94,18 +101,21 @@ func (c *connection) readMessages(messages []*protocol.ServerMessage) ([]*protoc
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
+	}
+	if header.Length > minTransferBytes {
+		defer c.endDownload(c.beginDownload())
 	}
 	buffer := bufferPool.Get().(*bytes.Buffer)
 	defer recycleBuffer(buffer)
 	buffer.Grow(int(header.Length) + bytes.MinRead)
 	if _, err := buffer.ReadFrom(&c.frames); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if messages, err = decodeFrame(messages, buffer.Bytes()); err != nil {
-		return nil, fmt.Errorf("the ServerFrame is malformed: %w", err)
+		return nil, 0, fmt.Errorf("the ServerFrame is malformed: %w", err)
 	}
-	return messages, nil
+	return messages, buffer.Len(), nil
 }
 
 func (c *connection) handleControlFrame(header ws.Header, frame io.Reader) error {

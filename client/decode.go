@@ -54,10 +54,12 @@ func decodePageMessage(fields fieldReader) *protocol.ServerMessage {
 	for rest.readBytes(5) != nil {
 		editCount++
 	}
+	m.page.HistoryId = rest.readVarint(6)
 	if len(rest) > 0 {
 		return nil
 	}
-	edits, clientID := slices.Grow(m.edits[:0], editCount)[:editCount], ""
+	edits := slices.Grow(m.edits[:0], editCount)[:editCount]
+	var clientID, subject string
 	m.page.Edits, pageFields = slices.Grow(m.editPointers[:0], editCount), bytes.Clone(pageFields)
 	for index := range edits {
 		edit, editFields := &edits[index], pageFields.readBytes(5)
@@ -66,6 +68,10 @@ func decodePageMessage(fields fieldReader) *protocol.ServerMessage {
 			clientID = string(encodedID)
 		}
 		edit.ClientId, edit.ClientSeq, edit.Data = clientID, editFields.readVarint(3), editFields.readBytes(4)
+		if encodedSubject := editFields.readBytes(5); string(encodedSubject) != subject {
+			subject = string(encodedSubject)
+		}
+		edit.Subject = subject
 		if len(editFields) > 0 {
 			return nil
 		}

@@ -14,7 +14,7 @@ import (
 func FuzzDecodeFrame(f *testing.F) {
 	var frame []byte
 	for _, text := range []string{
-		`id: 300 page {seq: 9 epoch: 2 owner: "paris" edits {seq: 9 client_id: "a" client_seq: 4 data: "x"}}`,
+		`id: 300 page {seq: 9 epoch: 2 owner: "paris" edits {seq: 9 client_id: "a" client_seq: 4 data: "x" subject: "s"} history_id: 7}`,
 		`id: 1 page {edits {client_id: "a"} edits {client_id: "a" data: "y"} edits {} edits {client_id: "b"}}`,
 		`id: 1 page {snapshot {seq: 1 data: "s"} edits {seq: 2}}`, `page {}`, `pong {nonce: 1}`, ``,
 	} {

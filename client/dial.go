@@ -77,7 +77,7 @@ func (c *connection) initializeReader(buffered *bufio.Reader) {
 }
 
 func (c *connection) readHello() (*protocol.Hello, error) {
-	messages, err := c.readMessages(nil)
+	messages, _, err := c.readMessages(nil)
 	if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,12 @@ type ReadOptions struct {
 	After uint64
 	// Limit is the most edits to return. Nil means as many as fit a page.
 	Limit *uint32
-	// KnownSeq is the Seq of an earlier page that this read continues. The result is then at least that
-	// recent but need not be linearizable, which saves a round trip to a replica.
+	// HistoryID is that of the page from which After comes. If it is set and the document has another,
+	// the read fails with ErrHistoryLost.
+	HistoryID uint64
+	// KnownSeq is the Seq of an earlier page that this read continues.
+	//
+	// Deprecated: Every page is at least that recent.
 	KnownSeq uint64
 }
 
@@ -28,7 +32,7 @@ type ReadResult struct {
 // Read returns one page of a document. It is linearizable. Like every method of Client that takes a
 // context, it retries across failures until ctx ends.
 func (c *Client) Read(ctx context.Context, documentID string, options ReadOptions) (ReadResult, error) {
-	read := &protocol.Request_Read{Read: &protocol.Read{After: options.After, Limit: options.Limit, KnownSeq: options.KnownSeq}}
+	read := &protocol.Request_Read{Read: &protocol.Read{After: options.After, Limit: options.Limit, HistoryId: options.HistoryID}}
 	response, entrySite, err := c.sendRequest(ctx, &protocol.Request{DocumentId: documentID, Operation: read})
 	return ReadResult{Page: response.GetPage(), Route: convertRoute(response.GetRoute()), EntrySite: entrySite}, err
 }
@@ -40,7 +44,7 @@ func (c *Client) ReadAll(ctx context.Context, documentID string, after uint64) (
 		return ReadResult{}, err
 	}
 	for endSeq := all.Seq; all.GetEndSeq(after) < endSeq; {
-		next, err := c.Read(ctx, documentID, ReadOptions{After: all.GetEndSeq(after), KnownSeq: endSeq})
+		next, err := c.Read(ctx, documentID, ReadOptions{After: all.GetEndSeq(after), HistoryID: all.HistoryId})
 		if err != nil {
 			return ReadResult{}, err
 		}

@@ -138,6 +138,23 @@ func (c *Client) handleSilence(conn *connection) {
 	c.startRace(&race{candidates: c.listCandidates(c.orderSites(conn, errSilent), conn), hedgesAtOnce: true, cause: errSilent})
 }
 
+// avoidNode moves to another node, and keeps conn until one answers. If no other URL is known, it dials
+// the same one again, which may be a load balancer.
+func (c *Client) avoidNode(conn *connection, cause *Error) {
+	if c.connection != conn || c.race != nil && !errors.Is(c.race.cause, errNearerSite) {
+		return
+	}
+	all := c.listCandidates(c.sites, conn)
+	others := slices.DeleteFunc(slices.Clone(all), func(next candidate) bool {
+		return len(next.urls) == 1 && strings.TrimSuffix(next.urls[0], "/") == conn.baseURL
+	})
+	if len(others) == 0 {
+		others = all
+	}
+	c.startRace(&race{candidates: others, cause: cause, delay: getBackoff(c.unstableCount)})
+	c.unstableCount++
+}
+
 func (c *Client) suspectSite(conn *connection) {
 	c.suspectedSite, c.suspectedUntil = conn.hello.Site, readClock()+suspicionLifetime
 }

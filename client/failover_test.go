@@ -56,7 +56,7 @@ func TestFailoverResendsOnceAndReturnsToNearestSite(t *testing.T) {
 
 			ack := receiveValue(t, acks)
 			require.Equal(t, client.Ack{
-				ClientSeq: 2, Seq: 2, Epoch: 1, Owner: "paris", StoredAt: []string{"paris", "london"}, Resent: true, EntrySite: "london",
+				ClientSeq: 2, Seq: 2, Epoch: 1, HistoryID: 1, Owner: "paris", StoredAt: []string{"paris", "london"}, Resent: true, EntrySite: "london",
 			}, ack)
 			sessions := cluster.ListSessions("notes")
 			reopened := sessions[len(sessions)-1]

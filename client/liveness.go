@@ -64,9 +64,13 @@ func (c *connection) addAwaited(delta int) {
 func (c *connection) remeasureRTT() {
 	c.client.mutex.Lock()
 	defer c.client.unlockAndDispatch()
-	if c.client.connection == c && c.pingedAt <= time.Duration(c.readingSince.Load()) {
+	if c.client.connection == c && c.hasReceivedSincePing() {
 		c.sendPing()
 	}
+}
+
+func (c *connection) hasReceivedSincePing() bool {
+	return c.pingedAt <= time.Duration(c.readingSince.Load())
 }
 
 // handleInput runs after each received frame.
@@ -84,7 +88,15 @@ func (c *connection) handleInput() {
 func (c *connection) checkLiveness() {
 	c.client.mutex.Lock()
 	defer c.client.unlockAndDispatch()
-	if c.client.connection != c || c.silent {
+	if c.client.connection != c {
+		return
+	}
+	if c.silent {
+		// The silence may end in the middle of a large frame, long before handleInput runs.
+		c.timer.Reset(time.Second)
+		if c.hasReceivedSincePing() {
+			c.handleInput()
+		}
 		return
 	}
 	now := readClock()
@@ -92,7 +104,7 @@ func (c *connection) checkLiveness() {
 	pinged := c.pingNonce != 0 && c.pingedAt > silentSince
 	deadline := silentSince + c.client.config.KeepaliveInterval
 	if pinged {
-		deadline = c.pingedAt + c.rtt + max(pongTimeout, 3*c.getQueueingDelay(now))
+		deadline = c.pingedAt + c.rtt + max(c.getPongTimeout(), 3*c.getQueueingDelay(now))
 	} else if c.awaitedCount > 0 {
 		deadline = max(silentSince, c.awaitedSince) + max(pingDelay, 3*c.getQueueingDelay(now))
 	}
@@ -101,11 +113,19 @@ func (c *connection) checkLiveness() {
 		c.timer.Reset(deadline - now)
 	case pinged:
 		c.silent = true
+		c.timer.Reset(time.Second)
 		c.client.handleSilence(c)
 	default:
 		c.sendPing()
 		c.timer.Reset(c.rtt + pingDelay)
 	}
+}
+
+func (c *connection) getPongTimeout() time.Duration {
+	if c.isTransferring() {
+		return stallTimeout
+	}
+	return pongTimeout
 }
 
 func (c *connection) sendPing() {
@@ -115,6 +135,9 @@ func (c *connection) sendPing() {
 
 // handlePong updates the RTT, which falls at once and rises slowly, and the queueing delay.
 func (c *connection) handlePong(pong *protocol.Pong) {
+	if pong.Nonce == 0 {
+		c.recordProgress() // The node is still reading what the client has sent.
+	}
 	if now := readClock(); pong.Nonce == c.pingNonce {
 		sample := now - c.pingedAt
 		c.queueingDelay, c.queueingAt = max(c.getQueueingDelay(now), (sample-c.rtt).Abs()), now

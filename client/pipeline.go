@@ -24,7 +24,7 @@ type pipeline struct {
 func (s *Session) canSend() bool {
 	return s.connection != nil && s.failure == nil &&
 		s.sentCount < min(len(s.queue.edits), protocol.MaxUnacknowledgedEdits) &&
-		(s.sentCount == 0 || s.queue.edits[s.sentCount-1].expectedSeq == nil)
+		(s.sentCount == 0 || s.queue.edits[s.sentCount-1].ExpectedSeq == nil)
 }
 
 func (s *Session) scheduleAppend() {
@@ -43,18 +43,18 @@ func (s *Session) sendAppend() {
 	request := &protocol.Append{
 		FirstClientSeq: s.queue.firstClientSeq + uint64(s.sentCount),
 		Edits:          make([][]byte, 0, min(len(s.queue.edits), protocol.MaxUnacknowledgedEdits)-s.sentCount),
-		ExpectedSeq:    s.queue.edits[s.sentCount].expectedSeq,
+		ExpectedSeq:    s.queue.edits[s.sentCount].ExpectedSeq,
 	}
 	if s.sentCount == 0 {
 		s.leadingClientSeq = request.FirstClientSeq
 	}
 	for byteCount := 0; s.canSend(); s.sentCount++ {
 		edit := &s.queue.edits[s.sentCount]
-		byteCount += len(edit.data) + editOverheadBytes
-		if len(request.Edits) > 0 && (byteCount > maxBatchBytes || edit.expectedSeq != nil) {
+		byteCount += len(edit.Data) + editOverheadBytes
+		if len(request.Edits) > 0 && (byteCount > maxBatchBytes || edit.ExpectedSeq != nil) {
 			break
 		}
-		request.Edits = append(request.Edits, edit.data)
+		request.Edits = append(request.Edits, edit.Data)
 		edit.sendCount++
 	}
 	s.unansweredCount++
@@ -69,8 +69,12 @@ func (s *Session) handleAppendResult(result *protocol.AppendResult) {
 	ack := Ack{ClientSeq: result.FirstClientSeq, Route: convertRoute(result.Route), EntrySite: s.connection.hello.Site}
 	for _, run := range result.Acks {
 		if run.Placement != nil {
+			if !s.adoptHistory(run.Placement.HistoryId) {
+				return
+			}
 			s.placement = run.Placement
 		}
+		ack.HistoryID = s.options.HistoryID
 		ack.Epoch = s.placement.GetEpoch()
 		ack.Owner = s.placement.GetOwner()
 		ack.StoredAt = s.placement.GetStoredAt()
@@ -120,6 +124,7 @@ func (s *Session) handleAppendFailure() {
 	switch failure := s.failure; {
 	case failure.Retryable:
 		s.reportRetry(failure)
+		s.connection.forgetProgress()
 		s.runAfter(getRetryDelay(failure, 0), func() {
 			if s.failure == failure {
 				s.restartPipeline()
@@ -130,6 +135,9 @@ func (s *Session) handleAppendFailure() {
 		// The Append overtook an earlier one, or its edit has an ack from an earlier attempt.
 		s.restartPipeline()
 	case failure.Code == protocol.CodeExpectedSeqMismatch:
+		if dropped := s.queue.edits[0].PendingEdit; s.options.OnConflict != nil {
+			s.client.queueCallback(func() { s.options.OnConflict(dropped, failure) })
+		}
 		s.queue.finishFirst(Ack{}, failure)
 		s.restartPipeline()
 	default:

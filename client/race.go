@@ -106,6 +106,9 @@ func (c *Client) stopRace() {
 
 func (c *Client) runRace(ctx context.Context, r *race) {
 	for round, delay := 0, r.delay; waitFor(ctx, delay, r.getUrgentSignal(round)); round++ {
+		for c.IsTransferring() && waitFor(ctx, hedgeDelay, nil) {
+			continue
+		}
 		nextHedgeDelay := hedgeDelay
 		for index := 0; index < len(r.candidates) && ctx.Err() == nil; index++ {
 			for !c.startAttempt(ctx, r, &r.candidates[index]) && ctx.Err() == nil {
@@ -166,27 +169,28 @@ func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) boo
 		if isHedge {
 			hedgeBudget.Release(1)
 		}
-		if err != nil {
+		if !c.finishAttempt(ctx, conn, err) {
 			r.failures <- failedAttempt{next, err}
 		}
-		c.finishAttempt(ctx, conn, err)
 	}()
 	return true
 }
 
-func (c *Client) finishAttempt(ctx context.Context, conn *connection, err error) {
+func (c *Client) finishAttempt(ctx context.Context, conn *connection, err error) (isAdopted bool) {
 	c.mutex.Lock()
-	defer c.unlockAndDispatch()
+	defer c.unlock()
 	switch ended := ctx.Err() != nil; {
-	case ended && conn != nil:
+	case conn != nil && (ended || c.isTransferring()):
 		go conn.stream.Close()
 	case ended:
 	case conn != nil:
 		c.adoptConnection(conn)
+		return true
 	default:
 		c.lastDialError = err
 		if c.config.OnDialError != nil {
 			c.queueCallback(func() { c.config.OnDialError(err) })
 		}
 	}
+	return false
 }

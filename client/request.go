@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,8 @@ func (c *Client) retryOperation(ctx context.Context, documentID string, attempt 
 		return failure
 	}
 	var lastError error
-	for refusalCount := 0; ; {
+	var refusals tokenRefusals
+	for backoffCount := 0; ; {
 		conn, token, err := c.prepareAttempt(ctx, documentID)
 		if err != nil {
 			return err
@@ -26,23 +28,30 @@ func (c *Client) retryOperation(ctx context.Context, documentID string, attempt 
 			return nil
 		}
 		failure, _ := errors.AsType[*Error](err)
-		if failure != nil && !failure.Retryable {
-			refusalCount++
-			if !c.canReplaceToken(failure, refusalCount) {
-				return err
-			}
+		c.mutex.Lock()
+		isTerminal := failure != nil && !failure.Retryable && !refusals.handleRefusal(conn, token, failure)
+		c.unlock()
+		if isTerminal || errors.Is(err, ErrCallbackBlocked) {
+			return convertFailure(err)
 		}
+		if failure != nil && !failure.Retryable {
+			backoffCount++
+		}
+		conn.forgetProgress()
 		if ctx.Err() == nil {
 			lastError = err
 		}
 		// The end of the connection ends the delay: the next attempt goes to another node.
-		if !waitFor(ctx, getRetryDelay(failure, refusalCount), conn.ctx.Done()) {
+		if !waitFor(ctx, getRetryDelay(failure, backoffCount), conn.ctx.Done()) {
 			return joinLastError(ctx, lastError)
 		}
 	}
 }
 
 func (c *Client) prepareAttempt(ctx context.Context, documentID string) (conn *connection, token string, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, "", err
+	}
 	c.mutex.Lock()
 	c.expediteReconnect()
 	c.unlock()
@@ -55,7 +64,7 @@ func (c *Client) prepareAttempt(ctx context.Context, documentID string) (conn *c
 		return nil, "", failure
 	}
 	conn, err = c.waitForConnection(ctx)
-	return conn, token, err
+	return conn, token, cmp.Or(err, ctx.Err())
 }
 
 func (c *Client) sendRequest(ctx context.Context, request *protocol.Request) (response *protocol.Response, entrySite string, err error) {
@@ -70,6 +79,8 @@ func (c *Client) sendRequest(ctx context.Context, request *protocol.Request) (re
 // exchangeRequest sends request once and waits for its Response. It runs without Client.mutex.
 func (c *connection) exchangeRequest(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
 	responses := make(chan *protocol.Response, 1)
+	blocked := c.client.beginWait()
+	defer c.client.endWait()
 	c.client.mutex.Lock()
 	id := c.allocateID()
 	c.requests[id] = responses
@@ -86,11 +97,12 @@ func (c *connection) exchangeRequest(ctx context.Context, request *protocol.Requ
 	case <-c.ctx.Done():
 		return nil, context.Cause(c.ctx)
 	case <-ctx.Done():
-		c.client.mutex.Lock()
-		defer c.client.unlock()
-		c.takeRequest(id)
-		return nil, ctx.Err()
+	case <-blocked:
 	}
+	c.client.mutex.Lock()
+	defer c.client.unlock()
+	c.takeRequest(id)
+	return nil, cmp.Or(ctx.Err(), ErrCallbackBlocked)
 }
 
 // takeRequest ends the wait for a request. It returns nil if there is none with id.

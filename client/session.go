@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -20,6 +21,9 @@ type SessionOptions struct {
 	ReadOnly bool
 	// After is the last seq that the application already has.
 	After uint64
+	// HistoryID is that of the page or ack from which After or NextClientSeq comes. If the document has
+	// another, the session ends with ErrHistoryLost. The default is the history at the first open.
+	HistoryID uint64
 	// SkipHistory delivers only the edits after the first Opened.Seq.
 	SkipHistory bool
 	// RouteToken, from an earlier session of the document, saves a lookup.
@@ -33,11 +37,13 @@ type SessionOptions struct {
 	OnPage func(*Page)
 	// OnAck runs once for each of the session's edits, in order.
 	OnAck func(Ack)
+	// OnConflict reports a conditional edit that was dropped, also if no AppendIf waits for it any more.
+	OnConflict func(PendingEdit, error)
 	// OnPresence receives changes to the presence of the document's other sessions.
 	OnPresence func([]*Presence)
 	// OnRetry reports a failure that the library is retrying, for display or logs.
 	OnRetry func(error)
-	// OnError reports the terminal error that has ended the session. PendingEdits has what is unsaved.
+	// OnError reports the terminal error that has ended the session. Checkpoint has what is unsaved.
 	OnError func(error)
 }
 
@@ -45,7 +51,7 @@ type SessionOptions struct {
 type Session struct {
 	client     *Client
 	documentID string
-	// options.After, SkipHistory and RouteToken track what the next Open must say.
+	// options.After, HistoryID, SkipHistory and RouteToken track what the next Open must say.
 	options SessionOptions
 	// err is not nil once the session has ended.
 	err   error
@@ -78,13 +84,18 @@ type attachment struct {
 // Open starts a session and returns at once. Edits may be submitted before it is connected. Unless
 // options.ReadOnly is set, a missing document is created.
 func (c *Client) Open(documentID string, options SessionOptions) (*Session, error) {
+	return c.openSession(documentID, options, editQueue{})
+}
+
+func (c *Client) openSession(documentID string, options SessionOptions, queue editQueue) (*Session, error) {
+	options.RouteToken = bytes.Clone(options.RouteToken)
 	if options.ClientID == "" {
 		options.ClientID = rand.Text()[:16] // 80 random bits
 	}
 	if failure := cmp.Or(protocol.ValidateDocumentID(documentID), protocol.ValidateClientID(options.ClientID)); failure != nil {
 		return nil, failure
 	}
-	s := &Session{client: c, documentID: documentID, options: options, ended: make(chan struct{})}
+	s := &Session{client: c, documentID: documentID, options: options, queue: queue, ended: make(chan struct{})}
 	s.queue.firstClientSeq = max(options.NextClientSeq, 1)
 
 	c.mutex.Lock()
@@ -119,14 +130,14 @@ func (s *Session) Err() error {
 	return s.err
 }
 
-// SetPresence replaces the session's ephemeral state, and keeps data. Empty data removes the state.
+// SetPresence replaces the session's ephemeral state. Empty data removes the state.
 func (s *Session) SetPresence(data []byte) error {
 	if failure := protocol.ValidatePresence(data); failure != nil {
 		return failure
 	}
 	s.client.mutex.Lock()
 	defer s.client.unlock()
-	s.presence = data
+	s.presence = bytes.Clone(data)
 	if s.connection != nil {
 		s.sendPresence()
 	}
@@ -157,7 +168,7 @@ func (s *Session) sendOpen() {
 	conn.addAwaited(1)
 	conn.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Open{Open: &protocol.Open{
 		DocumentId: s.documentID, ClientId: s.options.ClientID, Editor: !s.options.ReadOnly, Token: s.token,
-		After: s.options.After, SkipHistory: s.options.SkipHistory,
+		After: s.options.After, HistoryId: s.options.HistoryID, SkipHistory: s.options.SkipHistory,
 		RouteToken: s.options.RouteToken, SuspectedSite: s.client.getSuspectedSite(),
 	}}})
 	if len(s.presence) > 0 {
@@ -184,6 +195,7 @@ func (s *Session) endSession(cause error) {
 	if s.err != nil {
 		return
 	}
+	cause = convertFailure(cause)
 	s.err = cause
 	if s.connection != nil {
 		s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Close{Close: &protocol.Close{}}})

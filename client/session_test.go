@@ -15,8 +15,10 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/gatewaytest"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
 func startClient(t testing.TB) (*testCluster, *client.Client) {
@@ -126,6 +128,57 @@ func TestSessionAheadOfItsDocumentEnds(t *testing.T) {
 	session := openSession(t, c, "notes", client.SessionOptions{After: 1})
 	receiveValue(t, session.Done())
 	require.ErrorIs(t, session.Err(), client.ErrHistoryLost)
+}
+
+func TestSessionsEndAfterRestoreEvenIfDocumentHasGrownAgain(t *testing.T) {
+	t.Parallel()
+	cluster, c := startClient(t)
+	other, _ := cluster.newClient(client.Config{})
+	offline, live := openSession(t, c, "notes", client.SessionOptions{}), openSession(t, other, "notes", client.SessionOptions{})
+	historyID := appendEdit(t, offline, "kept").HistoryID
+	appendEdit(t, live, "lost")
+	c.SetSites(nil)
+	submitEdit(t, offline, "unsaved")
+	cluster.ReplaceHistory("notes", 1)
+	appendEdit(t, openSession(t, other, "notes", client.SessionOptions{}), "new")
+
+	c.SetSites(cluster.sites)
+	for _, session := range []*client.Session{offline, live} {
+		receiveValue(t, session.Done())
+		require.ErrorIs(t, session.Err(), client.ErrHistoryLost)
+	}
+	require.Len(t, offline.Checkpoint().Edits, 1)
+	require.ErrorIs(t, c.WriteSnapshotIf(newContext(t), "notes", historyID, 2, []byte("kept lost")), client.ErrHistoryLost)
+	require.Equal(t, []string{"kept", "new"}, cluster.readEdits("notes"))
+}
+
+func TestClientLeavesNodeWhoseClockExpiresItsTokens(t *testing.T) {
+	t.Parallel()
+	issuer, service := authtest.NewIssuer(t), servicetest.New(t)
+	var sites []client.Site
+	for index, offset := range []time.Duration{time.Hour, time.Hour, 0} {
+		verifier, err := auth.NewVerifier(auth.Config{
+			KeyFiles: []string{issuer.PublicKeyFile}, ReadClock: func() time.Time { return time.Now().Add(offset) },
+		})
+		require.NoError(t, err)
+		name := strconv.Itoa(index)
+		node := gatewaytest.Start(t, gateway.Config{Service: service, Verifier: verifier, Site: name, Node: name})
+		sites = append(sites, client.Site{Name: name, URLs: []string{node.URL}})
+	}
+	connectClient := func(sites []client.Site) *client.Client {
+		c, err := client.New(client.Config{Sites: sites, Token: func(context.Context, string) (string, error) {
+			return issuer.IssueToken("notes", 15*time.Minute, auth.Write), nil
+		}})
+		require.NoError(t, err)
+		t.Cleanup(c.Close)
+		return c
+	}
+	appendEdit(t, openSession(t, connectClient(sites[1:]), "notes", client.SessionOptions{}), "x")
+	_, err := connectClient(sites[1:]).Locate(newContext(t), "notes")
+	require.NoError(t, err)
+	_, err = connectClient(sites[:2]).Locate(newContext(t), "notes")
+	require.Equal(t, protocol.CodeTokenExpired, client.GetErrorCode(err))
+	require.NotErrorIs(t, err, context.DeadlineExceeded, "two nodes outvote the client's clock")
 }
 
 func TestSkipHistoryAppliesOnlyToFirstOpen(t *testing.T) {

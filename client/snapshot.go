@@ -17,6 +17,12 @@ const maxProblemBytes = 64 << 10
 // WriteSnapshot replaces the edits of a document up to seq with data, which must represent exactly
 // those edits. It uploads on a separate connection, so edits do not wait behind it.
 func (c *Client) WriteSnapshot(ctx context.Context, documentID string, seq uint64, data []byte) error {
+	return c.WriteSnapshotIf(ctx, documentID, 0, seq, data)
+}
+
+// WriteSnapshotIf is WriteSnapshot on the condition that the document still has historyID, that of the
+// pages from which data was built. Otherwise it fails with ErrHistoryLost.
+func (c *Client) WriteSnapshotIf(ctx context.Context, documentID string, historyID, seq uint64, data []byte) error {
 	if len(data) > protocol.MaxDocumentBytes {
 		return protocol.NewError(protocol.CodeDocumentTooLarge,
 			"the snapshot has %d bytes; the limit is %d (128 MiB)", len(data), protocol.MaxDocumentBytes)
@@ -25,9 +31,12 @@ func (c *Client) WriteSnapshot(ctx context.Context, documentID string, seq uint6
 	return c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		defer conn.superviseUpload(cancel)()
+		defer conn.superviseUpload(len(data), cancel)()
 
 		target := fmt.Sprintf("%s/v1/docs/%s/snapshot?seq=%d", conn.baseURL, url.PathEscape(documentID), seq)
+		if historyID != 0 {
+			target += fmt.Sprint("&history_id=", historyID)
+		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodPut, target, bytes.NewReader(data))
 		if err != nil {
 			return err
@@ -45,11 +54,14 @@ func (c *Client) WriteSnapshot(ctx context.Context, documentID string, seq uint6
 }
 
 // superviseUpload checks the node's liveness until stop is called, and calls cancel if it fails.
-func (c *connection) superviseUpload(cancel func()) (stop func()) {
+func (c *connection) superviseUpload(sizeBytes int, cancel func()) (stop func()) {
 	addAwaited := func(delta int) {
 		c.client.mutex.Lock()
 		defer c.client.unlock()
 		c.addAwaited(delta)
+		if sizeBytes > minTransferBytes {
+			c.activeCount.Add(int32(delta))
+		}
 	}
 	addAwaited(1)
 	stopCancel := context.AfterFunc(c.ctx, cancel)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -34,13 +35,17 @@ func (s *Session) handleMessage(message *protocol.ServerMessage) {
 
 func (s *Session) handleOpened(message *protocol.Opened) {
 	s.opened, s.refusalCount = true, 0
+	s.tokenRefusals = tokenRefusals{}
 	s.connection.addAwaited(-1)
+	if !s.adoptHistory(message.HistoryId) {
+		return
+	}
 	if s.options.SkipHistory {
 		s.options.SkipHistory, s.options.After = false, message.Seq
 	}
 	if s.options.OnOpen != nil {
 		opened := Opened{
-			Seq: message.Seq, Epoch: message.Epoch, Owner: message.Owner,
+			Seq: message.Seq, Epoch: message.Epoch, Owner: message.Owner, HistoryID: message.HistoryId,
 			EntrySite: s.connection.hello.Site, Route: convertRoute(message.Route),
 		}
 		s.client.queueCallback(func() { s.options.OnOpen(opened) })
@@ -51,6 +56,15 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 	}
 	s.syncSeq, s.syncing = message.Seq, s.options.OnSynced != nil
 	s.checkSynced()
+}
+
+// adoptHistory records the first history that the session sees, and ends it if historyID is another.
+func (s *Session) adoptHistory(historyID uint64) (isSame bool) {
+	s.options.HistoryID = cmp.Or(s.options.HistoryID, historyID)
+	if s.options.HistoryID != historyID {
+		s.endSession(protocol.NewError(protocol.CodeHistoryChanged, "history_id has changed from %d to %d", s.options.HistoryID, historyID))
+	}
+	return s.err == nil
 }
 
 func (s *Session) handlePage(page *Page) {
@@ -95,13 +109,14 @@ func (s *Session) clearPresence() {
 }
 
 func (s *Session) handleClosed(failure *Error) {
+	conn := s.connection
 	s.detachConnection()
 	s.refusalCount++
 	switch {
 	case failure.Retryable:
 		s.reportRetry(failure)
 		s.runAfter(getRetryDelay(failure, s.refusalCount), s.sendOpen)
-	case !s.client.canReplaceToken(failure, s.refusalCount):
+	case !s.tokenRefusals.handleRefusal(conn, s.token, failure):
 		s.endSession(failure)
 	case s.refusalCount == 1:
 		s.token = ""

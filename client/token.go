@@ -1,8 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -15,10 +19,41 @@ var maxTokenAttempts = map[string]int{protocol.CodeTokenInvalid: 2, protocol.Cod
 type credential struct {
 	token         string
 	fetchingToken bool
+	tokenRefusals tokenRefusals
 }
 
-func (c *Client) canReplaceToken(failure *Error, refusalCount int) bool {
-	return c.config.Token != nil && refusalCount < maxTokenAttempts[failure.Code]
+// tokenRefusals holds the consecutive refusals of one session or request.
+type tokenRefusals struct {
+	count int
+	// disputingNode is the first node that has called a token expired which, by the client's clock, is not.
+	disputingNode string
+	// isConfirmed is set once a second node has done so, which shows that the client's clock is wrong.
+	isConfirmed bool
+}
+
+// handleRefusal reports whether to try again with a new token. It requires Client.mutex.
+func (r *tokenRefusals) handleRefusal(conn *connection, token string, failure *Error) (shouldRetry bool) {
+	if conn.client.config.Token == nil {
+		return false
+	}
+	// The first refusal may be of an old token whose key was removed.
+	if r.count > 0 && !r.isConfirmed && failure.Code == protocol.CodeTokenExpired && isUnexpired(token) {
+		r.disputingNode = cmp.Or(r.disputingNode, conn.hello.Node)
+		r.isConfirmed = r.disputingNode != conn.hello.Node
+		if !r.isConfirmed {
+			conn.client.avoidNode(conn, failure)
+			return true
+		}
+	}
+	r.count++
+	return r.count < maxTokenAttempts[failure.Code]
+}
+
+// isUnexpired reports whether token is a JWT that expires later, by the client's clock.
+func isUnexpired(token string) bool {
+	var claims jwt.RegisteredClaims
+	_, _, err := jwt.NewParser().ParseUnverified(token, &claims)
+	return err == nil && claims.ExpiresAt != nil && time.Until(claims.ExpiresAt.Time) > 0
 }
 
 // ensureToken reports whether the session can be opened now. If not, it is opened once it has a token.
@@ -48,7 +83,7 @@ func (s *Session) fetchToken() {
 // handleToken takes the result of Config.Token, and returns false if it must be called again.
 func (s *Session) handleToken(token string, err error) (finished bool) {
 	s.client.mutex.Lock()
-	defer s.client.unlockAndDispatch()
+	defer s.client.unlock()
 	if s.err != nil {
 		return true
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -24,17 +25,28 @@ type (
 var (
 	// ErrClosed reports the use of a closed Client or Session.
 	ErrClosed = errors.New("the client or session is closed")
-	// ErrHistoryLost reports that a document ends before the last seq that the session has, as after
-	// a restore from a backup. The application discards its state and opens the document again.
-	ErrHistoryLost = errors.New("the document lacks edits that the session has")
+	// ErrHistoryLost reports that a restore or a revival has replaced the history that the application
+	// has seen. The application discards its state and opens the document again.
+	ErrHistoryLost = errors.New("the document may lack edits that the client has seen")
 	// ErrQueueFull reports that a session holds 128 MiB of unacknowledged edits.
 	ErrQueueFull = errors.New("the session's unacknowledged edits have reached the limit of 128 MiB")
+	// ErrCallbackBlocked reports that a call cannot get its answer, because the Client has stopped
+	// receiving until a callback returns.
+	ErrCallbackBlocked = errors.New("256 MiB of received messages wait for a callback that has not returned")
 )
 
 // GetErrorCode returns the code of the Error in err's chain, or "" without one.
 func GetErrorCode(err error) string {
 	failure, _ := errors.AsType[*Error](err)
 	return failure.GetCode()
+}
+
+// convertFailure returns a terminal failure as the error that the application gets.
+func convertFailure(err error) error {
+	if GetErrorCode(err) == protocol.CodeHistoryChanged {
+		return fmt.Errorf("%w: %w", ErrHistoryLost, err)
+	}
+	return err
 }
 
 // Site lists the nodes of one site.
@@ -56,6 +68,8 @@ func convertRoute(route *protocol.Route) Route {
 // Ack confirms that an edit is stored in two failure domains.
 type Ack struct {
 	ClientSeq, Seq, Epoch uint64
+	// HistoryID names the history that Seq belongs to.
+	HistoryID uint64
 	// Owner is the site that ordered the edit.
 	Owner string
 	// StoredAt is shared between acks and must not be modified.
@@ -69,7 +83,7 @@ type Ack struct {
 
 // Opened is the state of a document when a session was opened, from a linearizable read.
 type Opened struct {
-	Seq, Epoch       uint64
-	Owner, EntrySite string
+	Seq, Epoch, HistoryID uint64
+	Owner, EntrySite      string
 	Route
 }

@@ -40,8 +40,9 @@ func newDocCommand() *cobra.Command {
 	shared.StringVar(&flags.token, "token", "", "access token (default $BIVANE_TOKEN)")
 	shared.StringVar(&flags.caFile, "ca-file", os.Getenv("BIVANE_CA_FILE"),
 		"authority to trust for HTTPS, beside the system's (BIVANE_CA_FILE)")
-	shared.DurationVar(&flags.timeout, "timeout", 30*time.Second, "how long to retry each step")
+	shared.DurationVar(&flags.timeout, "timeout", 30*time.Second, "how long to retry each step; a transfer that makes progress may take longer")
 	shared.BoolVar(&flags.json, "json", false, "print JSON")
+	refuseEmptyFlags(shared, "url")
 	command.AddCommand(
 		flags.newCommand("create ID", "Create a document if it does not exist", cobra.ExactArgs(1), (*docCall).createDocument),
 		newDocAppendCommand(flags),
@@ -64,13 +65,13 @@ func (f *docFlags) newCommand(usage, summary string, checkArguments cobra.Positi
 			if f.timeout <= 0 {
 				return fmt.Errorf("--timeout is %v; it must be positive", f.timeout)
 			}
-			connected, err := f.connectClient(command.Context())
+			connected, err := f.connectClient(command)
 			if err != nil {
 				return err
 			}
 			defer connected.Close()
 			err = run(&docCall{docFlags: f, command: command, client: connected, documentID: arguments[0], arguments: arguments[1:]})
-			if errors.Is(err, context.DeadlineExceeded) {
+			if errors.Is(err, context.Canceled) && command.Context().Err() == nil {
 				return fmt.Errorf("no result within --timeout %v; if the command writes, it may still take effect: %w", f.timeout, err)
 			}
 			return err
@@ -79,11 +80,15 @@ func (f *docFlags) newCommand(usage, summary string, checkArguments cobra.Positi
 }
 
 // connectClient fails at once if the first attempt does. Later failures cause a failover.
-func (f *docFlags) connectClient(ctx context.Context) (*client.Client, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+func (f *docFlags) connectClient(command *cobra.Command) (*client.Client, error) {
+	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
 	config := client.Config{URLs: []string{cmp.Or(f.url, os.Getenv("BIVANE_URL"), defaultClientURL)}, OnDialError: cancel}
-	if token := cmp.Or(f.token, os.Getenv("BIVANE_TOKEN")); token != "" {
+	token := f.token
+	if !command.Flags().Changed("token") {
+		token = os.Getenv("BIVANE_TOKEN")
+	}
+	if token != "" {
 		config.Token = func(context.Context, string) (string, error) { return token, nil }
 	}
 	var err error
@@ -101,8 +106,18 @@ func (f *docFlags) connectClient(ctx context.Context) (*client.Client, error) {
 	return connected, nil
 }
 
+// newStepContext returns a context that is canceled after --timeout, once no transfer makes progress.
 func (c *docCall) newStepContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.command.Context(), c.timeout)
+	const pollInterval = 10 * time.Millisecond
+	ctx, cancel := context.WithCancel(c.command.Context())
+	timer := time.AfterFunc(c.timeout, func() {
+		for ctx.Err() == nil && c.client.IsTransferring() {
+			time.Sleep(pollInterval)
+		}
+		cancel()
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
+	return ctx, cancel
 }
 
 // printResult prints value with --json, and else the formatted line.
@@ -112,4 +127,8 @@ func (c *docCall) printResult(value any, format string, arguments ...any) error 
 	}
 	_, err := fmt.Fprintf(c.command.OutOrStdout(), format+"\n", arguments...)
 	return err
+}
+
+func addHistoryFlag(command *cobra.Command, historyID *uint64) {
+	command.Flags().Uint64Var(historyID, "history-id", 0, "fail unless the document still has this history_id, which --json prints")
 }

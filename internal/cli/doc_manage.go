@@ -61,6 +61,7 @@ func newDocMoveCommand(flags *docFlags) *cobra.Command {
 		return c.printLocation(location)
 	})
 	command.Flags().StringVar(&site, "site", "", "the target site, instead of the argument SITE")
+	refuseEmptyFlags(command.Flags(), "site")
 	return command
 }
 

@@ -20,6 +20,7 @@ type (
 		Seq       uint64 `json:"seq"`
 		ClientID  string `json:"client_id"`
 		ClientSeq uint64 `json:"client_seq"`
+		Subject   string `json:"subject,omitempty"`
 		Data      string `json:"data"`
 	}
 	snapshotJSON struct {
@@ -27,32 +28,36 @@ type (
 		Data string `json:"data"`
 	}
 	pageJSON struct {
-		Seq      uint64        `json:"seq"`
-		Epoch    uint64        `json:"epoch"`
-		Owner    string        `json:"owner"`
-		Snapshot *snapshotJSON `json:"snapshot"`
-		Edits    []editJSON    `json:"edits"`
-		More     bool          `json:"more"`
+		Seq       uint64        `json:"seq"`
+		Epoch     uint64        `json:"epoch"`
+		Owner     string        `json:"owner"`
+		HistoryID uint64        `json:"history_id"`
+		Snapshot  *snapshotJSON `json:"snapshot"`
+		Edits     []editJSON    `json:"edits"`
+		More      bool          `json:"more"`
 	}
 )
 
 // addPage continues p with page.
 func (p *pageJSON) addPage(page *client.Page) {
 	p.Seq, p.Epoch, p.Owner = page.Seq, page.Epoch, page.Owner
+	p.HistoryID = page.HistoryId
 	if page.Snapshot != nil {
 		p.Snapshot = &snapshotJSON{page.Snapshot.Seq, base64.StdEncoding.EncodeToString(page.Snapshot.Data)}
 		p.Edits = []editJSON{}
 	}
 	for _, edit := range page.Edits {
-		p.Edits = append(p.Edits, editJSON{edit.Seq, edit.ClientId, edit.ClientSeq, base64.StdEncoding.EncodeToString(edit.Data)})
+		p.Edits = append(p.Edits, editJSON{edit.Seq, edit.ClientId, edit.ClientSeq, edit.Subject, base64.StdEncoding.EncodeToString(edit.Data)})
 	}
 }
 
 var errRawWithJSON = errors.New("--raw and --json exclude each other")
 
 type readFlags struct {
-	after, limit uint64
-	raw          bool
+	after, limit, historyID uint64
+	raw                     bool
+	// hasPrinted is set after the first page.
+	hasPrinted bool
 }
 
 func newDocReadCommand(shared *docFlags) *cobra.Command {
@@ -73,6 +78,7 @@ func newDocTailCommand(shared *docFlags) *cobra.Command {
 
 func (f *readFlags) addTo(command *cobra.Command) {
 	command.Flags().Uint64Var(&f.after, "after", 0, "start after this seq")
+	addHistoryFlag(command, &f.historyID)
 	command.Flags().BoolVar(&f.raw, "raw", false, "print only the bytes, concatenated and unescaped")
 }
 
@@ -85,10 +91,10 @@ func (f *readFlags) readDocument(c *docCall) error {
 		remainingCount = math.MaxUint64
 	}
 	all := pageJSON{Edits: []editJSON{}}
-	for after, knownSeq, isFinished := f.after, uint64(0), false; !isFinished; {
+	for after, historyID, isFinished := f.after, f.historyID, false; !isFinished; {
 		ctx, cancel := c.newStepContext()
 		page, err := c.client.Read(ctx, c.documentID, client.ReadOptions{
-			After: after, KnownSeq: knownSeq, Limit: new(uint32(min(remainingCount, math.MaxInt32))),
+			After: after, HistoryID: historyID, Limit: new(uint32(min(remainingCount, math.MaxInt32))),
 		})
 		cancel()
 		if err != nil {
@@ -97,7 +103,7 @@ func (f *readFlags) readDocument(c *docCall) error {
 		after, endSeq = page.GetEndSeq(after), min(endSeq, page.Seq)
 		remainingCount -= uint64(len(page.Edits))
 		isFinished = after >= endSeq || remainingCount == 0
-		knownSeq, all.More = page.Seq, after < page.Seq
+		historyID, all.More = page.HistoryId, after < page.Seq
 		if c.json {
 			all.addPage(page.Page)
 		} else if err := f.printPage(c, page.Page); err != nil {
@@ -116,11 +122,17 @@ func (f *readFlags) tailDocument(c *docCall) error {
 	}
 	ctx, stop := context.WithCancelCause(c.command.Context())
 	defer stop(nil)
-	_, err := c.client.Open(c.documentID, client.SessionOptions{ReadOnly: true, After: f.after, OnError: stop, OnPage: func(page *client.Page) {
-		if err := f.printPage(c, page); err != nil {
-			stop(err)
-		}
-	}})
+	opening, cancel := c.newStepContext()
+	defer cancel()
+	stopTimeout := context.AfterFunc(opening, func() { stop(opening.Err()) })
+	_, err := c.client.Open(c.documentID, client.SessionOptions{
+		ReadOnly: true, After: f.after, HistoryID: f.historyID, OnError: stop, OnOpen: func(client.Opened) { stopTimeout() },
+		OnPage: func(page *client.Page) {
+			if err := f.printPage(c, page); err != nil {
+				stop(err)
+			}
+		},
+	})
 	if err != nil {
 		return err
 	}
@@ -134,6 +146,10 @@ func (f *readFlags) tailDocument(c *docCall) error {
 // printPage prints one line for each edit, or with --raw its bytes. Flush reports any write error.
 func (f *readFlags) printPage(c *docCall, page *client.Page) error {
 	output := bufio.NewWriter(c.command.OutOrStdout())
+	if f.raw && f.hasPrinted && page.Snapshot != nil {
+		return fmt.Errorf("a snapshot at seq %d has replaced edits that --raw has already printed; run the command again", page.Snapshot.Seq)
+	}
+	f.hasPrinted = true
 	switch {
 	case f.raw:
 		_, _ = output.Write(page.Snapshot.GetData())

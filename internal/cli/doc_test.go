@@ -59,7 +59,7 @@ func TestDocCommands(t *testing.T) {
 	require.Equal(t, "appended 10001 edits\n", captureOutput(t, lines, "doc", "append", "a/b", "--lines"))
 	captureOutput(t, "start", "doc", "snapshot", "a/b", "--seq=1")
 	require.Equal(t, "start"+lines, captureOutput(t, "", "doc", "read", "a/b", "--raw"))
-	require.JSONEq(t, `{"seq": 10002, "epoch": 1, "owner": "paris", "snapshot": null, "edits": [], "more": true}`,
+	require.JSONEq(t, `{"seq": 10002, "epoch": 1, "owner": "paris", "history_id": 1, "snapshot": null, "edits": [], "more": true}`,
 		captureOutput(t, "", "doc", "read", "a/b", "--json", "--limit=0"))
 	requireCommandError(t, "after 1 acknowledged lines: edit_too_large",
 		"a\n"+strings.Repeat("x", 5<<20), "doc", "append", "a/b", "--lines")
@@ -69,6 +69,26 @@ func TestDocCommands(t *testing.T) {
 	captureOutput(t, "", "doc", "delete", "a/b")
 	requireCommandError(t, "deleted", "", "doc", "tail", "a/b")
 	requireCommandError(t, "unknown command", "", "doc", "remove")
+}
+
+func TestDocCommandsIgnoreNoInput(t *testing.T) {
+	startGateway(t, nil)
+	captureOutput(t, "", "doc", "append", "notes", "content")
+	for arguments, expected := range map[string]string{
+		"snapshot notes --seq=1":                           "--allow-empty",
+		"snapshot notes x --seq=1 --history-id=7":          "history_changed",
+		"append notes x --history-id=7":                    "history_changed",
+		"tail notes --history-id=7":                        "history_changed",
+		"append notes --file=":                             "must not be empty",
+		"append notes x --client-id= --client-seq=1":       "must not be empty",
+		"append notes x --expected-seq=0 --expected-seq=1": "another value",
+		"delete notes --url=":                              "must not be empty",
+	} {
+		requireCommandError(t, expected, "", strings.Fields("doc "+arguments)...)
+	}
+	require.Equal(t, "content", captureOutput(t, "", "doc", "read", "notes", "--raw"))
+	captureOutput(t, "", "doc", "snapshot", "notes", "--seq=1", "--allow-empty")
+	require.Empty(t, captureOutput(t, "", "doc", "read", "notes", "--raw"))
 }
 
 func TestDocAppendPrintsTheJSONOfTheHTTPAPI(t *testing.T) {

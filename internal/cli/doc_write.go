@@ -24,9 +24,9 @@ const (
 )
 
 type appendFlags struct {
-	file, clientID         string
-	lines                  bool
-	clientSeq, expectedSeq uint64
+	file, clientID                    string
+	lines                             bool
+	clientSeq, expectedSeq, historyID uint64
 }
 
 func newDocAppendCommand(shared *docFlags) *cobra.Command {
@@ -38,6 +38,8 @@ func newDocAppendCommand(shared *docFlags) *cobra.Command {
 	command.Flags().StringVar(&flags.clientID, "client-id", "", "author of the edit; with --client-seq the command is safe to repeat")
 	command.Flags().Uint64Var(&flags.clientSeq, "client-seq", 1, "the author's number for the first edit")
 	command.Flags().Uint64Var(&flags.expectedSeq, "expected-seq", 0, "append only if this is the document's last seq")
+	addHistoryFlag(command, &flags.historyID)
+	refuseEmptyFlags(command.Flags(), "file", "client-id")
 	command.MarkFlagsRequiredTogether("client-id", "client-seq")
 	command.MarkFlagsMutuallyExclusive("lines", "expected-seq")
 	return command
@@ -86,7 +88,7 @@ func (f *appendFlags) appendEdits(c *docCall) error {
 		return err
 	}
 	defer input.Close()
-	options := client.SessionOptions{ClientID: f.clientID, NextClientSeq: f.clientSeq, SkipHistory: true}
+	options := client.SessionOptions{ClientID: f.clientID, NextClientSeq: f.clientSeq, HistoryID: f.historyID, SkipHistory: true}
 	if f.lines {
 		return c.appendLines(input, options)
 	}
@@ -110,7 +112,7 @@ func (f *appendFlags) appendEdits(c *docCall) error {
 		return err
 	}
 	result := map[string]any{
-		"seq": ack.Seq, "epoch": ack.Epoch, "owner": ack.Owner, "stored_at": ack.StoredAt,
+		"seq": ack.Seq, "epoch": ack.Epoch, "owner": ack.Owner, "stored_at": ack.StoredAt, "history_id": ack.HistoryID,
 		"hops": ack.ForwardCount, "lookup_hops": ack.LookupHops, "redirects": ack.RedirectCount,
 	}
 	return c.printResult(result, "seq %d, epoch %d, owner %s, stored at %s",
@@ -129,13 +131,21 @@ func (c *docCall) appendLines(input io.Reader, options client.SessionOptions) er
 	return c.printResult(map[string]any{"edit_count": lineCount}, "appended %d edits", lineCount)
 }
 
+// flushSession times out only if a whole step brings no ack.
+func (c *docCall) flushSession(session *client.Session) error {
+	for {
+		pendingCount := session.PendingCount()
+		ctx, cancel := c.newStepContext()
+		err := session.Flush(ctx)
+		cancel()
+		if err == nil || session.PendingCount() == pendingCount {
+			return err
+		}
+	}
+}
+
 // submitLines waits for the acks of the lines that it has submitted, also if a later line fails.
 func (c *docCall) submitLines(session *client.Session, input io.Reader) (lineCount int, err error) {
-	flushSession := func() error {
-		ctx, cancel := c.newStepContext()
-		defer cancel()
-		return session.Flush(ctx)
-	}
 	// A line that fills the buffer exceeds the limit, so Submit refuses it.
 	lines := bufio.NewReaderSize(input, protocol.MaxEditBytes+1)
 	for pendingBytes := 0; ; {
@@ -144,15 +154,15 @@ func (c *docCall) submitLines(session *client.Session, input io.Reader) (lineCou
 			err = nil
 		}
 		if err != nil || len(line) == 0 {
-			return lineCount, cmp.Or(flushSession(), err)
+			return lineCount, cmp.Or(c.flushSession(session), err)
 		}
-		if _, err := session.Submit(bytes.Clone(line)); err != nil {
-			return lineCount, cmp.Or(flushSession(), err)
+		if _, err := session.Submit(line); err != nil {
+			return lineCount, cmp.Or(c.flushSession(session), err)
 		}
 		lineCount++
 		pendingBytes += len(line)
 		if lineCount%maxPendingLines == 0 || pendingBytes > maxPendingLineBytes {
-			if err := flushSession(); err != nil {
+			if err := c.flushSession(session); err != nil {
 				return lineCount, err
 			}
 			pendingBytes = 0
@@ -162,7 +172,8 @@ func (c *docCall) submitLines(session *client.Session, input io.Reader) (lineCou
 
 func newDocSnapshotCommand(shared *docFlags) *cobra.Command {
 	var file string
-	var seq uint64
+	var seq, historyID uint64
+	var allowsEmpty bool
 	summary := "Replace the edits up to --seq with DATA, a file or standard input"
 	command := shared.newCommand("snapshot ID [DATA]", summary, cobra.RangeArgs(1, 2), func(c *docCall) error {
 		input, err := c.openInput(file)
@@ -174,15 +185,21 @@ func newDocSnapshotCommand(shared *docFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(data) == 0 && !allowsEmpty {
+			return fmt.Errorf("the snapshot is empty and would erase the edits up to seq %d; to do that, use --allow-empty", seq)
+		}
 		ctx, cancel := c.newStepContext()
 		defer cancel()
-		if err := c.client.WriteSnapshot(ctx, c.documentID, seq, data); err != nil {
+		if err := c.client.WriteSnapshotIf(ctx, c.documentID, historyID, seq, data); err != nil {
 			return err
 		}
 		return c.printResult(map[string]any{"seq": seq}, "replaced the edits up to seq %d", seq)
 	})
 	command.Flags().StringVar(&file, "file", "", "read the snapshot from this file")
 	command.Flags().Uint64Var(&seq, "seq", 0, "the last seq that the snapshot contains")
+	command.Flags().BoolVar(&allowsEmpty, "allow-empty", false, "accept a snapshot without content")
+	addHistoryFlag(command, &historyID)
+	refuseEmptyFlags(command.Flags(), "file")
 	cobra.CheckErr(command.MarkFlagRequired("seq"))
 	return command
 }
