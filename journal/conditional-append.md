@@ -26,3 +26,15 @@ editor then needs three round trips. The near ones pay up to one of them, and on
 
 Not built: a reservation after the first conflict would save one round trip, but every client that conflicts once and leaves would
 stall the document, and there would be no interval to size it by. Rebasing at the owner is impossible for opaque edits.
+
+## Many contenders
+
+With 24 contenders on 12 sites, 9 to 15% of the edits needed a fourth attempt or more. All held appends were in one queue, so
+consecutive reservations could hold a plain append until it timed out, and the owner avoided that by denying reservations after 3 s.
+
+Now only the appends that need a reservation queue for it, by the time of their first conflict, and all others run between two
+reservations. A client whose turn is too far away gets a retryable error and keeps its position. With 48 simulated contenders no
+edit needs a fourth attempt. The table's first reservation row is now 161 edits, 641 and 703 ms against 550, 82 and 343 ms.
+
+Two drafts failed. One ran the holder's attempt after the held appends, which starved everybody. The other sent a conflict with the
+commit and so before the delivery of that commit's edits: clients retried from a stale seq, and the distant p99 rose to 1.7 s.

@@ -45,7 +45,7 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		pending.addAck(seq)
 	}
 	s.recordOutcome(arrival, response.Error)
-	s.awaitPipeline(pending)
+	s.awaitReply(pending)
 }
 
 // addAck acknowledges the request's next edit, which has seq.

@@ -1,12 +1,15 @@
 package document
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (
@@ -14,8 +17,10 @@ const (
 	maxRetryInterval = 1500 * time.Millisecond
 	// reservationMargin is added to one and a half times the client's retry interval.
 	reservationMargin = 20 * time.Millisecond
-	// maxHoldTime keeps consecutive reservations from holding an append until it times out.
-	maxHoldTime      = 3 * time.Second
+	// minReservation covers the scheduling delays of a nearby client, which its RTT does not predict.
+	minReservation = 200 * time.Millisecond
+	// maxHoldTime is how long an append waits for its reservation before the client is told to resend it.
+	maxHoldTime      = service.RequestTimeout * 4 / 5
 	maxHeldBytes     = 8 << 20
 	maxConflictCount = 1024
 )
@@ -25,8 +30,9 @@ const (
 //
 // A client that catches up after a conflict and then conflicts again gets a reservation: other
 // clients' appends are held until its next attempt arrives, for at most about as long as its last
-// attempt took. Held appends then run in order, and may earn reservations in turn. Only the order of
-// appends depends on any of this (I1).
+// attempt took. Such a client is told of its second conflict only when its reservation starts, and
+// the clients take turns in the order of their first conflicts. All other held appends run between
+// two reservations. Only the order of appends depends on any of this (I1).
 type contention struct {
 	split *Split
 	// conflicts holds the last conflict of each client that has not succeeded since.
@@ -42,6 +48,10 @@ type conflict struct {
 	// seq is the last seq that the client was told, at failedAt.
 	seq      uint64
 	failedAt time.Duration
+	// reservation is 0 until the client has retried in time from seq or later.
+	reservation time.Duration
+	// seenAt is when the client's last attempt arrived.
+	seenAt time.Duration
 }
 
 type arrivedAppend struct {
@@ -55,27 +65,73 @@ func (a arrivedAppend) getSizeBytes() int {
 }
 
 func (c *contention) admitAppend(arrival arrivedAppend) {
-	if c.timer.IsPending() && arrival.request.ClientId != c.holderID {
-		c.held, c.heldBytes = append(c.held, arrival), c.heldBytes+arrival.getSizeBytes()
-		if c.heldBytes <= maxHeldBytes {
-			return
-		}
-		c.timer.Stop()
-	} else {
-		c.timer.Stop()
+	c.recordRetry(arrival)
+	isHolder := c.timer.IsPending() && arrival.request.ClientId == c.holderID
+	if isHolder {
 		c.split.orderAppend(arrival)
+	} else {
+		c.holdAppend(arrival)
 	}
-	c.releaseHeld()
+	if isHolder || !c.timer.IsPending() || c.heldBytes > maxHeldBytes {
+		c.timer.Stop()
+		c.releaseHeld()
+	}
 }
 
-// releaseHeld orders held appends until one of them earns the next reservation.
-func (c *contention) releaseHeld() {
-	count := 0
-	for ; count < len(c.held) && !c.timer.IsPending(); count++ {
-		c.heldBytes -= c.held[count].getSizeBytes()
-		c.split.orderAppend(c.held[count])
+func (c *contention) holdAppend(arrival arrivedAppend) {
+	c.held = append(c.held, arrival)
+	c.heldBytes += arrival.getSizeBytes()
+}
+
+func (c *contention) recordRetry(arrival arrivedAppend) {
+	last, hasConflicted := c.conflicts[arrival.request.ClientId]
+	if !hasConflicted {
+		return
 	}
-	c.held = slices.Delete(c.held, 0, count)
+	interval := arrival.arrivedAt - last.failedAt
+	if last.reservation == 0 && arrival.request.GetExpectedSeq() >= last.seq && interval <= maxRetryInterval {
+		last.reservation = max(minReservation, interval*3/2+reservationMargin)
+	}
+	last.seenAt = arrival.arrivedAt
+	c.conflicts[arrival.request.ClientId] = last
+}
+
+// needsReservation reports whether arrival would now be the second conflict of a client that has caught up.
+func (c *contention) needsReservation(arrival arrivedAppend) bool {
+	last, expectedSeq := c.conflicts[arrival.request.ClientId], arrival.request.GetExpectedSeq()
+	return last.reservation > 0 && last.seq <= expectedSeq && expectedSeq < c.split.pipeline.state.Seq
+}
+
+// releaseHeld orders the held appends that need no reservation, and then starts the next reservation.
+func (c *contention) releaseHeld() {
+	held, isOverflowing := c.held, c.heldBytes > maxHeldBytes
+	c.held, c.heldBytes = nil, 0
+	var waiting []arrivedAppend
+	for _, arrival := range held {
+		if c.needsReservation(arrival) {
+			waiting = append(waiting, arrival)
+		} else {
+			c.split.orderAppend(arrival)
+		}
+	}
+	if len(waiting) == 0 {
+		return
+	}
+	slices.SortStableFunc(waiting, func(a, b arrivedAppend) int {
+		return cmp.Compare(c.conflicts[a.request.ClientId].failedAt, c.conflicts[b.request.ClientId].failedAt)
+	})
+	c.holderID = waiting[0].request.ClientId
+	reservation := c.conflicts[c.holderID].reservation
+	c.timer.Reset(reservation)
+	c.split.orderAppend(waiting[0])
+	for _, arrival := range waiting[1:] {
+		if isOverflowing || c.split.clock.Now()+reservation > arrival.arrivedAt+maxHoldTime {
+			arrival.reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED,
+				"%d conditional appends wait for a reservation; send the same request again to keep its position", len(waiting)))
+		} else {
+			c.holdAppend(arrival)
+		}
+	}
 }
 
 // redirectHeld ends the contention of an owner that has stepped down. c may be nil.
@@ -89,33 +145,27 @@ func (c *contention) redirectHeld() {
 	}
 }
 
-// recordOutcome notes the result of an ordered append, and grants a reservation if one is due.
+// recordOutcome notes the result of an ordered append.
 func (s *Split) recordOutcome(arrival arrivedAppend, failure *wire.Error) {
 	c := s.pipeline.contention
-	clientID := arrival.request.ClientId
-	now := s.clock.Now()
+	if c != nil {
+		delete(c.conflicts, arrival.request.ClientId)
+	}
 	if failure.GetCode() != wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH || arrival.request.GetExpectedSeq() > failure.Seq {
-		if c != nil {
-			delete(c.conflicts, clientID)
-		}
 		return
 	}
 	if c == nil {
 		c = &contention{split: s, conflicts: map[string]conflict{}}
 		c.timer, s.pipeline.contention = s.clock.NewTimer(c.releaseHeld), c
 	}
-	previous, hasConflicted := c.conflicts[clientID]
+	now := s.clock.Now()
 	if len(c.conflicts) >= maxConflictCount {
-		clear(c.conflicts) // Most belong to clients that never retried.
+		// Most belong to clients that never retried.
+		maps.DeleteFunc(c.conflicts, func(_ string, old conflict) bool {
+			return old.reservation == 0 || now-old.seenAt > 2*service.RequestTimeout
+		})
 	}
-	c.conflicts[clientID] = conflict{seq: failure.Seq, failedAt: now}
-
-	retryInterval := arrival.arrivedAt - previous.failedAt
-	duration := retryInterval*3/2 + reservationMargin
-	// A holder that has caught up cannot conflict, so no held append is older than arrival.
-	if hasConflicted && arrival.request.GetExpectedSeq() >= previous.seq && retryInterval <= maxRetryInterval &&
-		now+duration-arrival.arrivedAt <= maxHoldTime && c.heldBytes <= maxHeldBytes {
-		c.holderID = clientID
-		c.timer.Reset(duration)
+	if len(c.conflicts) < maxConflictCount {
+		c.conflicts[arrival.request.ClientId] = conflict{seq: failure.Seq, failedAt: now, seenAt: now}
 	}
 }

@@ -146,19 +146,26 @@ func (s *Split) awaitPipeline(next waiter) {
 	last.waiters = append(last.waiters, next)
 }
 
-// pendingReply is a response that waits until the pipeline is applied. A refusal depends on the
-// owner's state being the newest, so it also waits for a quorum to confirm that.
+// pendingReply is a response that waits until the pipeline is applied, and until a quorum has
+// confirmed the owner after the request arrived.
 type pendingReply struct {
 	split    *Split
 	reply    func(*wire.Response)
 	response wire.Response
+	// isConfirmedByCommit is set if the awaited batch was proposed after the request arrived.
+	isConfirmedByCommit bool
 	// Most responses have one ack, which needs no allocation of its own.
 	firstAck   wire.Ack
 	inlineAcks [1]*wire.Ack
 }
 
 func (s *Split) replyWhenApplied(reply func(*wire.Response), failure *wire.Error) {
-	s.awaitPipeline(&pendingReply{split: s, reply: reply, response: wire.Response{Error: failure}})
+	s.awaitReply(&pendingReply{split: s, reply: reply, response: wire.Response{Error: failure}})
+}
+
+func (s *Split) awaitReply(pending *pendingReply) {
+	pending.isConfirmedByCommit = s.pipeline != nil && s.pipeline.proposedCount < len(s.pipeline.batches)
+	s.awaitPipeline(pending)
 }
 
 func (p *pendingReply) finish(isApplied bool) {
@@ -168,7 +175,8 @@ func (p *pendingReply) finish(isApplied bool) {
 	}
 	response := &p.response
 	response.Acks = p.split.completeAcks(response.Acks)
-	if response.Error == nil || response.Error.IsRetryable() {
+	// A refusal also follows the delivery of the edits that caused it, so that a client can catch up first.
+	if response.Error == nil && p.isConfirmedByCommit || response.Error.IsRetryable() {
 		p.reply(response)
 		return
 	}

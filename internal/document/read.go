@@ -21,7 +21,7 @@ func (s *Split) Read(request *wire.Read, reply func(*wire.Response)) {
 		return
 	}
 	s.confirmRead(request, reply, func(assembled *snapshotReader) *wire.Response {
-		return &wire.Response{Page: s.readPage(request, assembled), SnapshotIndex: s.state.SnapshotIndex}
+		return &wire.Response{Page: s.readPage(request, assembled), SnapshotIndex: s.state.SnapshotIndex, FenceCount: s.state.FenceCounts.GetAppends()}
 	})
 }
 

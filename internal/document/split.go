@@ -104,6 +104,9 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if command.PreviousSeq != s.state.Seq {
 		panic(fmt.Sprintf("log entry %d follows seq %d, but the last applied seq is %d", entry.Index, command.PreviousSeq, s.state.Seq))
 	}
+	if command.FenceCounts != nil {
+		s.state.FenceCounts = command.FenceCounts.CloneVT()
+	}
 	if command.OwnerSite != "" {
 		s.recordEpochStart(entry.Term, command.OwnerSite)
 	}

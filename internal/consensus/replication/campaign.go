@@ -72,11 +72,21 @@ func (r *Replica) answerVoteRequest(request *wire.RaftMessage) {
 		r.saveVote(request.Term, vote)
 		if isNewTerm {
 			r.becomeFollower()
+			r.notifyDeposedOwner(request.From)
 		}
 	} else if response.Reject {
 		response.Term = r.state.Term
 	}
 	r.engine.env.Disk.AfterSync(func() { r.sendElectionMessage(request.From, response) })
+}
+
+// notifyDeposedOwner sends the new term to the last owner. An idle owner sends nothing, and the
+// candidate may not reach it, but any quorum that it still reaches includes a voter of the new term.
+// If the message is lost, the link resets, and the owner then sends a heartbeat.
+func (r *Replica) notifyDeposedOwner(candidateID uint64) {
+	if ownerID := r.state.Record.OwnerId; ownerID != candidateID && ownerID != r.ID() {
+		r.respondAfterSync(appendResponse{to: ownerID})
+	}
 }
 
 func (r *Replica) handleVoteResponse(response *wire.RaftMessage) {

@@ -197,6 +197,8 @@ type DocumentCommand struct {
 	OwnerSite string `protobuf:"bytes,4,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
 	// Bytes of all edits up to previous_seq.
 	PreviousBytes uint64 `protobuf:"varint,5,opt,name=previous_bytes,json=previousBytes,proto3" json:"previous_bytes,omitempty"`
+	// If set, it replaces DocumentState.fence_counts.
+	FenceCounts *FenceCounts `protobuf:"bytes,16,opt,name=fence_counts,json=fenceCounts,proto3" json:"fence_counts,omitempty"`
 	// A piece of a large snapshot's data. It has no effect by itself.
 	SnapshotPart []byte `protobuf:"bytes,12,opt,name=snapshot_part,json=snapshotPart,proto3" json:"snapshot_part,omitempty"`
 	// If set, snapshot has no data: that is the part_bytes in the entries with these log indexes.
@@ -273,6 +275,13 @@ func (x *DocumentCommand) GetPreviousBytes() uint64 {
 	return 0
 }
 
+func (x *DocumentCommand) GetFenceCounts() *FenceCounts {
+	if x != nil {
+		return x.FenceCounts
+	}
+	return nil
+}
+
 func (x *DocumentCommand) GetSnapshotPart() []byte {
 	if x != nil {
 		return x.SnapshotPart
@@ -315,7 +324,8 @@ type DocumentState struct {
 	CompactedBytes   uint64 `protobuf:"varint,7,opt,name=compacted_bytes,json=compactedBytes,proto3" json:"compacted_bytes,omitempty"`
 	IsSnapshotOpaque bool   `protobuf:"varint,14,opt,name=is_snapshot_opaque,json=isSnapshotOpaque,proto3" json:"is_snapshot_opaque,omitempty"`
 	// If bit n is set, no window is stored for a client whose ID hashes to n modulo 64.
-	AbsentClientMask uint64 `protobuf:"fixed64,8,opt,name=absent_client_mask,json=absentClientMask,proto3" json:"absent_client_mask,omitempty"`
+	AbsentClientMask uint64       `protobuf:"fixed64,8,opt,name=absent_client_mask,json=absentClientMask,proto3" json:"absent_client_mask,omitempty"`
+	FenceCounts      *FenceCounts `protobuf:"bytes,16,opt,name=fence_counts,json=fenceCounts,proto3" json:"fence_counts,omitempty"`
 	// The last part that was restored, without its content.
 	Restore       *Restore `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -408,11 +418,72 @@ func (x *DocumentState) GetAbsentClientMask() uint64 {
 	return 0
 }
 
+func (x *DocumentState) GetFenceCounts() *FenceCounts {
+	if x != nil {
+		return x.FenceCounts
+	}
+	return nil
+}
+
 func (x *DocumentState) GetRestore() *Restore {
 	if x != nil {
 		return x.Restore
 	}
 	return nil
+}
+
+// FenceCounts holds the count that an attempt of each kind must carry (I11). It is immutable. Appends
+// have their own, so that the fence of a snapshot or a move delays no edit.
+type FenceCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Appends       uint64                 `protobuf:"varint,1,opt,name=appends,proto3" json:"appends,omitempty"`
+	Others        uint64                 `protobuf:"varint,2,opt,name=others,proto3" json:"others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceCounts) Reset() {
+	*x = FenceCounts{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceCounts) ProtoMessage() {}
+
+func (x *FenceCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceCounts.ProtoReflect.Descriptor instead.
+func (*FenceCounts) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FenceCounts) GetAppends() uint64 {
+	if x != nil {
+		return x.Appends
+	}
+	return 0
+}
+
+func (x *FenceCounts) GetOthers() uint64 {
+	if x != nil {
+		return x.Others
+	}
+	return 0
 }
 
 // EpochStart names the owner that ordered the edits from the seq in its key onward.
@@ -426,7 +497,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +509,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +522,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -482,7 +553,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +565,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +578,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -548,7 +619,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +631,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +644,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -606,19 +677,20 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x11recovered_boot_id\x18\f \x01(\x06R\x0frecoveredBootId\x12#\n" +
 	"\rminimum_index\x18\r \x01(\x04R\fminimumIndex\x12!\n" +
 	"\fminimum_term\x18\x0e \x01(\x04R\vminimumTerm\x12'\n" +
-	"\x0fpublished_index\x18\x0f \x01(\x04R\x0epublishedIndex\"\xf6\x02\n" +
+	"\x0fpublished_index\x18\x0f \x01(\x04R\x0epublishedIndex\"\xb6\x03\n" +
 	"\x0fDocumentCommand\x12!\n" +
 	"\fprevious_seq\x18\x01 \x01(\x04R\vpreviousSeq\x12*\n" +
 	"\x05edits\x18\x02 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x124\n" +
 	"\bsnapshot\x18\x03 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"owner_site\x18\x04 \x01(\tR\townerSite\x12%\n" +
-	"\x0eprevious_bytes\x18\x05 \x01(\x04R\rpreviousBytes\x12#\n" +
+	"\x0eprevious_bytes\x18\x05 \x01(\x04R\rpreviousBytes\x12>\n" +
+	"\ffence_counts\x18\x10 \x01(\v2\x1b.bivane.disk.v1.FenceCountsR\vfenceCounts\x12#\n" +
 	"\rsnapshot_part\x18\f \x01(\fR\fsnapshotPart\x12!\n" +
 	"\fpart_indexes\x18\r \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18\x0e \x01(\x04R\tpartBytes\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xef\x02\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xaf\x03\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -628,8 +700,12 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytes\x12'\n" +
 	"\x0fcompacted_bytes\x18\a \x01(\x04R\x0ecompactedBytes\x12,\n" +
 	"\x12is_snapshot_opaque\x18\x0e \x01(\bR\x10isSnapshotOpaque\x12,\n" +
-	"\x12absent_client_mask\x18\b \x01(\x06R\x10absentClientMask\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestoreJ\x04\b\x06\x10\a\"A\n" +
+	"\x12absent_client_mask\x18\b \x01(\x06R\x10absentClientMask\x12>\n" +
+	"\ffence_counts\x18\x10 \x01(\v2\x1b.bivane.disk.v1.FenceCountsR\vfenceCounts\x121\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestoreJ\x04\b\x06\x10\a\"?\n" +
+	"\vFenceCounts\x12\x18\n" +
+	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
+	"\x06others\x18\x02 \x01(\x04R\x06others\"A\n" +
 	"\n" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -655,32 +731,35 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
 	(*DocumentCommand)(nil), // 1: bivane.disk.v1.DocumentCommand
 	(*DocumentState)(nil),   // 2: bivane.disk.v1.DocumentState
-	(*EpochStart)(nil),      // 3: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 4: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 5: bivane.disk.v1.InitialShards
-	(*Record)(nil),          // 6: bivane.wire.v1.Record
-	(*Edit)(nil),            // 7: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 8: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 9: bivane.wire.v1.Restore
-	(*KeyedRecord)(nil),     // 10: bivane.wire.v1.KeyedRecord
+	(*FenceCounts)(nil),     // 3: bivane.disk.v1.FenceCounts
+	(*EpochStart)(nil),      // 4: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 5: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 6: bivane.disk.v1.InitialShards
+	(*Record)(nil),          // 7: bivane.wire.v1.Record
+	(*Edit)(nil),            // 8: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 9: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 10: bivane.wire.v1.Restore
+	(*KeyedRecord)(nil),     // 11: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	6,  // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
-	7,  // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	8,  // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
-	9,  // 3: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
-	9,  // 4: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	10, // 5: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	7,  // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	8,  // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	9,  // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	3,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	10, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	3,  // 5: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	10, // 6: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	11, // 7: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }
@@ -696,7 +775,7 @@ func file_bivane_disk_v1_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,8 +49,10 @@ const (
 	ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE    ErrorCode = 15
 	ErrorCode_ERROR_CODE_INVALID_REQUEST       ErrorCode = 16
 	ErrorCode_ERROR_CODE_MOVE_REFUSED          ErrorCode = 17
-	ErrorCode_ERROR_CODE_HISTORY_CHANGED       ErrorCode = 30
-	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN       ErrorCode = 31
+	// Terminal for the attempt. The gateway absorbs it, and sends the request with Response.fence_count.
+	ErrorCode_ERROR_CODE_FENCED          ErrorCode = 18
+	ErrorCode_ERROR_CODE_HISTORY_CHANGED ErrorCode = 30
+	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN ErrorCode = 31
 )
 
 // Enum value maps for ErrorCode.
@@ -74,6 +76,7 @@ var (
 		15: "ERROR_CODE_DOCUMENT_TOO_LARGE",
 		16: "ERROR_CODE_INVALID_REQUEST",
 		17: "ERROR_CODE_MOVE_REFUSED",
+		18: "ERROR_CODE_FENCED",
 		30: "ERROR_CODE_HISTORY_CHANGED",
 		31: "ERROR_CODE_CLIENT_ID_TAKEN",
 	}
@@ -96,6 +99,7 @@ var (
 		"ERROR_CODE_DOCUMENT_TOO_LARGE":    15,
 		"ERROR_CODE_INVALID_REQUEST":       16,
 		"ERROR_CODE_MOVE_REFUSED":          17,
+		"ERROR_CODE_FENCED":                18,
 		"ERROR_CODE_HISTORY_CHANGED":       30,
 		"ERROR_CODE_CLIENT_ID_TAKEN":       31,
 	}
@@ -200,6 +204,10 @@ type Request struct {
 	ReadBatchId uint64 `protobuf:"fixed64,40,opt,name=read_batch_id,json=readBatchId,proto3" json:"read_batch_id,omitempty"`
 	// If not 0, the request creates no document, and one with another history refuses it.
 	HistoryId uint64 `protobuf:"varint,31,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The fence count for the operation, as the gateway knows it. The owner refuses any other (I11).
+	FenceCount uint64 `protobuf:"varint,18,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
+	// An earlier attempt of this request got no answer, and may still arrive.
+	HasAbandonedAttempt bool `protobuf:"varint,19,opt,name=has_abandoned_attempt,json=hasAbandonedAttempt,proto3" json:"has_abandoned_attempt,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -324,6 +332,20 @@ func (x *Request) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *Request) GetFenceCount() uint64 {
+	if x != nil {
+		return x.FenceCount
+	}
+	return 0
+}
+
+func (x *Request) GetHasAbandonedAttempt() bool {
+	if x != nil {
+		return x.HasAbandonedAttempt
+	}
+	return false
 }
 
 func (x *Request) GetOperation() isRequest_Operation {
@@ -1408,6 +1430,8 @@ type Response struct {
 	RepeatsSnapshot bool `protobuf:"varint,41,opt,name=repeats_snapshot,json=repeatsSnapshot,proto3" json:"repeats_snapshot,omitempty"`
 	// For Read: log index of the current snapshot. Its seq does not identify it, because it may be replaced.
 	SnapshotIndex uint64 `protobuf:"varint,42,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	// For ERROR_CODE_FENCED, the fence count for the operation. For Read, that for appends.
+	FenceCount uint64 `protobuf:"varint,43,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	// For ShardList.
 	Listing *ShardListing `protobuf:"bytes,50,opt,name=listing,proto3" json:"listing,omitempty"`
 	// For Backup.
@@ -1541,6 +1565,13 @@ func (x *Response) GetRepeatsSnapshot() bool {
 func (x *Response) GetSnapshotIndex() uint64 {
 	if x != nil {
 		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *Response) GetFenceCount() uint64 {
+	if x != nil {
+		return x.FenceCount
 	}
 	return 0
 }
@@ -2114,7 +2145,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xf9\a\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xce\b\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -2131,7 +2162,10 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"routeToken\x12\"\n" +
 	"\rread_batch_id\x18( \x01(\x06R\vreadBatchId\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x1f \x01(\x04R\thistoryId\x120\n" +
+	"history_id\x18\x1f \x01(\x04R\thistoryId\x12\x1f\n" +
+	"\vfence_count\x18\x12 \x01(\x04R\n" +
+	"fenceCount\x122\n" +
+	"\x15has_abandoned_attempt\x18\x13 \x01(\bR\x13hasAbandonedAttempt\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +
@@ -2205,7 +2239,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xd3\x05\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xf4\x05\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -2227,7 +2261,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"is_cut_off\x18( \x01(\bR\bisCutOff\x12)\n" +
 	"\x10repeats_snapshot\x18) \x01(\bR\x0frepeatsSnapshot\x12%\n" +
-	"\x0esnapshot_index\x18* \x01(\x04R\rsnapshotIndex\x126\n" +
+	"\x0esnapshot_index\x18* \x01(\x04R\rsnapshotIndex\x12\x1f\n" +
+	"\vfence_count\x18+ \x01(\x04R\n" +
+	"fenceCount\x126\n" +
 	"\alisting\x182 \x01(\v2\x1c.bivane.wire.v1.ShardListingR\alisting\x127\n" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\"\xa0\x01\n" +
@@ -2277,7 +2313,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
 	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +
-	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*\xf2\x04\n" +
+	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*\x89\x05\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -2297,7 +2333,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19ERROR_CODE_EDIT_TOO_LARGE\x10\x0e\x12!\n" +
 	"\x1dERROR_CODE_DOCUMENT_TOO_LARGE\x10\x0f\x12\x1e\n" +
 	"\x1aERROR_CODE_INVALID_REQUEST\x10\x10\x12\x1b\n" +
-	"\x17ERROR_CODE_MOVE_REFUSED\x10\x11\x12\x1e\n" +
+	"\x17ERROR_CODE_MOVE_REFUSED\x10\x11\x12\x15\n" +
+	"\x11ERROR_CODE_FENCED\x10\x12\x12\x1e\n" +
 	"\x1aERROR_CODE_HISTORY_CHANGED\x10\x1e\x12\x1e\n" +
 	"\x1aERROR_CODE_CLIENT_ID_TAKEN\x10\x1f*7\n" +
 	"\x04Tier\x12\x10\n" +

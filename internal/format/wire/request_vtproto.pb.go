@@ -36,6 +36,8 @@ func (m *Request) CloneVT() *Request {
 	r.GroupId = m.GroupId
 	r.ReadBatchId = m.ReadBatchId
 	r.HistoryId = m.HistoryId
+	r.FenceCount = m.FenceCount
+	r.HasAbandonedAttempt = m.HasAbandonedAttempt
 	if rhs := m.RouteToken; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -510,6 +512,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsCutOff = m.IsCutOff
 	r.RepeatsSnapshot = m.RepeatsSnapshot
 	r.SnapshotIndex = m.SnapshotIndex
+	r.FenceCount = m.FenceCount
 	r.Listing = m.Listing.CloneVT()
 	r.MoreClients = m.MoreClients
 	if rhs := m.Acks; rhs != nil {
@@ -763,6 +766,25 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.HasAbandonedAttempt {
+		i--
+		if m.HasAbandonedAttempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.FenceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -1921,6 +1943,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.FenceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.SnapshotIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotIndex))
 		i--
@@ -2560,6 +2589,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
+	if m.FenceCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceCount))
+	}
+	if m.HasAbandonedAttempt {
+		n += 3
+	}
 	l = len(m.RouteToken)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3064,6 +3099,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.SnapshotIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotIndex))
+	}
+	if m.FenceCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceCount))
 	}
 	if m.Listing != nil {
 		l = m.Listing.SizeVT()
@@ -3830,6 +3868,45 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceCount", wireType)
+			}
+			m.FenceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAbandonedAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAbandonedAttempt = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RouteToken", wireType)
@@ -6248,6 +6325,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SnapshotIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceCount", wireType)
+			}
+			m.FenceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

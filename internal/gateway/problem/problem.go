@@ -57,7 +57,7 @@ func FromWire(failure *wire.Error) *protocol.Error {
 		return nil
 	}
 	code := strings.ToLower(strings.TrimPrefix(failure.Code.String(), "ERROR_CODE_"))
-	if failure.Code == wire.ErrorCode_ERROR_CODE_REDIRECT {
+	if failure.Code == wire.ErrorCode_ERROR_CODE_REDIRECT || failure.Code == wire.ErrorCode_ERROR_CODE_FENCED {
 		code = protocol.CodeUnavailable
 	}
 	converted := protocol.NewError(code, "%s", failure.Message)

@@ -20,7 +20,11 @@ func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, requ
 	}
 	switch machine := replica.StateMachine().(type) {
 	case *document.Split:
-		w.serveDocument(replica, machine, from, request, reply)
+		if machine.NeedsFencing(request) {
+			machine.ExecuteFenced(request, reply, func(reply func(*wire.Response)) { w.serveDocument(replica, machine, from, request, reply) })
+		} else {
+			w.serveDocument(replica, machine, from, request, reply)
+		}
 	case *directory.Shard:
 		w.serveShard(replica, machine, request, reply)
 	}

@@ -50,7 +50,12 @@ func (a *arrival) dispatchRequest() {
 	}
 	if replica != nil && replica.IsOwner() && !replica.Configuration().Deleted && !a.lacksQuorum(replica) {
 		replica.MarkServed()
-		router.handler.ServeRequest(replica, a.from, a.request, func(response *wire.Response) {
+		request := a.request
+		if a.hasForwarded {
+			request = stampRequest(request, replica.Record(), true)
+			request.ForwardCount, request.EntrySite = a.request.ForwardCount, a.request.EntrySite
+		}
+		router.handler.ServeRequest(replica, a.from, request, func(response *wire.Response) {
 			if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
 				response.IsCutOff = a.lacksQuorum(replica)
 			}
@@ -118,7 +123,7 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 	router, key := a.router, a.message.Key
 	a.forwardCount++
 	a.hasForwarded = true
-	request := stampRequest(a.request, record)
+	request := stampRequest(a.request, record, false)
 	request.ForwardCount, request.EntrySite = a.forwardCount, GetEntrySite(a.from, a.request)
 	request.Relayed = location.VersionOf(record) == a.getFollowedVersion()
 	owner := router.links.GetPeer(location.Owner(record))

@@ -72,6 +72,7 @@ func (l *localAppends) routeBlockedAppends() {
 	}
 	for _, moved := range blocked {
 		l.removeAppend(moved)
+		moved.abandonAttempt()
 		l.router.routeRequest(moved.key, &moved.pendingRequest)
 	}
 }
@@ -86,6 +87,7 @@ func (l *localAppends) removeAppend(ended *localAppend) {
 func (l *localAppends) handleResponse(ended *localAppend, response *wire.Response) {
 	if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
 		l.removeAppend(ended)
+		ended.isInDoubt = true
 		ended.redirectCount++
 		l.router.statistics.Redirects++
 		l.router.routeRequest(ended.key, &ended.pendingRequest)

@@ -22,8 +22,13 @@ type pendingRequest struct {
 
 	redirectCount, lookupHops uint32
 	hasCreated                bool
-	// isInDoubt is set once an attempt has ended without an answer, and so may have taken effect.
-	isInDoubt bool
+	// isInDoubt is set once an attempt may have taken effect, and hasAbandonedAttempt once one still may.
+	isInDoubt, hasAbandonedAttempt bool
+}
+
+func (p *pendingRequest) abandonAttempt() {
+	p.call.Cancel()
+	p.call, p.isInDoubt, p.hasAbandonedAttempt = nil, true, true
 }
 
 // isReceiving reports whether the response is in transfer.

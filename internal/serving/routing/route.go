@@ -110,7 +110,7 @@ func (t *route) sendRequest(pending *pendingRequest) {
 	if t.holdRequest(pending) {
 		return
 	}
-	target, request := t.target, stampRequest(pending.request, t.record)
+	target, request := t.target, stampRequest(pending.request, t.record, pending.hasAbandonedAttempt)
 	if request.GetRead() != nil && !target.IsSelf() {
 		request.ReadBatchId = t.getReadBatchID()
 	}
@@ -146,6 +146,8 @@ func (t *route) handleResponse(pending *pendingRequest, response *wire.Response,
 		return
 	}
 	pending.isInDoubt, t.avoided = true, nil
+	// A node that forwarded the request may have abandoned that attempt itself.
+	pending.hasAbandonedAttempt = pending.hasAbandonedAttempt || response == nil || response.ForwardCount > 0
 	if response.GetIsCutOff() {
 		t.avoided = responder
 		t.reportSilence(responder, suspicionSilence)
@@ -196,10 +198,8 @@ func (t *route) followRecord(record *wire.Record) {
 
 func (t *route) restartAttempt(delay time.Duration) {
 	for _, pending := range t.requests {
-		pending.isInDoubt = pending.isInDoubt || pending.call != nil
-		if !pending.isLarge() {
-			pending.call.Cancel()
-			pending.call = nil
+		if pending.call != nil && !pending.isLarge() {
+			pending.abandonAttempt()
 		}
 	}
 	t.target, t.reads.id = nil, 0
@@ -208,13 +208,19 @@ func (t *route) restartAttempt(delay time.Duration) {
 	t.retryTimer.Reset(delay)
 }
 
-// stampRequest returns a request with the operation of request and the version of record.
-func stampRequest(request *wire.Request, record *wire.Record) *wire.Request {
-	configuration := record.GetConfiguration()
-	return &wire.Request{
-		Operation: request.Operation, HistoryId: request.HistoryId, Epoch: record.GetEpoch(),
-		Generation: configuration.GetGeneration(), ConfigurationIndex: configuration.GetIndex(), GroupId: configuration.GetGroupId(),
-	}
+// CopyRequest returns a new attempt of request: the fields that reach the owner unchanged.
+func CopyRequest(request *wire.Request) *wire.Request {
+	return &wire.Request{Operation: request.Operation, HistoryId: request.HistoryId, FenceCount: request.FenceCount}
+}
+
+// stampRequest returns an attempt of request that follows record. hasAbandoned says whether this node
+// has given up on an earlier attempt without an answer.
+func stampRequest(request *wire.Request, record *wire.Record, hasAbandoned bool) *wire.Request {
+	attempt, version := CopyRequest(request), location.VersionOf(record)
+	attempt.Generation, attempt.Epoch, attempt.ConfigurationIndex = version.Generation, version.Epoch, version.ConfigurationIndex
+	attempt.GroupId = record.GetConfiguration().GetGroupId()
+	attempt.HasAbandonedAttempt = request.HasAbandonedAttempt || hasAbandoned
+	return attempt
 }
 
 // NewDeletedError returns the error for any request to a deleted document.

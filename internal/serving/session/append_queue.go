@@ -50,6 +50,8 @@ func (q *appendQueue) sendAppend(queued *queuedAppend) {
 	queued.isDeferred = false
 	wasFirst := q.unfinished[0] == queued
 	request := &wire.Request{HistoryId: q.historyID, Operation: &wire.Request_Append{Append: queued.edits}}
+	// After a retryable error, the client itself repeats an attempt that may still arrive.
+	request.HasAbandonedAttempt = wasFirst && queued.edits.FirstClientSeq <= q.failedClientSeq
 	q.manager.submitToSite(q.key, request, func(response *wire.Response, _ *link.Peer) {
 		response.Error = checkHistory(q.historyID, response)
 		switch {

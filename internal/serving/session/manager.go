@@ -8,7 +8,6 @@ package session
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
@@ -19,12 +18,9 @@ import (
 	"github.com/bivane/fabric/internal/serving/routing"
 )
 
-const (
-	siteRetryDelay = 10 * time.Millisecond
-	// Interest versions count up from the top versionBits of the random boot ID, so a release for an
-	// earlier boot is below every version of this one, or above all so far.
-	versionBits = 48
-)
+// Interest versions count up from the top versionBits of the random boot ID, so a release for an
+// earlier boot is below every version of this one, or above all so far.
+const versionBits = 48
 
 // Handler connects sessions to the rest of the node.
 type Handler interface {
@@ -44,6 +40,8 @@ type Manager struct {
 
 	feeds      map[feedID]*feed
 	localPages localPages
+	// fenceCounts holds the last known fence count of the few documents that have one.
+	fenceCounts map[fenceID]uint64
 	// linkCounts is the number of subscriptions, in either direction, on the link to each peer.
 	linkCounts      link.WatchCounts
 	interestVersion uint64
@@ -58,7 +56,7 @@ func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overla
 	m := &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, attachments: env.Clock.NewPacer(attachmentsPerMillisecond),
-		opens: openQueue{clock: env.Clock},
+		opens: openQueue{clock: env.Clock}, fenceCounts: map[fenceID]uint64{},
 	}
 	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)
 	return m
@@ -72,48 +70,6 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 	m.submitToSite(location.DocumentKey(documentID), request, func(response *wire.Response, _ *link.Peer) {
 		response.Error = checkHistory(request.HistoryId, response)
 		done(response)
-	})
-}
-
-// submitToSite sends a request to the node that routes its key for this site, or to the next node
-// if that one fails.
-func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
-	if failure := m.handler.CheckReady(); failure != nil {
-		m.env.Clock.AfterFunc(0, func() { done(&wire.Response{Error: failure}, nil) })
-		return
-	}
-	if request.GetAppend() != nil && m.findRouterPeer(key).IsSelf() {
-		m.router.Submit(key, request, done)
-		return
-	}
-	request.FromGateway = true
-	message := wire.NewRequestMessage(key, request)
-	m.callSite(message, m.env.Clock.Now()+routing.GetTimeout(request.SizeVT()), routing.MaxTimeout, done)
-}
-
-func (m *Manager) findRouterPeer(key string) *link.Peer {
-	return cmp.Or(m.overlay.RouterPeer(location.Position(key)), m.links.Self())
-}
-
-// callSite leaves the deadline of a first call to the router, which may extend it for a large response.
-func (m *Manager) callSite(message *wire.Message, deadline, timeout time.Duration, done func(*wire.Response, *link.Peer)) {
-	peer := m.findRouterPeer(message.Key)
-	peer.Call(message, timeout, func(reply *wire.Message, err error) {
-		switch {
-		case err == nil:
-			done(reply.GetResponse(), peer)
-		case m.env.Clock.Now() >= deadline:
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q did not answer: %v", peer.Node().Name, err), nil)
-		default:
-			m.env.Clock.AfterFunc(siteRetryDelay, func() { m.retrySite(message, deadline, done) })
-		}
-	})
-}
-
-func (m *Manager) retrySite(message *wire.Message, deadline time.Duration, done func(*wire.Response, *link.Peer)) {
-	m.callSite(message, deadline, deadline-m.env.Clock.Now(), func(response *wire.Response, responder *link.Peer) {
-		routing.ResolveRetry(message.GetRequest(), response)
-		done(response, responder)
 	})
 }
 
