@@ -147,16 +147,19 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 	}
 	if group := command.Abort; group != nil {
 		registered = s.FindRecord(group.Key)
-		if registered == nil {
+		if registered == nil || registered.Configuration.Generation < group.Record.Configuration.Generation {
 			s.replica.Values().Set(makeAbortName(group), nil)
 		}
 	}
 	if group := command.Create; group != nil {
 		_, isAborted := s.replica.Values().Get(makeAbortName(group))
 		registered = s.FindRecord(group.Key)
-		if registered == nil && !isAborted {
+		// A compare-and-set, in which the zero version stands for a free name.
+		if location.VersionOf(registered) == location.VersionOf(command.Replaced) && !isAborted {
+			if registered == nil {
+				s.recordCount++
+			}
 			registered = group.Record
-			s.recordCount++
 			s.replica.Values().Set(recordPrefix+group.Key, disk.Encode(registered))
 		}
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/location"
@@ -29,6 +30,26 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 		}
 	}
 	return chosen
+}
+
+// CheckDomainCount returns an error if fewer than voterCount of the known failure domains take replicas.
+func (p *Placer) CheckDomainCount(voterCount int) error {
+	domains := map[string]bool{}
+	for _, site := range p.overlay.KnownSites() {
+		if site.CanHost() {
+			domains[site.FailureDomain()] = true
+		}
+		if len(domains) >= voterCount {
+			return nil
+		}
+	}
+	return NewDomainShortage(len(domains), voterCount)
+}
+
+// NewDomainShortage returns the error of a cluster in which only domainCount failure domains take replicas.
+func NewDomainShortage(domainCount, voterCount int) error {
+	return fmt.Errorf("a document needs %d failure domains, and only %d have a node that is running and neither removed, "+
+		"draining nor full: add a site, or bring one back", voterCount, domainCount)
 }
 
 // ChooseShardNodes returns the nodes of a home shard, from the sites clockwise of its position. It

@@ -81,7 +81,12 @@ func (p *Placer) ChooseInitialMembers(key string, done func([]*wire.Member, erro
 			done(nil, errors.New("no site can host it"))
 			return
 		}
-		p.migrator.Reserve(key, owners, &wire.Reserve{CompanionCount: uint32(p.replicaCount - 1)}, done)
+		p.migrator.Reserve(key, owners, &wire.Reserve{CompanionCount: uint32(p.replicaCount - 1)}, func(members []*wire.Member, err error) {
+			if err != nil {
+				err = cmp.Or(p.CheckDomainCount(p.replicaCount), err)
+			}
+			done(members, err)
+		})
 	}
 	if p.config.Mode != ModeCentral {
 		reserve(p.ListNearbySites()...)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -17,7 +18,7 @@ func (e *Engine) Prepare(group *wire.KeyedRecord) error {
 	if member := e.findOwnMember(group.Record); member.GetBootId() != e.env.BootID {
 		return fmt.Errorf("node %q has restarted since the replica was allocated", e.env.Self.Name)
 	}
-	if e.FindRecord(group.Key) != nil {
+	if e.isKeyOccupied(group.Key, group.Record) {
 		return fmt.Errorf("node %q knows a started group for the key", e.env.Self.Name)
 	}
 	e.env.Disk.Set(makeDormantKey(group.Key, group.Record.Configuration.GroupId), disk.Encode(group))
@@ -60,19 +61,35 @@ func (e *Engine) StartDormant(key string, groupID uint64) bool {
 		return false
 	}
 	e.DeleteDormant(key, groupID)
-	if e.FindRecord(key) != nil {
+	record := disk.Decode[wire.KeyedRecord](value).Record
+	if e.isKeyOccupied(key, record) {
 		return false
 	}
-	record := disk.Decode[wire.KeyedRecord](value).Record
+	if record.Configuration.Generation > 0 {
+		e.env.Disk.Delete(disk.TableForwarding.Key(key))
+	}
 	member := e.findOwnMember(record)
 	e.createState(key, &wire.ReplicaState{
 		ReplicaId: member.ReplicaId, StorageId: e.env.NewID(), Record: record,
-		Term: 1, Vote: record.OwnerId, Commit: 1, PublishedIndex: 1,
+		Term: record.Epoch, Vote: record.OwnerId, Commit: 1, PublishedIndex: 1,
 		CheckpointTerm: 1, CheckpointIndex: 1, TruncatedTerm: 1, TruncatedIndex: 1,
 		// After a restart this differs from the current boot, so the replica recovers first (I8).
 		RecoveredBootId: member.BootId,
 	})
 	return true
+}
+
+// isKeyOccupied reports whether a replica or a forwarding pointer of key forbids this node's replica
+// of the new group with record. A pointer to an earlier generation does not.
+func (e *Engine) isKeyOccupied(key string, record *wire.Record) bool {
+	if e.FindState(key) != nil {
+		return true
+	}
+	known := e.readForwardingPointer(key).GetConfiguration()
+	if known == nil || known.Generation < record.Configuration.Generation {
+		return false
+	}
+	return known.GroupId != record.Configuration.GroupId || known.Deleted || location.IsRemoved(known, e.findOwnMember(record).ReplicaId)
 }
 
 func (e *Engine) findOwnMember(record *wire.Record) *wire.Member {

@@ -24,6 +24,14 @@ func (r *Replica) Erase() {
 	}
 }
 
+// EraseAtFormerOwners is Erase for a lost document. Its list of former holders is lost with it, and
+// only its record still names some.
+func (e *Engine) EraseAtFormerOwners(key string, tombstone *wire.Record) {
+	for _, node := range tombstone.Configuration.FormerOwners {
+		e.announceRemoval(key, tombstone, &wire.Member{Node: node})
+	}
+}
+
 // recordFormerHolders notes the nodes that have left since previous. The notes are among the values, so
 // they move with the document without enlarging its location record.
 func (r *Replica) recordFormerHolders(previous *wire.Configuration) {

@@ -34,7 +34,7 @@ func (e *Engine) announceRemoval(key string, record *wire.Record, member *wire.M
 }
 
 // HandleRemoval replaces the replica of key with a forwarding pointer, if the committed record
-// excludes it or marks the document as deleted. It reports whether it did.
+// excludes it, marks the document as deleted, or has replaced its group. It reports whether it did.
 func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	configuration := record.GetConfiguration()
 	e.StartDormant(key, configuration.GetGroupId())
@@ -42,8 +42,7 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	if configuration.GetDeleted() {
 		e.eraseReleasedStorage(key)
 	}
-	if state == nil || state.Record.Configuration.GroupId != configuration.GetGroupId() ||
-		!configuration.Deleted && !location.IsRemoved(configuration, state.ReplicaId) {
+	if state == nil || !excludesReplica(configuration, state) {
 		return false
 	}
 	e.deleteState(key, state)
@@ -51,4 +50,11 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	e.releaseStorage(key, storageID(state.StorageId))
 	e.handler.HandleRecord(key, record)
 	return true
+}
+
+func excludesReplica(configuration *wire.Configuration, state *wire.ReplicaState) bool {
+	if own := state.Record.Configuration; own.GroupId != configuration.GetGroupId() {
+		return configuration.GetGeneration() > own.Generation
+	}
+	return configuration.Deleted || location.IsRemoved(configuration, state.ReplicaId)
 }

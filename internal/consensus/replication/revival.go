@@ -26,6 +26,7 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 			r.StateMachine().Apply(entry)
 		}
 	}
+	next.Generation = request.Generation
 	next.Term = request.Term
 	next.Index = r.log.last.Index
 	next.NextReplicaId = request.NextReplicaId

@@ -31,7 +31,7 @@ func (e *Engine) Wake(key string, state *wire.ReplicaState, record *wire.Record,
 // Wake has the group find an owner, which brings this replica up to date or tells it of its removal.
 func (r *Replica) Wake() {
 	// A replica that has just left dormancy has not compared itself with the others, which may be lost.
-	if r.IsRecovering() || r.state.Term == 1 {
+	if r.IsRecovering() || r.state.Term == location.GetFirstEpoch(r.Configuration()) {
 		r.engine.handler.HandleRecoveryDemand(r.key)
 	}
 	r.engine.Wake(r.key, r.state, r.state.Record, func(*wire.Member) bool { return false }, func() {})

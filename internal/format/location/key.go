@@ -15,7 +15,9 @@ const (
 	// ShardVoterCount is the number of voters of a home shard.
 	ShardVoterCount = 5
 	// MinShardVoterCount replaces it in a cluster with fewer failure domains.
-	MinShardVoterCount = 3
+	MinShardVoterCount = MinVoterCount
+	// MinVoterCount is the size of the smallest group that survives the loss of a failure domain.
+	MinVoterCount = 3
 
 	documentPrefix = "d"
 	shardPrefix    = "s"

@@ -406,6 +406,8 @@ type Revive struct {
 	// Above every term and replica ID that the lost replicas may have used.
 	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	NextReplicaId uint64 `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
+	// Above the generation of every known record of the group.
+	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,13 @@ func (x *Revive) GetNextReplicaId() uint64 {
 	return 0
 }
 
+func (x *Revive) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_bivane_wire_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
@@ -512,7 +521,7 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\bsurvivor\x18\x03 \x01(\tR\bsurvivor\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x04 \x03(\tR\tlostNodes\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xba\x01\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xda\x01\n" +
 	"\x06Revive\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -521,7 +530,10 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId*\x83\x01\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\a \x01(\x04R\n" +
+	"generation*\x83\x01\n" +
 	"\tCondition\x12\x14\n" +
 	"\x10CONDITION_INTACT\x10\x00\x12\x17\n" +
 	"\x13CONDITION_UNDECIDED\x10\x01\x12\x17\n" +

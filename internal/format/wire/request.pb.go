@@ -722,7 +722,7 @@ type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// The gateway did not recognise data, so it will not check the next snapshot against it. Never set in a Page.
+	// The gateway did not recognise data, so it will not check the next snapshot against it. Of the pages, only a Backup's has it.
 	IsOpaque      bool `protobuf:"varint,3,opt,name=is_opaque,json=isOpaque,proto3" json:"is_opaque,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -943,7 +943,9 @@ type ShardCommand struct {
 	// Aborts the group unless the key has one.
 	Abort *KeyedRecord `protobuf:"bytes,2,opt,name=abort,proto3" json:"abort,omitempty"`
 	// Replaces older records.
-	Updates       []*KeyedRecord `protobuf:"bytes,3,rep,name=updates,proto3" json:"updates,omitempty"`
+	Updates []*KeyedRecord `protobuf:"bytes,3,rep,name=updates,proto3" json:"updates,omitempty"`
+	// Lets create replace this record of a lost document, if it is still the registered one.
+	Replaced      *Record `protobuf:"bytes,15,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,13 @@ func (x *ShardCommand) GetAbort() *KeyedRecord {
 func (x *ShardCommand) GetUpdates() []*KeyedRecord {
 	if x != nil {
 		return x.Updates
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetReplaced() *Record {
+	if x != nil {
+		return x.Replaced
 	}
 	return nil
 }
@@ -1936,8 +1945,10 @@ type Error struct {
 	Seq uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The client's next client_seq, for the client_seq errors.
 	NextClientSeq uint64 `protobuf:"varint,4,opt,name=next_client_seq,json=nextClientSeq,proto3" json:"next_client_seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For UNAVAILABLE: every voter of the document was on a node that is now removed.
+	IsDocumentLost bool `protobuf:"varint,15,opt,name=is_document_lost,json=isDocumentLost,proto3" json:"is_document_lost,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -1996,6 +2007,13 @@ func (x *Error) GetNextClientSeq() uint64 {
 		return x.NextClientSeq
 	}
 	return 0
+}
+
+func (x *Error) GetIsDocumentLost() bool {
+	if x != nil {
+		return x.IsDocumentLost
+	}
+	return false
 }
 
 // Interest is the state of one subscribing feed, sent to the feed above it.
@@ -2207,11 +2225,12 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06Delete\"\b\n" +
 	"\x06Locate\"\x1a\n" +
 	"\x04Move\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\xad\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xe1\x01\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
-	"\aupdates\x18\x03 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\aupdates\"\x1d\n" +
+	"\aupdates\x18\x03 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\aupdates\x122\n" +
+	"\breplaced\x18\x0f \x01(\v2\x16.bivane.wire.v1.RecordR\breplaced\"\x1d\n" +
 	"\tShardRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"(\n" +
 	"\tShardList\x12\x1b\n" +
@@ -2298,12 +2317,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\x8a\x01\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\xb4\x01\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12&\n" +
-	"\x0fnext_client_seq\x18\x04 \x01(\x04R\rnextClientSeq\"\xb0\x01\n" +
+	"\x0fnext_client_seq\x18\x04 \x01(\x04R\rnextClientSeq\x12(\n" +
+	"\x10is_document_lost\x18\x0f \x01(\bR\x0eisDocumentLost\"\xb0\x01\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -2404,31 +2424,32 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	26, // 13: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
 	26, // 14: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
 	26, // 15: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	26, // 16: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	15, // 17: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	5,  // 18: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	20, // 19: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	16, // 20: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	23, // 21: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	27, // 22: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	19, // 23: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	21, // 24: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	22, // 25: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	27, // 26: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	13, // 27: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	15, // 28: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	5,  // 29: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	20, // 30: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	27, // 31: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	0,  // 32: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	1,  // 33: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	1,  // 34: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	21, // 35: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	27, // 16: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	26, // 17: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	15, // 18: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	5,  // 19: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	20, // 20: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	16, // 21: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	23, // 22: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	27, // 23: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	19, // 24: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	21, // 25: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	22, // 26: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	27, // 27: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	13, // 28: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	15, // 29: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	5,  // 30: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	20, // 31: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	27, // 32: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	0,  // 33: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	1,  // 34: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	1,  // 35: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	21, // 36: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }

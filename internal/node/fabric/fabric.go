@@ -126,7 +126,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	})
 	f.maintenance = &maintenance.Executor{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership,
-		Engine: f.engine, Router: f.router, Directory: f.directory,
+		Engine: f.engine, Router: f.router, Directory: f.directory, Placer: f.placer,
 	}
 	f.operations = operations.NewManager(operations.Dependencies{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine,

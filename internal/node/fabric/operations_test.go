@@ -13,10 +13,16 @@ import (
 	"github.com/bivane/fabric/internal/operations"
 )
 
-// runOperation starts an operator's command at the last node and returns its result.
+// getOperatorNode returns the last running node, which takes the operator's commands.
+func (c *cluster) getOperatorNode() *world.Node {
+	running := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool { return !node.IsRunning() })
+	return running[len(running)-1]
+}
+
+// runOperation starts an operator's command and returns its result.
 func runOperation[T any](c *cluster, start func(manager *operations.Manager, done func(T))) (result T) {
 	c.t.Helper()
-	node, isDone := c.Nodes()[len(c.Nodes())-1], false
+	node, isDone := c.getOperatorNode(), false
 	node.Do(func() { start(getFabric(node).Operations(), func(value T) { result, isDone = value, true }) })
 	require.True(c.t, c.RunUntil(10*time.Second, func() bool { return isDone }))
 	return result

@@ -53,7 +53,7 @@ func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wir
 
 func findOwnershipCause(replica *replication.Replica, previous *wire.Record) string {
 	switch {
-	case previous.Epoch == 1:
+	case previous.Epoch == location.GetFirstEpoch(previous.Configuration):
 		return CauseCreated
 	case previous.OwnerId == replica.ID():
 		return CauseReopened

@@ -133,6 +133,11 @@ func (w wiring) CreateDocument(key string, creator *wire.Request, done func(*wir
 	w.directory.CreateDocument(key, creator, done)
 }
 
+// ResolveLoss implements routing.Handler.
+func (w wiring) ResolveLoss(key string, known, registered *wire.Record, replacer *wire.Request, done func(*wire.Record, *wire.Error)) {
+	w.maintenance.ResolveLoss(directory.Loss{Key: key, Registered: registered, Newest: known}, replacer, done)
+}
+
 // HandleEditorOpen implements routing.Handler.
 func (w wiring) HandleEditorOpen(key string, target *link.Peer) { w.placer.OfferOwnership(key, target) }
 

@@ -11,9 +11,8 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// startInspection runs at the last node, which holds no replica of the test's document.
 func (c *cluster) startInspection(key string, revive bool, done func(*wire.Diagnosis)) {
-	node := c.Nodes()[len(c.Nodes())-1]
+	node := c.getOperatorNode()
 	call := &wire.MaintenanceCall{Key: key, Operation: &wire.MaintenanceCall_Inspection{Inspection: &wire.Inspection{Revive: revive}}}
 	node.Do(func() {
 		getFabric(node).Maintenance().Execute(call, func(result *wire.MaintenanceResult) { done(result.Diagnosis) })
@@ -27,7 +26,7 @@ func (c *cluster) inspectGroup(key string, revive bool) (diagnosis *wire.Diagnos
 }
 
 func (c *cluster) declareNodesLost(lost []*world.Node) {
-	node := c.Nodes()[len(c.Nodes())-1]
+	node := c.getOperatorNode()
 	for _, target := range lost {
 		node.Do(func() { getFabric(node).Membership().DeclareLost(target.Self.Site, target.Self.Name, func() {}) })
 	}
@@ -65,6 +64,7 @@ func TestSplitIsRevivedOnlyAfterItsQuorumIsDeclaredLost(t *testing.T) {
 	require.EqualValues(t, 2, c.appendEdits(7, 2, "b")[0].FirstSeq)
 	ack := c.appendEdits(7, 3, "c")[0]
 	require.Greater(t, ack.Epoch, epoch)
+	require.EqualValues(t, 1, c.locateRecord(7).Configuration.Generation)
 	require.GreaterOrEqual(t, len(ack.StoredAt), 2)
 	require.Equal(t, []string{"a", "b", "c"}, c.readEdits(6, 0))
 }

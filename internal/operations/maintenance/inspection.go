@@ -13,9 +13,9 @@ import (
 // inspection asks every member of a group's newest and pending configurations for its state.
 type inspection struct {
 	*Executor
-	key          string
-	shouldRevive bool
-	done         func(*wire.Diagnosis)
+	key string
+	// done receives the answers of the current members.
+	done func([]*answer)
 
 	newest           *wire.Record
 	pending          []*wire.Configuration
@@ -47,7 +47,8 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 			done(newUndecided("no location record was found: %s", lookupFailure))
 			return
 		}
-		started := &inspection{Executor: e, key: key, shouldRevive: request.Revive, done: done, newest: record}
+		started := &inspection{Executor: e, key: key, newest: record}
+		started.done = func(answers []*answer) { started.concludeInspection(answers, request.Revive, done) }
 		started.queryMembers()
 	}
 	switch {
@@ -89,7 +90,7 @@ func (i *inspection) queryMembers() {
 		}
 	}
 	if i.outstandingCount == 0 {
-		i.evaluateAnswers(required)
+		i.done(required)
 	}
 }
 
@@ -114,36 +115,30 @@ func (i *inspection) queryMember(member *wire.Member) {
 	})
 }
 
-func (i *inspection) evaluateAnswers(answers []*answer) {
+// diagnoseGroup also returns the replica with the most recent log, if the group is revivable.
+func (i *inspection) diagnoseGroup(answers []*answer) (diagnosis *wire.Diagnosis, survivor *answer) {
 	configuration := i.newest.Configuration
 	isPresent := func(member *wire.Member) bool { return i.findAnswer(member).isPresent() }
 	// A restarted replica of a home shard never recovers while two others are lost (I8).
 	absent := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool { return a.report == nil || a.isPresent() })
 	if location.HasQuorum(configuration, isPresent) && (!location.IsShardKey(i.key) || len(absent) < 2) {
-		i.done(&wire.Diagnosis{})
-		return
+		return &wire.Diagnosis{}, nil
 	}
-	diagnosis := &wire.Diagnosis{Condition: wire.Condition_CONDITION_DESTROYED}
-	var survivor *answer
+	diagnosis = &wire.Diagnosis{Condition: wire.Condition_CONDITION_DESTROYED}
 	for _, candidate := range answers {
 		switch node := candidate.member.Node; {
 		case candidate.report == nil:
-			i.done(newUndecided("node %q at site %q does not answer: start it, or declare it lost", node.Name, node.Site))
-			return
+			return newUndecided("node %q at site %q does not answer: start it, or declare it lost", node.Name, node.Site), nil
 		case !candidate.isPresent():
 			diagnosis.LostNodes = append(diagnosis.LostNodes, node.Name)
 		case survivor == nil || survivor.getLastPosition().IsBefore(candidate.getLastPosition()):
 			survivor = candidate
 		}
 	}
-	switch {
-	case survivor != nil:
-		diagnosis.Condition = wire.Condition_CONDITION_REVIVABLE
-		diagnosis.Survivor = survivor.member.Node.Name
-		i.confirmUnavailable(survivor, diagnosis)
-	case configuration.Deleted:
-		i.done(&wire.Diagnosis{})
-	default:
-		i.confirmUnavailable(nil, diagnosis)
+	if survivor != nil {
+		diagnosis.Condition, diagnosis.Survivor = wire.Condition_CONDITION_REVIVABLE, survivor.member.Node.Name
+	} else if configuration.Deleted {
+		return &wire.Diagnosis{}, nil
 	}
+	return diagnosis, survivor
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/serving/routing"
 )
 
@@ -29,6 +30,7 @@ type Executor struct {
 	Engine     *replication.Engine
 	Router     *routing.Router
 	Directory  *directory.Directory
+	Placer     *placement.Placer
 }
 
 // Execute runs call, and calls done exactly once.

@@ -1,51 +1,95 @@
 package maintenance
 
 import (
+	"time"
+
 	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// revivalGap is added to the highest known term and replica ID. The lost replicas were a quorum, so
-// they may have used higher ones that only some route cache remembers.
-const revivalGap = 1000
+const (
+	// termGap is added to the highest known term. The lost replicas were a quorum, so they may have used
+	// higher ones.
+	termGap = 1000
+	// serviceTimeout is how long a revival waits for the repair that lets the group serve again.
+	serviceTimeout = time.Minute
+	// servicePollInterval separates the requests of that wait.
+	servicePollInterval = 250 * time.Millisecond
+)
 
-// confirmUnavailable checks that no owner answers, in case the group lives on in a configuration that
-// the inspection has not found. Then it revives the group if that was requested.
-func (i *inspection) confirmUnavailable(survivor *answer, diagnosis *wire.Diagnosis) {
+// concludeInspection checks that no owner answers, in case the group lives on in a configuration that
+// the inspection has not found. Then it revives the group if shouldRevive is set.
+func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, done func(*wire.Diagnosis)) {
+	diagnosis, survivor := i.diagnoseGroup(answers)
+	isIntact := diagnosis.Condition == wire.Condition_CONDITION_INTACT
+	if isIntact && location.HasSingleVoter(i.newest.Configuration) {
+		i.awaitService(i.Env.Clock.Now()+serviceTimeout, func(obstacle string) {
+			if obstacle != "" {
+				diagnosis = newUndecided("it was revived earlier, but %s", obstacle)
+			}
+			done(diagnosis)
+		})
+		return
+	}
+	if isIntact || diagnosis.Condition == wire.Condition_CONDITION_UNDECIDED {
+		done(diagnosis)
+		return
+	}
 	i.Router.Submit(i.key, wire.NewLocateRequest(), func(response *wire.Response, _ *link.Peer) {
 		switch {
 		case !response.Error.IsRetryable():
-			i.done(&wire.Diagnosis{})
-		case i.shouldRevive && survivor != nil:
-			i.reviveSurvivor(survivor, diagnosis)
+			done(&wire.Diagnosis{})
+		case shouldRevive && survivor != nil:
+			i.reviveSurvivor(survivor, diagnosis, done)
 		default:
-			i.done(diagnosis)
+			done(diagnosis)
 		}
 	})
 }
 
-func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis) {
+// reviveSurvivor starts the next generation of the group. The home shard takes its record only in place
+// of an older one of the same group, so a revival never undoes a restore.
+func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis, done func(*wire.Diagnosis)) {
 	request := &wire.Revive{
-		GroupId: i.newest.Configuration.GroupId, ReplicaId: survivor.member.ReplicaId,
-		LastTerm: survivor.report.LastTerm, LastIndex: survivor.report.LastIndex, Term: i.newest.Epoch + revivalGap,
+		GroupId: i.newest.Configuration.GroupId, Generation: i.newest.Configuration.Generation + 1, ReplicaId: survivor.member.ReplicaId,
+		LastTerm: survivor.report.LastTerm, LastIndex: survivor.report.LastIndex, Term: i.newest.Epoch + termGap,
 	}
 	for _, known := range i.answers {
-		request.Term = max(request.Term, known.report.GetTerm()+revivalGap)
+		request.Term = max(request.Term, known.report.GetTerm()+termGap)
 	}
 	for _, configuration := range append(i.pending, i.newest.Configuration) {
-		request.NextReplicaId = max(request.NextReplicaId, configuration.NextReplicaId+revivalGap)
+		request.NextReplicaId = max(request.NextReplicaId, configuration.NextReplicaId+location.ReplicaIDGap)
 	}
 	message := &wire.Message{Key: i.key, Body: &wire.Message_Revive{Revive: request}}
 	i.Links.GetPeer(survivor.member.Node).Call(message, callTimeout, func(reply *wire.Message, err error) {
 		switch response := reply.GetResponse(); {
 		case err != nil:
-			i.done(newUndecided("node %q did not confirm the revival, which may have taken effect: %v", diagnosis.Survivor, err))
+			done(newUndecided("node %q did not confirm the revival, which may have taken effect: %v", diagnosis.Survivor, err))
 		case response.Error != nil:
-			i.done(newUndecided("node %q refused: %s", diagnosis.Survivor, response.Error.Message))
+			done(newUndecided("node %q refused: %s", diagnosis.Survivor, response.Error.Message))
 		default:
-			diagnosis.Condition, diagnosis.Seq = wire.Condition_CONDITION_REVIVED, response.Page.GetSeq()
-			i.done(diagnosis)
+			i.awaitService(i.Env.Clock.Now()+serviceTimeout, func(obstacle string) {
+				diagnosis.Condition, diagnosis.Seq, diagnosis.Reason = wire.Condition_CONDITION_REVIVED, response.Page.GetSeq(), obstacle
+				done(diagnosis)
+			})
+		}
+	})
+}
+
+// awaitService waits until the revived group answers. obstacle is empty if it does, and otherwise says why not.
+func (i *inspection) awaitService(deadline time.Duration, done func(obstacle string)) {
+	i.Router.Submit(i.key, wire.NewLocateRequest(), func(response *wire.Response, _ *link.Peer) {
+		switch shortage := i.Placer.CheckDomainCount(location.MinVoterCount); {
+		case !response.Error.IsRetryable():
+			done("")
+		case shortage != nil:
+			done("it does not serve yet: " + shortage.Error())
+		case i.Env.Clock.Now() >= deadline:
+			done("it does not serve yet, because its repair has not finished: " + response.Error.Message)
+		default:
+			i.Env.Clock.AfterFunc(servicePollInterval, func() { i.awaitService(deadline, done) })
 		}
 	})
 }

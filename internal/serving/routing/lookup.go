@@ -173,6 +173,9 @@ func (t *route) consultHomeShard() {
 		if record == nil && failure == nil {
 			t.failRequests(requests, wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_FOUND, "the document does not exist"))
 		}
+		if record != nil && !location.IsNewer(record, t.record) {
+			t.resolveLoss(record, requests)
+		}
 		t.router.learnRecord(t.key, record)
 	}
 	if creatorIndex >= 0 && t.record == nil {

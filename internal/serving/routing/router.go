@@ -41,6 +41,9 @@ type Handler interface {
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 	// CreateDocument creates the document unless it exists, and returns its record.
 	CreateDocument(key string, creator *wire.Request, done func(record *wire.Record, isCreated bool, failure *wire.Error))
+	// ResolveLoss returns known, which is not older than registered, a newer record, or the error of a lost
+	// document. It replaces a lost document if replacer is not nil.
+	ResolveLoss(key string, known, registered *wire.Record, replacer *wire.Request, done func(*wire.Record, *wire.Error))
 	// HandleRoute reports a newer record of a key that this node routes to.
 	HandleRoute(key string, record *wire.Record)
 }

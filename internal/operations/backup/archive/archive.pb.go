@@ -192,10 +192,13 @@ type Summary struct {
 	// Deleted ones included.
 	DocumentCount uint64 `protobuf:"varint,2,opt,name=document_count,json=documentCount,proto3" json:"document_count,omitempty"`
 	// Documents and home shards that could not be read, and the first of their errors.
-	FailureCount  uint64   `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	Failures      []string `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailureCount uint64   `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	Failures     []string `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Documents that the cluster had lost, so that only an earlier backup has them, and their first IDs.
+	LostCount       uint64   `protobuf:"varint,5,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	LostDocumentIds []string `protobuf:"bytes,6,rep,name=lost_document_ids,json=lostDocumentIds,proto3" json:"lost_document_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -256,6 +259,20 @@ func (x *Summary) GetFailures() []string {
 	return nil
 }
 
+func (x *Summary) GetLostCount() uint64 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
+}
+
+func (x *Summary) GetLostDocumentIds() []string {
+	if x != nil {
+		return x.LostDocumentIds
+	}
+	return nil
+}
+
 var File_bivane_backup_v1_archive_proto protoreflect.FileDescriptor
 
 const file_bivane_backup_v1_archive_proto_rawDesc = "" +
@@ -271,13 +288,16 @@ const file_bivane_backup_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"owner_site\x18\x03 \x01(\tR\townerSite\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05parts\x18\x05 \x03(\fR\x05parts\"\x90\x01\n" +
+	"\x05parts\x18\x05 \x03(\fR\x05parts\"\xdb\x01\n" +
 	"\aSummary\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\tR\tstartedAt\x12%\n" +
 	"\x0edocument_count\x18\x02 \x01(\x04R\rdocumentCount\x12#\n" +
 	"\rfailure_count\x18\x03 \x01(\x04R\ffailureCount\x12\x1a\n" +
-	"\bfailures\x18\x04 \x03(\tR\bfailuresB=Z;github.com/bivane/fabric/internal/operations/backup/archiveb\x06proto3"
+	"\bfailures\x18\x04 \x03(\tR\bfailures\x12\x1d\n" +
+	"\n" +
+	"lost_count\x18\x05 \x01(\x04R\tlostCount\x12*\n" +
+	"\x11lost_document_ids\x18\x06 \x03(\tR\x0flostDocumentIdsB=Z;github.com/bivane/fabric/internal/operations/backup/archiveb\x06proto3"
 
 var (
 	file_bivane_backup_v1_archive_proto_rawDescOnce sync.Once

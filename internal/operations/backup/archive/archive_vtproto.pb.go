@@ -93,10 +93,16 @@ func (m *Summary) CloneVT() *Summary {
 	r.StartedAt = m.StartedAt
 	r.DocumentCount = m.DocumentCount
 	r.FailureCount = m.FailureCount
+	r.LostCount = m.LostCount
 	if rhs := m.Failures; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Failures = tmpContainer
+	}
+	if rhs := m.LostDocumentIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LostDocumentIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -290,6 +296,20 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LostDocumentIds) > 0 {
+		for iNdEx := len(m.LostDocumentIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LostDocumentIds[iNdEx])
+			copy(dAtA[i:], m.LostDocumentIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostDocumentIds[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.LostCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Failures) > 0 {
 		for iNdEx := len(m.Failures) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Failures[iNdEx])
@@ -404,6 +424,15 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if len(m.Failures) > 0 {
 		for _, s := range m.Failures {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LostCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostCount))
+	}
+	if len(m.LostDocumentIds) > 0 {
+		for _, s := range m.LostDocumentIds {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -861,6 +890,57 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Failures = append(m.Failures, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCount", wireType)
+			}
+			m.LostCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostDocumentIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostDocumentIds = append(m.LostDocumentIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

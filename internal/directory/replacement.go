@@ -1,0 +1,49 @@
+package directory
+
+import (
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// Loss identifies a document of which no replica can ever serve again.
+type Loss struct {
+	Key string
+	// Registered is the home shard's record, and Newest the last one that any node knows.
+	Registered, Newest *wire.Record
+}
+
+// ReplaceLostDocument registers an empty group of the next generation, which serves no client until a
+// restore has filled it. done receives the registered record, which is another one if the record of
+// loss was superseded meanwhile.
+func (d *Directory) ReplaceLostDocument(loss Loss, done func(*wire.Record, *wire.Error)) {
+	fail := func(err error) {
+		done(nil, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the lost document could not be replaced: %v", err))
+	}
+	d.chooseMembers(loss.Key, func(members []*wire.Member, err error) {
+		if err != nil {
+			fail(err)
+			return
+		}
+		group := &wire.KeyedRecord{Key: loss.Key, Record: location.NewReplacement(d.env.NewID(), members, loss.Newest)}
+		group.Record.Configuration.CreatedByRestore = true
+		d.callMembers([]*wire.KeyedRecord{group}, (*link.Peer).CallDurable, newPrepare, func(err error) {
+			if err != nil {
+				fail(err)
+				return
+			}
+			d.writeHomeShard(loss.Key, &wire.ShardCommand{Create: group, Replaced: loss.Registered}, done)
+		})
+	})
+}
+
+// DeleteLostDocument is ReplaceLostDocument with a tombstone in place of a group.
+func (d *Directory) DeleteLostDocument(loss Loss, done func(*wire.Record, *wire.Error)) {
+	tombstone := &wire.KeyedRecord{Key: loss.Key, Record: location.NewTombstone(loss.Newest)}
+	d.writeHomeShard(loss.Key, &wire.ShardCommand{Create: tombstone, Replaced: loss.Registered}, func(registered *wire.Record, failure *wire.Error) {
+		if registered.GetConfiguration().GetDeleted() {
+			d.engine.EraseAtFormerOwners(loss.Key, registered)
+		}
+		done(registered, failure)
+	})
+}

@@ -1,0 +1,41 @@
+package location
+
+import "github.com/bivane/fabric/internal/format/wire"
+
+const (
+	// ReplicaIDGap separates the replica IDs of two generations. The lost replicas were a quorum, so
+	// they may have allocated IDs that only some forwarding pointer remembers.
+	ReplicaIDGap = 1000
+	// epochsPerGeneration exceeds the elections of any document. No record tells the last epoch of a
+	// lost one, and clients, route tokens and subscriptions rely on epochs that never fall.
+	epochsPerGeneration = 1_000_000_000
+)
+
+// GetFirstEpoch returns the epoch in which a new group with the generation of configuration starts.
+func GetFirstEpoch(configuration *wire.Configuration) uint64 {
+	return configuration.Generation*epochsPerGeneration + 1
+}
+
+// NewReplacement is NewRecord for the group that replaces a lost one, whose newest record is lost.
+func NewReplacement(groupID uint64, members []*wire.Member, lost *wire.Record) *wire.Record {
+	record := NewRecord(groupID, members)
+	configuration, idOffset := record.Configuration, lost.Configuration.NextReplicaId+ReplicaIDGap
+	configuration.Generation = lost.Configuration.Generation + 1
+	configuration.FormerOwners = lost.Configuration.FormerOwners
+	configuration.NextReplicaId += idOffset
+	for _, member := range configuration.Members {
+		member.ReplicaId += idOffset
+	}
+	record.OwnerId += idOffset
+	record.Epoch = GetFirstEpoch(configuration)
+	return record
+}
+
+// NewTombstone returns the record that deletes a lost document, whose newest record is lost.
+func NewTombstone(lost *wire.Record) *wire.Record {
+	record := lost.CloneVT()
+	record.Configuration.Generation++
+	record.Configuration.Index++
+	record.Configuration.Deleted = true
+	return record
+}

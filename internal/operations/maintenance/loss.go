@@ -1,0 +1,58 @@
+package maintenance
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// checkLoss returns the error for a request to a lost document, and nil unless every voter of record is
+// on a removed node. It is retryable, so that clients keep their edits until an operator restores it.
+func (e *Executor) checkLoss(record *wire.Record) *wire.Error {
+	configuration := record.GetConfiguration()
+	if configuration == nil || configuration.Deleted || e.hasRemainingVoter(configuration) {
+		return nil
+	}
+	failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the document is lost, because the nodes of all its replicas were removed: restore it with `bivane restore`, or delete it")
+	failure.IsDocumentLost = true
+	return failure
+}
+
+func (e *Executor) hasRemainingVoter(configuration *wire.Configuration) bool {
+	return slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool {
+		return location.IsVoter(member) && !e.Membership.IsLost(member.Node)
+	})
+}
+
+// ResolveLoss finds out whether a document that no owner answers for is lost. If it is, and request is a
+// deletion or a restore, it starts the next generation. request may be nil. done receives the newest
+// record, or why the document stays unavailable.
+func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done func(*wire.Record, *wire.Error)) {
+	if e.checkLoss(loss.Newest) == nil {
+		done(loss.Newest, nil)
+		return
+	}
+	// The voters may have moved the document to their learners before they were removed.
+	started := &inspection{Executor: e, key: loss.Key, newest: loss.Newest}
+	started.done = func(answers []*answer) {
+		loss.Newest = started.newest
+		failure := e.checkLoss(loss.Newest)
+		switch diagnosis, _ := started.diagnoseGroup(answers); {
+		case failure == nil:
+			done(loss.Newest, nil)
+		case diagnosis.Condition != wire.Condition_CONDITION_DESTROYED:
+			done(nil, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"the document's voters were removed during a move, and another node may have a copy: run `bivane revive`"))
+		case request.GetDelete() != nil:
+			e.Directory.DeleteLostDocument(loss, done)
+		case request.GetRestore() != nil:
+			e.Directory.ReplaceLostDocument(loss, done)
+		default:
+			done(nil, failure)
+		}
+	}
+	started.queryMembers()
+}
