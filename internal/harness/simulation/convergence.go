@@ -131,8 +131,22 @@ func (c *cluster) checkContents() {
 	})
 }
 
+// readToEnd repeats a request whose node has restarted, which a node may do by itself after a heal.
 func (d *document) readToEnd(reader *checker.Reader, done func()) {
-	d.readPage(d.drawNode(), reader, nil, func(response *wire.Response) {
+	through, isAnswered := connectTo(d.drawNode()), false
+	var checkConnection func()
+	checkConnection = func() {
+		switch {
+		case isAnswered:
+		case through.isOpen():
+			d.AfterFunc(pollInterval, checkConnection)
+		default:
+			d.readToEnd(reader, done)
+		}
+	}
+	d.AfterFunc(pollInterval, checkConnection)
+	d.readPage(through.node, reader, nil, func(response *wire.Response) {
+		isAnswered = true
 		switch {
 		case response.Page != nil && reader.Position() >= response.Page.Seq:
 			reader.FinishRead()

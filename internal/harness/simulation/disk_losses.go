@@ -13,7 +13,7 @@ var diskLosses = []weighted[fault]{
 	{6, fault{"rollback", (*injector).rollBackDisks}},
 	{2, fault{"wipe", (*injector).wipeDisks}},
 	{2, fault{"repeated_disk_loss", (*injector).loseDisksRepeatedly}},
-	{3, fault{"clone", (*injector).startClones}},
+	{3, cloneFault},
 }
 
 func (n *injector) copyDisks() {

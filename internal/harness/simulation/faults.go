@@ -17,10 +17,14 @@ type fault struct {
 }
 
 var (
-	crashFault     = fault{"crash", onEachNode((*world.Node).Crash, (*world.Node).Start)}
-	pauseFault     = fault{"pause", onEachNode((*world.Node).Pause, (*world.Node).Resume)}
-	isolationFault = fault{"isolate", (*injector).isolateNodes}
-	drainFault     = fault{"drain", onEachNode(
+	crashFault            = fault{"crash", onEachNode((*world.Node).Crash, (*world.Node).Start)}
+	pauseFault            = fault{"pause", onEachNode((*world.Node).Pause, (*world.Node).Resume)}
+	isolationFault        = fault{"isolate", (*injector).isolateNodes}
+	cutLinkFault          = fault{"cut_link", (*injector).cutLink}
+	partialPartitionFault = fault{"partial_partition", (*injector).blockSomePeers}
+	cloneFault            = fault{"clone", (*injector).startClones}
+	runningRemovedFault   = fault{"declared_lost_while_running", (*injector).declareRunningNodesLost}
+	drainFault            = fault{"drain", onEachNode(
 		func(node *world.Node) { setDraining(node, true) }, func(node *world.Node) { setDraining(node, false) })}
 )
 
@@ -36,7 +40,7 @@ var outages = []weighted[fault]{
 // disturbances holds the other faults that lose no synced data.
 var disturbances = []weighted[fault]{
 	{2, fault{"one_way_partition", (*injector).blockOneWay}},
-	{2, fault{"partial_partition", (*injector).blockSomePeers}},
+	{2, partialPartitionFault},
 	{2, fault{"random_partition", (*injector).splitCluster}},
 	{2, fault{"slow_link", (*injector).slowLinks}},
 	{2, fault{"slow_disk", (*injector).slowDisks}},
@@ -48,7 +52,7 @@ var disturbances = []weighted[fault]{
 	{1, fault{"clock_skew", (*injector).skewClocks}},
 	{1, drainFault},
 	{3, fault{"late_delivery", (*injector).holdConnections}},
-	{2, fault{"cut_link", (*injector).cutLink}},
+	{2, cutLinkFault},
 	{2, fault{"cut_off_region", (*injector).isolateRegion}},
 	{2, fault{"lagging_home_shard", (*injector).blockPublications}},
 	{2, fault{"new_address", (*injector).assignNewAddresses}},
@@ -58,6 +62,9 @@ var disturbances = []weighted[fault]{
 	{1, fault{"new_node", (*injector).growSite}},
 	{1, fault{"cluster_power_loss", (*injector).cutAllPower}},
 }
+
+// degradations holds the faults that can last for long unnoticed, because every node runs and serves.
+var degradations = []weighted[fault]{{3, cutLinkFault}, {1, partialPartitionFault}, {4, cloneFault}, {1, runningRemovedFault}}
 
 func onEachNode(start, end func(*world.Node)) func(*injector, []*world.Node) func() {
 	return func(n *injector, targets []*world.Node) func() {

@@ -30,33 +30,40 @@ func newAppendRequest(edits *wire.Append) *wire.Request {
 	return &wire.Request{Operation: &wire.Request_Append{Append: edits}}
 }
 
-// startPrematureAppend sends an edit that the owner refuses now and would accept a little later: its
-// expected_seq is still to come, or its predecessor is sent only after the answer.
-func (w *workload) startPrematureAppend(d *document) {
-	w.counters["client.premature_append"]++
-	clientID := fmt.Sprint("premature", w.counters["client.premature_append"])
+// newOneTimeWriter returns the function that makes the successive edits of a new client.
+func (d *document) newOneTimeWriter() (newEdit func() *wire.Append) {
+	d.counters["client.one_time_writer"]++
+	clientID := fmt.Sprint("writer", d.counters["client.one_time_writer"])
 	writer := d.history.AddWriter(clientID)
-	newEdit := func() *wire.Append {
+	return func() *wire.Append {
 		return &wire.Append{ClientId: clientID, FirstClientSeq: writer.RecordSubmit([]byte(clientID)), Edits: [][]byte{[]byte(clientID)}}
-	}
-	submitEdit := func(edit *wire.Append, done func()) {
-		d.submitWrite(w.drawNode(), newAppendRequest(edit), invariant.NewEditEffect(clientID, edit.FirstClientSeq), func(response *wire.Response) {
-			d.checkError(response.Error, wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP)
-			done()
-		})
-	}
-	if first := newEdit(); w.DrawBool(0.5) {
-		first.ExpectedSeq = new(d.group.Seq() + 1)
-		submitEdit(first, func() { w.AfterFunc(0, func() { w.continueTyping(d) }) })
-	} else {
-		submitEdit(newEdit(), func() { submitEdit(first, func() {}) })
 	}
 }
 
-// continueTyping makes one more edit, if d has a client.
-func (w *workload) continueTyping(d *document) {
-	if len(w.listClients(d)) > 0 {
-		w.submitEdits(d)
+// submitOnce sends one edit without a retry.
+func (d *document) submitOnce(edit *wire.Append, done func()) {
+	effect := invariant.NewEditEffect(edit.ClientId, edit.FirstClientSeq)
+	d.submitWrite(d.drawEntryNode(), newAppendRequest(edit.CloneVT()), effect, func(response *wire.Response) {
+		d.checkError(response.Error, wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP)
+		switch seq := d.group.FindSeq(edit.ClientId, edit.FirstClientSeq); {
+		case response.Error == nil && response.Acks[0].FirstSeq != seq:
+			d.reportf("I2 ack without commit", "%s acknowledged %s as seq %d", d.id, effect, response.Acks[0].FirstSeq)
+		case response.Error != nil && !response.Error.IsRetryable() && seq != 0 && !d.isDeleted() && isEnabled("finality"):
+			d.reportf("effect despite terminal error", "%s refused %s, which has seq %d", d.id, effect, seq)
+		}
+		done()
+	})
+}
+
+// startPrematureAppend sends an edit that the owner refuses now and would accept a little later: its
+// expected_seq is still to come, or its predecessor is sent only after the answer.
+func (w *workload) startPrematureAppend(d *document) {
+	newEdit := d.newOneTimeWriter()
+	if first := newEdit(); w.DrawBool(0.5) {
+		first.ExpectedSeq = new(d.group.Seq() + 1)
+		d.submitOnce(first, func() { d.submitOnce(d.newOneTimeWriter()(), func() {}) })
+	} else {
+		d.submitOnce(newEdit(), func() { d.submitOnce(first, func() {}) })
 	}
 }
 
@@ -66,7 +73,7 @@ func (w *workload) repeatAppend(d *document) {
 	if edit == nil {
 		return
 	}
-	d.submitRequest(w.drawNode(), newAppendRequest(edit.CloneVT()), func(response *wire.Response) {
+	d.submitRequest(d.drawEntryNode(), newAppendRequest(edit.CloneVT()), func(response *wire.Response) {
 		d.checkError(response.Error, wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED)
 		if expected := d.group.FindSeq(edit.ClientId, edit.FirstClientSeq); response.Error == nil && response.Acks[0].FirstSeq != expected {
 			d.reportf("I4 retry has another seq", "%s acknowledged seq %d again as seq %d", d.id, expected, response.Acks[0].FirstSeq)
@@ -82,7 +89,7 @@ func (w *workload) continueRead(d *document) {
 	}
 	reader := d.history.BeginRead("a later page", knownSeq-1)
 	request := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: knownSeq - 1, KnownSeq: knownSeq}}}
-	d.submitRequest(w.drawNode(), request, func(response *wire.Response) {
+	d.submitRequest(d.drawEntryNode(), request, func(response *wire.Response) {
 		d.checkError(response.Error)
 		if response.Page != nil {
 			d.recordPage(reader, response.Page)

@@ -16,9 +16,11 @@ type injector struct {
 	*cluster
 	// These hold the kinds that the run enables.
 	outages, disturbances, nodeRemovals, diskLosses []weighted[fault]
-	// roundCount counts the rounds that have ended.
-	roundCount int
-	active     []*activeFault
+	// healCount counts the calls of healOthers.
+	healCount int
+	// onFault runs when a fault has started.
+	onFault func()
+	active  []*activeFault
 	// changedAt is when a fault last started or ended.
 	changedAt time.Duration
 	// triggers holds the faults that wait for each protocol step.
@@ -33,7 +35,9 @@ type injector struct {
 type activeFault struct{ heal func() }
 
 func newInjector(c *cluster) *injector {
-	n := &injector{cluster: c, triggers: map[string][]func(*world.Node){}, droppedSteps: map[string]int{}, blockedSteps: map[string]int{}}
+	n := &injector{
+		cluster: c, onFault: func() {}, triggers: map[string][]func(*world.Node){}, droppedSteps: map[string]int{}, blockedSteps: map[string]int{},
+	}
 	c.onStep = n.handleStep
 	return n
 }
@@ -84,9 +88,9 @@ func (n *injector) scheduleOnTarget(duration time.Duration, action func(target *
 
 // scheduleFault runs action after delay, unless the round has ended by then.
 func (n *injector) scheduleFault(delay time.Duration, action func()) {
-	roundCount := n.roundCount
+	healCount := n.healCount
 	n.AfterFunc(delay, func() {
-		if n.roundCount == roundCount {
+		if n.healCount == healCount {
 			action()
 		}
 	})
@@ -123,6 +127,7 @@ func (n *injector) injectFault(chosen fault, targets []*world.Node) *activeFault
 		return nil
 	}
 	n.counters["fault."+chosen.name]++
+	n.onFault()
 	return n.addActiveFault(func() {
 		// The targets' view is most outdated now.
 		for _, d := range n.documents {
@@ -153,18 +158,24 @@ func (n *injector) healAfter(duration time.Duration, ending *activeFault) {
 	n.AfterFunc(duration, func() { n.healFault(ending) })
 }
 
+// healOthers ends every fault but lasting, which may be nil, and cancels the scheduled ones.
+func (n *injector) healOthers(lasting *activeFault) {
+	n.healCount++
+	clear(n.triggers)
+	n.MessageFaults, n.changedAt = world.MessageFaults{}, n.Now()
+	for _, ending := range slices.Clone(n.active) {
+		if ending != lasting {
+			n.healFault(ending)
+		}
+	}
+}
+
 // healAll ends the round. Afterwards every node that is not destroyed runs and is reachable.
 func (n *injector) healAll() {
-	n.roundCount++
-	clear(n.triggers)
-	n.MessageFaults = world.MessageFaults{}
-	for len(n.active) > 0 {
-		n.healFault(n.active[0])
-	}
+	n.healOthers(nil)
 	for _, node := range n.listAllNodes() {
 		setDraining(node, false)
 	}
 	n.completeRemovals()
-	n.changedAt = n.Now()
 	n.tracef("HEAL all")
 }

@@ -15,7 +15,7 @@ import (
 var nodeRemovals = []weighted[fault]{
 	{2, fault{"graceful_removal", (*injector).removeGracefully}},
 	{2, fault{"destroy", (*injector).destroyNodes}},
-	{1, fault{"declared_lost_while_running", (*injector).declareRunningNodesLost}},
+	{1, runningRemovedFault},
 }
 
 // removal is an operator's decision to remove a node or a site.

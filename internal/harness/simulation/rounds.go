@@ -31,6 +31,34 @@ func (n *injector) runBurst(clients *workload) {
 	n.advanceTime(duration)
 }
 
+// runDegradedBurst runs a burst within one long fault, and then serves requests under that fault
+// alone. A heal of everything at once would hide a node that only the last fault keeps outdated.
+func (n *injector) runDegradedBurst(clients *workload) {
+	n.openDocuments(clients)
+	target := n.drawTarget(drawOne(n.cluster, n.documents...).group.Configuration())
+	lasting := n.injectFault(drawOne(n.cluster, drawMix(n.cluster, listEnabled(degradations))...), n.drawScope(target))
+	n.pauseSequence(clients)
+	n.runBurst(clients)
+	n.healOthers(lasting)
+	n.pauseSequence(clients)
+	if n.DrawBool(0.5) {
+		n.advanceTime(maxSubscriberSilence + time.Second)
+	} else {
+		clients.scheduleActions(n.documents, 2*time.Second, 30, 0.5)
+		n.advanceTime(2 * time.Second)
+	}
+}
+
+// openDocuments gives each document a client and an edit, and then copies the disks.
+func (n *injector) openDocuments(clients *workload) {
+	for _, d := range n.documents {
+		clients.startClient(d)
+		clients.submitEdits(d)
+	}
+	n.advanceTime(2 * time.Second)
+	n.copyDisks()
+}
+
 func (n *injector) startMessageFaults() {
 	n.MessageFaults = world.MessageFaults{
 		DropProbability: drawOne(n.cluster, 0, 0.002, 0.02, 0.1), DelayProbability: drawOne(n.cluster, 0, 0.5),
@@ -54,12 +82,7 @@ func (n *injector) scheduleFaults(kinds []weighted[fault], count int, duration t
 // each. Outages, removals and disk losses take turns among the nodes that formed one group at the
 // start, so they follow those nodes as they become former members. Then they heal in a random order.
 func (n *injector) runSequence(clients *workload) {
-	for _, d := range n.documents {
-		clients.startClient(d)
-		clients.submitEdits(d)
-	}
-	n.advanceTime(2 * time.Second)
-	n.copyDisks()
+	n.openDocuments(clients)
 	if n.DrawBool(0.1) {
 		n.startMessageFaults()
 	}

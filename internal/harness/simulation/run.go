@@ -85,6 +85,7 @@ func (c *cluster) runRounds() {
 	c.initializeCluster()
 	clients, injected := newWorkload(c), newInjector(c)
 	injected.enableRandomFaults()
+	injected.onFault = clients.scheduleWrites
 	if isEnabled("deposed_owner") {
 		c.repeatEvery(time.Second, func() { clients.checkSubscribers(injected) })
 	}
@@ -104,10 +105,12 @@ func (c *cluster) runRounds() {
 }
 
 func (c *cluster) runRound(clients *workload, injected *injector) {
-	if c.DrawBool(0.3) && isEnabled("sequence") {
-		c.counters["round.sequence"]++
+	switch choice := c.Random.Float64(); {
+	case choice < 0.3 && isEnabled("sequence"):
 		injected.runSequence(clients)
-	} else {
+	case choice < 0.5 && isEnabled("sequence"):
+		injected.runDegradedBurst(clients)
+	default:
 		injected.runBurst(clients)
 	}
 	if c.hasEnded() {

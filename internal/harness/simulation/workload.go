@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -23,6 +24,8 @@ type workload struct {
 	clients []*client
 	// largeWriteCount is the number of large edits and snapshots that may still be sent.
 	largeWriteCount int
+	// faultWriteProbability is the chance that the start of a fault is followed by a write to a document.
+	faultWriteProbability float64
 }
 
 // weighted is a choice with its relative frequency.
@@ -50,7 +53,7 @@ func drawSubset[T any](c *cluster, choices []T) (subset []T) {
 }
 
 func newWorkload(c *cluster) *workload {
-	w := &workload{cluster: c, largeWriteCount: drawOne(c, 0, 0, 0, 0, 0, 0, 1, 5)}
+	w := &workload{cluster: c, largeWriteCount: drawOne(c, 0, 0, 0, 0, 0, 0, 1, 5), faultWriteProbability: drawOne(c, 0, 0.2, 0.8)}
 	c.repeatEvery(pollInterval, w.checkConnections)
 	return w
 }
@@ -78,10 +81,30 @@ func (w *workload) scheduleActions(documents []*document, duration time.Duration
 	}
 }
 
+// scheduleWrites writes soon. An idle document would outlast a short fault without a failover.
+func (w *workload) scheduleWrites() {
+	for _, d := range w.documents {
+		if w.DrawBool(w.faultWriteProbability) {
+			w.AfterFunc(w.DrawDuration(0, pollInterval), func() { d.submitOnce(d.newOneTimeWriter()(), func() {}) })
+		}
+	}
+}
+
+// drawEntryNode prefers the present and former replicas and their clones, which may answer from an outdated view.
+func (d *document) drawEntryNode() *world.Node {
+	if configurations := d.group.Configurations(); len(configurations) > 0 && d.DrawBool(0.5) {
+		members := drawOne(d.cluster, d.group.Configuration(), drawOne(d.cluster, configurations...)).Members
+		if machines := d.listMachines([]*world.Node{d.getNamedNode(drawOne(d.cluster, members...).Node.Name)}); len(machines) > 0 {
+			return drawOne(d.cluster, machines...)
+		}
+	}
+	return d.drawNode()
+}
+
 func (w *workload) startClient(d *document) {
 	if len(w.clients) < maxClientCount {
 		kind := drawOne(w.cluster, editorClient, editorClient, editorClient, viewerClient, httpClient, conditionalClient)
-		w.clients = append(w.clients, d.addClient(kind, w.drawNode))
+		w.clients = append(w.clients, d.addClient(kind, d.drawEntryNode))
 	}
 }
 
@@ -127,7 +150,7 @@ func (w *workload) disturbClient(d *document) {
 
 func (w *workload) startRead(d *document) {
 	reader := d.history.BeginRead("a read", w.Random.Uint64N(d.history.LastSeq()+1))
-	d.readPage(w.drawNode(), reader, drawOne(w.cluster, nil, new(uint32(0)), new(uint32(3))), func(*wire.Response) {})
+	d.readPage(d.drawEntryNode(), reader, drawOne(w.cluster, nil, new(uint32(0)), new(uint32(3))), func(*wire.Response) {})
 }
 
 func (w *workload) startMove(d *document) { d.requestMove(w.drawNode(), w.drawNode().Self.Site) }
@@ -159,6 +182,7 @@ func (w *workload) startLocate(d *document) {
 }
 
 func (w *workload) checkCaughtUp() error {
+	w.checkConnections()
 	var failures []error
 	for _, c := range w.clients {
 		failures = append(failures, c.checkCaughtUp())

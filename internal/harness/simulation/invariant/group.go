@@ -49,6 +49,9 @@ func (g *Group) Configuration() *wire.Configuration {
 	return g.configurations[len(g.configurations)-1]
 }
 
+// Configurations returns every committed configuration, oldest first.
+func (g *Group) Configurations() []*wire.Configuration { return g.configurations }
+
 // LastCommitted returns the position of the last committed entry.
 func (g *Group) LastCommitted() replication.Position {
 	if len(g.entries) == 0 {
