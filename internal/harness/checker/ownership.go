@@ -71,6 +71,14 @@ func (d *Document) RecordPath(path []string) {
 	}
 }
 
+// RecordAckLatency checks stored_at against physics (P1). path is the least latency of a replicated
+// edit, and includes replicaRTT. The margin allows for the error of delays that are emulated across hosts.
+func (d *Document) RecordAckLatency(seq uint64, latency, path, replicaRTT time.Duration) {
+	if margin := replicaRTT/2 + time.Millisecond; latency < path-margin {
+		d.reportf(SingleDomainAck, "seq %d was acknowledged after %v, but reaching a second failure domain takes %v", seq, latency, path)
+	}
+}
+
 // RecordRecovery checks the time from the last heal to an acknowledged write.
 func (d *Document) RecordRecovery(elapsed time.Duration) {
 	if elapsed > MaxRecoveryTime {

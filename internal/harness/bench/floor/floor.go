@@ -40,6 +40,9 @@ func (m *Model) GetPath(entrySite, owner int) time.Duration {
 	return m.rtts[entrySite][owner] + m.replicaRTTs[owner]
 }
 
+// GetReplicaRTT returns the RTT from owner to its nearest site in another failure domain.
+func (m *Model) GetReplicaRTT(owner int) time.Duration { return m.replicaRTTs[owner] }
+
 // GetHandoverPath returns how long an edit may wait for the network while its document changes sites.
 func (m *Model) GetHandoverPath(previousOwner, owner int) time.Duration {
 	return 3 * m.rtts[previousOwner][owner]

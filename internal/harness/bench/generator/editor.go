@@ -137,7 +137,12 @@ func (e *editor) removeFirstPending() {
 func (m *member) measureAck(edit *pendingEdit, ack *client.Ack, now time.Duration) {
 	d, g := m.document, m.document.generator
 	entrySite, owner := g.world.SiteIndexes[ack.EntrySite], g.world.SiteIndexes[ack.Owner]
-	g.recorder.recordAck(d.plan.GroupIndex, edit, ack, m.getUserRTT(entrySite)+g.world.Floor.GetPath(entrySite, owner), now)
+	ackPath := m.getUserRTT(entrySite) + g.world.Floor.GetPath(entrySite, owner)
+	g.recorder.recordAck(d.plan.GroupIndex, edit, ack, ackPath, now)
+	// A detour can be shorter than the direct path, and an earlier attempt may have started elsewhere.
+	if !edit.wasResent && ack.ForwardCount == 0 && ack.RedirectCount == 0 && !g.job.IsUnreplicated {
+		d.history.RecordAckLatency(ack.Seq, now-edit.scheduled, ackPath, g.world.Floor.GetReplicaRTT(owner))
+	}
 	d.faultState.observeWait(edit.start, now)
 	if edit.scheduled >= d.phase.Start {
 		d.phase.observeAck(g.world, owner, now)

@@ -49,7 +49,7 @@ func runGenerator(t *testing.T, extraKeys string, interceptor servicetest.Interc
 	require.NoError(t, err)
 	service := servicetest.New(t)
 	service.SetInterceptor(interceptor)
-	job := Job{Scenario: *s, NodeHosts: world.AssignHosts(1, workload.Regional), Count: 1, Concurrency: 2}
+	job := Job{Scenario: *s, NodeHosts: world.AssignHosts(1, workload.Regional), Count: 1, Concurrency: 2, IsUnreplicated: true}
 	for _, site := range world.Sites {
 		job.ClientURLs = append(job.ClientURLs, []string{gatewaytest.Start(t, gateway.Config{Service: service, Site: site.Name}).URL})
 	}

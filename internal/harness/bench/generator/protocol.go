@@ -32,6 +32,8 @@ type Job struct {
 	HostIndex  int
 	// HostRTT is the least real RTT to another host. It is subtracted from the delay to its nodes.
 	HostRTT time.Duration
+	// IsUnreplicated is set for a test server that answers without the delays between sites.
+	IsUnreplicated bool
 	// Token grants access to every document, if the nodes require one.
 	Token string
 	// Index selects one of the host's Count generators.

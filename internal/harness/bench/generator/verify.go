@@ -9,13 +9,18 @@ import (
 )
 
 // verifyDocuments writes and reads every document at a random site. The sessions stay open, and each
-// must then receive everything up to that write.
+// must have every edit both before and after that write, because the write could end a stall.
 func (g *generator) verifyDocuments(ctx context.Context) {
+	g.verifySubscriptions(ctx)
 	_ = g.forEachDocument(ctx, func(d *document, ctx context.Context) error {
 		d.verifyContent(ctx)
 		g.recorder.updateProgress(func(p *Progress) { p.VerifiedDocuments++ })
 		return nil
 	})
+	g.verifySubscriptions(ctx)
+}
+
+func (g *generator) verifySubscriptions(ctx context.Context) {
 	behind := slices.Clone(g.documents)
 	waitWhileProgressing(ctx, checker.MaxRecoveryTime, func() int {
 		total := 0
