@@ -7,8 +7,10 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (
@@ -27,7 +29,9 @@ type lookupState struct {
 	outstandingCount int
 	// homeFailureCount is the number of rounds in which the home shard gave no answer.
 	homeFailureCount int
-	searchCount      int
+	// searchCount is the number of searches since the last pause, which ends at searchResumesAt.
+	searchCount     int
+	searchResumesAt time.Duration
 }
 
 // startLookup asks the nearby hint holders and the home shard in parallel.
@@ -77,9 +81,8 @@ func (t *route) handleLookupResult(result *wire.LookupResult) bool {
 	return !t.isClosed()
 }
 
-// askHomeShard asks the nearest replica of the home shard, and reports whether it knows of one.
-func (t *route) askHomeShard() bool {
-	var peers []*link.Peer
+// listHomeShardVoters returns the known voters of the home shard that are not suspected.
+func (t *route) listHomeShardVoters() (peers []*link.Peer) {
 	record := t.router.findRecord(location.HomeShardKey(t.key))
 	t.router.probeSuspected(record)
 	for _, member := range record.GetConfiguration().GetMembers() {
@@ -87,6 +90,12 @@ func (t *route) askHomeShard() bool {
 			peers = append(peers, peer)
 		}
 	}
+	return peers
+}
+
+// askHomeShard asks the nearest replica of the home shard, and reports whether it knows of one.
+func (t *route) askHomeShard() bool {
+	peers := t.listHomeShardVoters()
 	if len(peers) == 0 {
 		return false
 	}
@@ -140,7 +149,7 @@ func (t *route) handleHomeResult(result *wire.LookupResult) {
 func (t *route) searchWidely() {
 	router, now := t.router, t.router.env.Clock.Now()
 	t.lookup.homeFailureCount++
-	if t.record != nil && t.failureCount <= 2*immediateRetryCount || t.lookup.searchCount == 2 || router.nextSearchAt > now ||
+	if t.record != nil && t.failureCount <= 2*immediateRetryCount || max(t.lookup.searchResumesAt, router.nextSearchAt) > now ||
 		router.links.QueueingDelay() > 0 {
 		return
 	}
@@ -149,6 +158,7 @@ func (t *route) searchWidely() {
 	if t.lookup.searchCount == 1 {
 		sites = sites[:min(len(sites), nearSearchCount)]
 	} else {
+		t.lookup.searchCount, t.lookup.searchResumesAt = 0, now+service.RequestTimeout
 		sites = slices.DeleteFunc(router.overlay.KnownSites(), func(site *overlay.Site) bool {
 			peer := router.overlay.RangePeer(site, location.Position(t.key))
 			return peer == nil || !peer.IsConnected() && !slices.Contains(sites, site)
@@ -158,14 +168,36 @@ func (t *route) searchWidely() {
 	t.askSites(sites)
 }
 
+// searchWhileWaiting searches for the record until the returned timer is stopped. The home shard's
+// replica that has answered may be stale, and without a quorum the shard never corrects it.
+func (t *route) searchWhileWaiting() (timer *host.Timer) {
+	interval := t.router.getLookupTimeout() / 2
+	timer = t.router.env.Clock.AfterFunc(interval, func() {
+		if t.isClosed() {
+			return
+		}
+		for _, peer := range t.listHomeShardVoters() {
+			t.askPeer(peer, func(*wire.LookupResult) {})
+		}
+		t.searchWidely()
+		timer.Reset(interval)
+	})
+	return timer
+}
+
 // consultHomeShard gets the authoritative record. It creates the document if a request asks for that.
 func (t *route) consultHomeShard() {
 	t.lookup.outstandingCount++
 	// Only a request that is older than the read may be told that the document does not exist.
 	requests := slices.Clone(t.requests)
 	creatorIndex := slices.IndexFunc(requests, (*pendingRequest).isCreating)
+	searchTimer := t.searchWhileWaiting()
 	done := func(record *wire.Record, isCreated bool, failure *wire.Error) {
+		searchTimer.Stop()
 		t.lookup.outstandingCount--
+		if failure != nil && !t.isClosed() {
+			t.searchWidely()
+		}
 		t.lastFailure = cmp.Or(failure, t.lastFailure)
 		if isCreated {
 			requests[creatorIndex].hasCreated = true
