@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -38,6 +39,7 @@ func parseScope(text string) (bounds scope) {
 	limits := map[string]*uint8{
 		"nodes": &nodeCount, "surveys": &surveyLimit, "terms": &bounds.termLimit, "edits": &bounds.editLimit,
 		"rollbacks": &bounds.rollbackLimit, "removals": &bounds.removalLimit, "stops": &bounds.stopLimit, "clones": &bounds.cloneLimit,
+		"quarantines": &bounds.quarantineLimit,
 	}
 	for _, field := range fields[1:] {
 		name, value, _ := strings.Cut(field, "=")
@@ -226,5 +228,5 @@ func listExperiments() (experiments []experiment) {
 		custom.checksOnlySafety = *customChecksOnlySafety
 		return []experiment{*custom}
 	}
-	return append(experiments, listProcessExperiments()...)
+	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments())
 }

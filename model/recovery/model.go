@@ -35,6 +35,8 @@ type rules struct {
 	omitsFencesInQueries, omitsFencesInAnswers, omitsFencesInRaft                             bool
 	reusesReplicaID, countsLostReplicas                                                       bool
 	ignoresIntents, expiresIntents, acceptsAnyProof, registersOnlyTarget, queriesIntendedOnce bool
+	exposesOlderLog, exposesOlderVote, recreatesQuarantinedReplica, hidesQuarantinedReplica   bool
+	ignoresLossBetweenRounds                                                                  bool
 
 	// missingAnswerLimit is the number of voters of a settled configuration that clonedNode may omit from a survey.
 	missingAnswerLimit int
@@ -60,6 +62,8 @@ type scope struct {
 	concurrentSurveyLimit                                        int
 	editLimit, termLimit, rollbackLimit, removalLimit, stopLimit uint8
 	allowsWipes, allowsDeletion, allowsAbandonment               bool
+	// quarantineLimit bounds the replicas that a running node loses to a damaged block.
+	quarantineLimit uint8
 	// Restarts with an intact disk are unlimited unless excludesCrashes is set.
 	excludesCrashes bool
 	// isNarrow prunes the search for a deep counterexample: edits only after the last move, and
@@ -145,7 +149,7 @@ type action func(m *model, s *state, actor int)
 
 func (m *model) listActions() []action {
 	actions := []action{
-		(*model).emitRestarts, (*model).emitDiskFaults, (*model).emitRemovals, (*model).emitCleanStops, (*model).emitTwinFaults,
+		(*model).emitRestartsAndQuarantines, (*model).emitDiskFaults, (*model).emitRemovals, (*model).emitCleanStops, (*model).emitTwinFaults,
 		(*model).emitCommitNotice, (*model).emitPublication, (*model).emitReplicaRemoval, (*model).emitGossip,
 		(*model).emitRecoverySteps, (*model).emitConfirmation, (*model).emitProcessSwap, (*model).emitRemovalNotices, (*model).emitIntents,
 	}

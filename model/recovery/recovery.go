@@ -70,7 +70,7 @@ func (m *model) listUnansweredPeers(s *state, asker int) nodeSet {
 
 // listAnswerablePeers returns the unanswered peers that asker has a link to or knows to be removed.
 func (m *model) listAnswerablePeers(s *state, asker int) nodeSet {
-	return m.listUnansweredPeers(s, asker) & (m.listLinkedPeers(s, asker) | s.nodes[asker].knownRemovals)
+	return m.listUnansweredPeers(s, asker) & (m.listLinkedPeers(s, asker) | s.nodes[asker].knownRemovals) &^ s.listSilentNodes()
 }
 
 // presentToken reports whether holder accepts the token of asker. The holder has then seen this
