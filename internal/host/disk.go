@@ -2,8 +2,8 @@ package host
 
 import "time"
 
-// Reader reads an ordered key-value store. Reads do not fail: a store that cannot read, or that
-// finds corruption, stops the node.
+// Reader reads an ordered key-value store. Reads return no error: one whose range overlaps damaged keys
+// panics with a *DamageError, and after any other failure the store stops the node.
 type Reader interface {
 	// Get returns a copy of the value of key.
 	Get(key []byte) (value []byte, found bool)
@@ -23,6 +23,7 @@ type Snapshot interface {
 // arguments, and none waits for a sync.
 type Store interface {
 	Reader
+	Quarantine
 	Set(key, value []byte)
 	Delete(key []byte)
 	DeleteRange(start, end []byte)

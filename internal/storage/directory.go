@@ -6,7 +6,9 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -15,8 +17,8 @@ import (
 const (
 	// formatFileName holds disk.FormatVersion outside Pebble, which modifies a store as it opens it.
 	formatFileName = "BIVANE_FORMAT"
-	// corruptionFileName keeps a node down, so that it is repaired, although it could serve again
-	// until its next read of the damaged block.
+	// corruptionFileName keeps a node down after damage that it could not confine, although it might
+	// serve again until its next read of the damaged block.
 	corruptionFileName = "BIVANE_CORRUPT"
 	// minFreeBytes is the space that Open requires, so that a nearly full disk does not fail again at once.
 	minFreeBytes = 32 << 20
@@ -34,6 +36,15 @@ func prepareDirectory(fs vfs.FS, directory string) error {
 		return fmt.Errorf("%w was found by an earlier run, as the file %s describes", ErrCorrupt, corruptionFileName)
 	}
 	return upgradeFormatVersion(fs, fs.PathJoin(directory, formatFileName))
+}
+
+// lockDirectory keeps other processes out of directory until the lock is closed.
+func lockDirectory(fs vfs.FS, directory string) (*pebble.Lock, error) {
+	lock, err := pebble.LockDirectory(directory, fs)
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, fmt.Errorf("it is in use by another process: %w", err)
+	}
+	return lock, err
 }
 
 // upgradeFormatVersion refuses a store of an unsupported format. Otherwise it records the current

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"unsafe"
@@ -51,6 +52,15 @@ func (diskFS) Remove(path string) error {
 
 func (f diskFS) Unwrap() vfs.FS { return f.FS }
 
+// dropCachedPages makes the next reads of the file at path reach the device. It is only a hint, and
+// those reads report any error.
+func dropCachedPages(fs vfs.FS, path string) {
+	if file, err := fs.Open(path); err == nil {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+		file.Close()
+	}
+}
+
 type diskFile struct {
 	vfs.File
 	descriptor uintptr
@@ -64,9 +74,13 @@ func (f diskFile) SyncData() error {
 	return os.NewSyscallError("fdatasync", nonblocking.CallBlocking(unix.SYS_FDATASYNC, f.descriptor, 0, 0, 0))
 }
 
-// SyncTo waits for the previous writeback and starts the next.
+// SyncTo waits for the previous writeback and starts the next. Durability does not depend on that, so a
+// kernel without the call, such as gVisor, only has a slower Sync.
 func (f diskFile) SyncTo(length int64) (isFullSync bool, err error) {
 	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
 	err = nonblocking.CallBlocking(unix.SYS_SYNC_FILE_RANGE, f.descriptor, 0, uintptr(length), flags)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return false, nil
+	}
 	return false, os.NewSyscallError("sync_file_range", err)
 }

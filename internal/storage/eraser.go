@@ -1,15 +1,16 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/bivane/fabric/internal/format/disk"
 )
 
 const (
@@ -20,52 +21,39 @@ const (
 )
 
 // Each unfinished erasure has a record with a random key in this range, so it survives a crash.
-var erasureKeysStart, erasureKeysEnd = []byte("\x00e"), []byte("\x00f")
-
-type erasure struct{ key, start, end []byte }
+var erasureKeys = disk.KeyRange{Start: []byte("\x00e"), End: []byte("\x00f")}
 
 func encodeErasure(start, end []byte) (key, value []byte) {
-	return slices.Concat(erasureKeysStart, []byte(rand.Text())), slices.Concat(binary.AppendUvarint(nil, uint64(len(start))), start, end)
-}
-
-func decodeErasure(key, value []byte) erasure {
-	startLength, headerLength := binary.Uvarint(value)
-	bounds := bytes.Clone(value[headerLength:])
-	return erasure{bytes.Clone(key), bounds[:startLength], bounds[startLength:]}
+	return slices.Concat(erasureKeys.Start, []byte(rand.Text())), encodeRange(disk.KeyRange{Start: start, End: end})
 }
 
 // eraser removes deleted ranges from Pebble's tables. A flush has deleted their log segments before.
 type eraser struct {
-	db *pebble.DB
+	db         *pebble.DB
+	quarantine *quarantine
 	// isWaiting means that a pass could start at once. Until then, erasures collect in the memtable.
 	isWaiting atomic.Bool
 	onWaiting func()
-	fail      failureHandler
 	wakeup    chan struct{}
 }
 
-func newEraser(db *pebble.DB, onWaiting func(), fail failureHandler) *eraser {
-	return &eraser{db: db, onWaiting: onWaiting, fail: fail, wakeup: make(chan struct{}, 1)}
+func newEraser(db *pebble.DB, quarantine *quarantine, onWaiting func()) *eraser {
+	return &eraser{db: db, quarantine: quarantine, onWaiting: onWaiting, wakeup: make(chan struct{}, 1)}
 }
 
 func (e *eraser) schedulePass() {
 	e.isWaiting.Store(false)
-	select {
-	case e.wakeup <- struct{}{}:
-	default:
-	}
+	trySend(e.wakeup, struct{}{})
 }
 
-func (e *eraser) runPasses(ctx context.Context) {
+func (e *eraser) runPasses(ctx context.Context) error {
 	for {
 		startedAt := time.Now()
-		if err := e.runPass(ctx); err != nil && ctx.Err() == nil {
-			e.fail(err)
+		if err := e.quarantine.retryOperation(func() error { return e.runPass(ctx) }); err != nil {
+			return err
 		}
-		select {
-		case <-time.After(max(minErasureDelay, erasureIdleFactor*time.Since(startedAt))):
-		case <-ctx.Done():
-			return
+		if !sleepFor(ctx, max(minErasureDelay, erasureIdleFactor*time.Since(startedAt))) {
+			return nil
 		}
 		e.isWaiting.Store(true)
 		e.onWaiting()
@@ -73,27 +61,25 @@ func (e *eraser) runPasses(ctx context.Context) {
 		case <-e.wakeup:
 			e.isWaiting.Store(false)
 		case <-ctx.Done():
-			return
+			return nil
 		}
 	}
 }
 
 func (e *eraser) runPass(ctx context.Context) error {
-	var erasures []erasure
-	live := &liveView{db: e.db}
-	records := reader{base: live, fail: e.fail}
-	records.Scan(erasureKeysStart, erasureKeysEnd, func(key, value []byte) bool {
-		erasures = append(erasures, decodeErasure(key, value))
-		return true
-	})
-	if err := live.closeSpareIterator(); err != nil {
+	keys, ranges, err := readRangeRecords(e.db, erasureKeys)
+	if err != nil {
 		return err
 	}
-	for _, pending := range erasures {
-		if err := e.db.Compact(ctx, pending.start, pending.end, false); err != nil {
+	for index, erased := range ranges {
+		// The excision of a damaged block cancels the compactions that overlap it.
+		for err = pebble.ErrCancelledCompaction; errors.Is(err, pebble.ErrCancelledCompaction); {
+			err = e.db.Compact(ctx, erased.Start, erased.End, false)
+		}
+		if err != nil {
 			return err
 		}
-		if err := e.db.Delete(pending.key, pebble.NoSync); err != nil {
+		if err := e.db.Delete(keys[index], pebble.NoSync); err != nil {
 			return err
 		}
 	}

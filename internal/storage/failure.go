@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"sync"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 var (
 	// ErrDiskFull is wrapped by a failure that ends when space is freed.
 	ErrDiskFull error = syscall.ENOSPC
-	// ErrCorrupt is wrapped by a failure that only an empty data directory repairs.
+	// ErrCorrupt is wrapped by damage that the store cannot confine to some replicas.
 	ErrCorrupt = errors.New("corrupt data")
 )
 
@@ -40,17 +38,21 @@ func newFailureHandler(config Config) failureHandler {
 	}
 }
 
+func newMetadataError(cause *blockError) error {
+	return fmt.Errorf("%w: the node's own metadata may be in the %w", ErrCorrupt, cause)
+}
+
+// corruptionRemedy destroys nothing, even if an operator follows it on every node at once.
+const corruptionRemedy = "do not delete or empty the directory, because it may hold the last copy of a document: rename it, start " +
+	"the node with an empty data_dir, and keep the renamed directory until `bivane status` shows no unavailable or under-replicated document"
+
 // describeFailure adds the directory and the operator's remedy to err.
 func describeFailure(directory string, err error) error {
-	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
 	switch {
 	case errors.Is(err, ErrCorrupt):
-		return fmt.Errorf("data directory %s: %w; move its contents away and start the node, "+
-			"which then copies its data from the other replicas", directory, err)
-	case errors.Is(err, syscall.EAGAIN):
-		return fmt.Errorf("data directory %s is in use by another process: %w", directory, err)
+		return fmt.Errorf("data directory %s: %w; %s", directory, err, corruptionRemedy)
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("data directory %s: %w; check the disk, and start the node again", directory, err)
 	default:
 		return fmt.Errorf("data directory %s: %w", directory, err)
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"github.com/bivane/fabric/internal/format/disk"
 )
 
 const (
@@ -56,7 +58,7 @@ func (m *memtable) applyRecord(r record) {
 	at := m.addRecord(r)
 	if r.kind == kindDeleteRange {
 		stored := m.getRecord(at)
-		m.deleteRange(keyRange{stored.key, stored.value})
+		m.deleteRange(disk.KeyRange{Start: stored.key, End: stored.value})
 		return
 	}
 	m.unindexedKeys.addKey(r.key)
@@ -90,7 +92,7 @@ func (m *memtable) indexWrites() {
 	m.unindexed, m.unindexedKeys = m.unindexed[:0], keyFilter{}
 }
 
-func (m *memtable) deleteRange(deleted keyRange) {
+func (m *memtable) deleteRange(deleted disk.KeyRange) {
 	m.indexWrites()
 	firstStep := len(m.undoLog)
 	for covered := m.newCursor(deleted); covered.isValid; covered.advance() {
@@ -159,10 +161,10 @@ type cursor struct {
 	end      []byte
 }
 
-func (m *memtable) newCursor(bounds keyRange) cursor {
+func (m *memtable) newCursor(bounds disk.KeyRange) cursor {
 	m.indexWrites()
-	c := cursor{table: m, iterator: m.points.Iter(), end: bounds.end}
-	c.loadRecord(c.iterator.Seek(m.makeSearchEntry(bounds.start)))
+	c := cursor{table: m, iterator: m.points.Iter(), end: bounds.End}
+	c.loadRecord(c.iterator.Seek(m.makeSearchEntry(bounds.Start)))
 	return c
 }
 

@@ -45,7 +45,8 @@ func appendNextPrefix(buffer, prefix []byte) []byte {
 	return next
 }
 
-func buildOptions(config Config, fs *yieldingFS, fail failureHandler) *pebble.Options {
+// buildOptions makes Pebble report to backgroundDamage a block that its own goroutines cannot read. It retries them.
+func buildOptions(config Config, fs *yieldingFS, backgroundDamage chan<- *blockError, fail failureHandler) *pebble.Options {
 	options := &pebble.Options{
 		FS:       fs,
 		Comparer: newComparer(),
@@ -60,11 +61,12 @@ func buildOptions(config Config, fs *yieldingFS, fail failureHandler) *pebble.Op
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     pebbleLogger{config.Logger, fail},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				fail(fmt.Errorf("%w in %s: %w", ErrCorrupt, info.Path, info.Details))
-			},
+			// The default ends the process. The operation that found the corruption also gets it as an error.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, context.Canceled) {
+				if cause := findBlockError(err); cause != nil {
+					trySend(backgroundDamage, cause)
+				} else if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, context.Canceled) {
 					fail(err)
 				}
 			},

@@ -6,14 +6,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/host"
 )
 
 // reader implements host.Reader by merging memtables over a view.
 type reader struct {
 	// memtables is ordered from the newest. The view may already have the writes of the oldest ones.
-	memtables []*memtable
-	base      view
-	fail      failureHandler
+	memtables  []*memtable
+	base       view
+	quarantine *quarantine
+	fail       failureHandler
+	// previousKey is scratch space for the key at which a failed step of a scan began.
+	previousKey []byte
 }
 
 // Get implements host.Reader.
@@ -26,7 +30,16 @@ func (r *reader) Get(key []byte) ([]byte, bool) {
 		}
 	}
 	value, found, err := r.base.getValue(key)
-	r.fail.check(err)
+	if err == nil && len(r.base.listDamage()) == 0 {
+		return value, found
+	}
+	// A scan knows how to handle damage.
+	value, found = nil, false
+	point := disk.NewPointRange(key)
+	r.Scan(point.Start, point.End, func(_, stored []byte) bool {
+		value, found = bytes.Clone(stored), true
+		return false
+	})
 	return value, found
 }
 
@@ -35,18 +48,17 @@ func (r *reader) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(start, end) >= 0 {
 		return
 	}
-	iterator, err := r.base.acquireIterator(keyRange{start, end})
-	r.fail.check(err)
-	prefixLength := disk.GetPrefixLength(start)
+	bounds, prefixLength := disk.KeyRange{Start: start, End: end}, disk.GetPrefixLength(start)
 	hasOnePrefix := prefixLength == disk.GetPrefixLength(end) && bytes.HasPrefix(end, start[:prefixLength])
-	stored := storedScan{reader: r, iterator: iterator, end: end, hasOnePrefix: hasOnePrefix}
+	stored := storedScan{reader: r, bounds: bounds, usesFilters: hasOnePrefix}
+	defer stored.releaseIterator()
+	stored.acquireIterator()
 	stored.seekKey(start)
 	cursors := make([]cursor, 0, 2)
 	for _, table := range r.memtables {
-		cursors = append(cursors, table.newCursor(keyRange{start, end}))
+		cursors = append(cursors, table.newCursor(bounds))
 	}
 	r.mergeScans(cursors, &stored, visit)
-	r.fail.check(r.base.releaseIterator(iterator))
 }
 
 func (r *reader) mergeScans(cursors []cursor, stored *storedScan, visit func(key, value []byte) bool) {
@@ -64,10 +76,10 @@ func (r *reader) mergeScans(cursors []cursor, stored *storedScan, visit func(key
 			}
 		}
 		if stored.isValid && bytes.Equal(stored.iterator.Key(), write.key) {
-			stored.isValid = stored.iterator.Next()
+			stored.advance()
 		}
 	}
-	stored.visitBelow(stored.end, visit)
+	stored.visitBelow(stored.bounds.End, visit)
 }
 
 // findLowestCursor returns the index of the first cursor at the lowest key, or -1 if all have ended.
@@ -94,22 +106,74 @@ func findDeletedEnd(memtables []*memtable, key []byte) []byte {
 // storedScan is the part of a scan that reads Pebble.
 type storedScan struct {
 	*reader
+	// iterator is nil after an error.
 	iterator *pebble.Iterator
-	end      []byte
-	// hasOnePrefix means that all keys of the scan share a prefix, so Bloom filters apply.
-	hasOnePrefix bool
-	isValid      bool
+	bounds   disk.KeyRange
+	// usesFilters requires all keys of the scan to share a prefix.
+	usesFilters bool
+	isValid     bool
 }
 
-func (s *storedScan) seekKey(key []byte) {
+func (s *storedScan) acquireIterator() {
+	var err error
+	s.iterator, err = s.base.acquireIterator(s.bounds)
+	s.fail.check(err)
+	host.CheckDamage(s.base.listDamage(), s.bounds)
+}
+
+func (s *storedScan) releaseIterator() {
+	if s.iterator != nil {
+		s.fail.check(s.base.releaseIterator(s.iterator))
+	}
+}
+
+// takeError closes the iterator if it has failed, and returns its error.
+func (s *storedScan) takeError() error {
+	if s.isValid || s.iterator.Error() == nil {
+		return nil
+	}
+	failed := s.iterator
+	s.iterator = nil
+	return failed.Close()
+}
+
+func (s *storedScan) trySeek(key []byte) error {
 	switch {
-	case bytes.Compare(key, s.end) >= 0:
+	case bytes.Compare(key, s.bounds.End) >= 0:
 		s.isValid = false
-	case s.hasOnePrefix:
+	case s.usesFilters:
 		s.isValid = s.iterator.SeekPrefixGE(key)
 	default:
 		s.isValid = s.iterator.SeekGE(key)
 	}
+	return s.takeError()
+}
+
+func (s *storedScan) seekKey(key []byte) {
+	if s.trySeek(key) != nil {
+		s.resumeAt(key)
+	}
+}
+
+func (s *storedScan) advance() {
+	s.previousKey = append(s.previousKey[:0], s.iterator.Key()...)
+	if s.isValid = s.iterator.Next(); s.takeError() != nil {
+		s.resumeAt(disk.NewPointRange(s.previousKey).End)
+	}
+}
+
+// resumeAt continues a failed scan at key. Its first attempt isolates nothing, and succeeds if the error
+// was transient or in a Bloom filter.
+func (s *storedScan) resumeAt(key []byte) {
+	s.usesFilters = false
+	attemptCount := 0
+	s.fail.check(s.quarantine.retryOperation(func() error {
+		if attemptCount++; attemptCount > 1 {
+			s.base.handleIsolation(s.bounds)
+		}
+		s.acquireIterator()
+		return s.trySeek(key)
+	}))
 }
 
 // visitBelow visits the keys below end that no memtable's range deletes. It returns false if visit did.
@@ -124,8 +188,7 @@ func (s *storedScan) visitBelow(end []byte, visit func(key, value []byte) bool) 
 		if !visit(s.iterator.Key(), value) {
 			return false
 		}
-		s.isValid = s.iterator.Next()
+		s.advance()
 	}
-	s.fail.check(s.iterator.Error())
 	return true
 }

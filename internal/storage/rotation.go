@@ -49,7 +49,7 @@ func (s *Store) rotateSegment() (onSealed func()) {
 	table := s.active
 	source := s.segment
 	hasErasure := s.hasErasure
-	table.indexWrites()
+	sealMemtable(table, source)
 	sealed, flushed := make(chan struct{}), make(chan struct{})
 	prerequisites := append(slices.Clone(s.flushes), sealed)
 	s.goroutines.Go(func() {

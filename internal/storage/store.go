@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/host"
 )
 
@@ -34,8 +35,8 @@ type Config struct {
 	// highest one that the sync covers, or 0 if no Commit requested it. duration is 0 if there was nothing
 	// to write. Both are 0 after background work that the next Commit continues.
 	OnSync func(syncID uint64, duration time.Duration)
-	// OnFailure runs once, on any goroutine, after an I/O error or corruption. The operation that
-	// failed never returns, so the process must end.
+	// OnFailure runs once, on any goroutine, after a failed write or damage that the store cannot confine. The
+	// operation that failed never returns, so the process must end.
 	OnFailure func(error)
 	Logger    *slog.Logger
 }
@@ -43,12 +44,15 @@ type Config struct {
 // Store implements host.Store. Keys that start with byte 0 are reserved.
 type Store struct {
 	reader
-	db      *pebble.DB
-	cache   *pebble.Cache
-	live    *liveView
-	log     *logWriter
-	flusher *flusher
-	eraser  *eraser
+	db        *pebble.DB
+	cache     *pebble.Cache
+	live      *liveView
+	log       *logWriter
+	flusher   *flusher
+	eraser    *eraser
+	scrubber  *scrubber
+	lock      *pebble.Lock
+	checksums *checksumFS
 
 	// active is the first of memtables, and segment is its part of the log.
 	active  *memtable
@@ -74,32 +78,62 @@ func Open(config Config) (*Store, error) {
 	if err := prepareDirectory(config.FS, config.Directory); err != nil {
 		return nil, describeFailure(config.Directory, err)
 	}
-	fail := newFailureHandler(config)
-	fs := &yieldingFS{FS: failStopFS{config.FS, fail}}
-	options := buildOptions(config, fs, fail)
-	options.Cache = pebble.NewCache(config.CacheBytes)
-	// Pebble holds its own reference.
-	defer options.Cache.Unref()
-	db, err := pebble.Open(config.Directory, options)
+	lock, err := lockDirectory(config.FS, config.Directory)
 	if err != nil {
 		return nil, describeFailure(config.Directory, err)
 	}
-	live := &liveView{db: db}
+	fail := newFailureHandler(config)
 	s := &Store{
-		reader: reader{base: live, fail: fail}, db: db, cache: options.Cache, live: live, log: newLogWriter(config, fail),
-		flusher:       newFlusher(db, options, config.Directory),
-		memtableLimit: int(min(memtableCacheRatio*config.CacheBytes, maxMemtableBytes)),
+		reader: reader{fail: fail}, lock: lock, log: newLogWriter(config, fail), checksums: &checksumFS{FS: failStopFS{config.FS, fail}},
+		cache: pebble.NewCache(config.CacheBytes), memtableLimit: int(min(memtableCacheRatio*config.CacheBytes, maxMemtableBytes)),
 	}
-	flushedNumber, err := s.flusher.recoverSegments()
-	if err != nil {
-		return nil, errors.Join(describeFailure(config.Directory, err), db.Close())
+	// Pebble holds its own reference.
+	defer s.cache.Unref()
+	fs, backgroundDamage := &yieldingFS{FS: s.checksums}, make(chan *blockError, 1)
+	options := buildOptions(config, fs, backgroundDamage, fail)
+	options.Cache, options.Lock = s.cache, lock
+	if err := s.openTables(tableDirectory{options, config.Directory}, config.Logger); err != nil {
+		return nil, errors.Join(describeFailure(config.Directory, err), lock.Close())
 	}
 	fs.isServing.Store(true)
-	s.startSegment(flushedNumber + 1)
-	ctx, cancel := context.WithCancel(context.Background())
-	s.draining, s.stopGoroutines, s.eraser = ctx.Done(), cancel, newEraser(db, s.requestCommit, fail)
-	s.goroutines.Go(func() { s.eraser.runPasses(ctx) })
+	s.startGoroutines(backgroundDamage)
 	return s, nil
+}
+
+func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
+	found, err := inspectStore(tables)
+	if err != nil {
+		return err
+	}
+	if s.db, err = pebble.Open(tables.path, tables.options); err != nil {
+		return err
+	}
+	s.quarantine = newQuarantine(s.db, tables, logger)
+	s.flusher = &flusher{tables, s.quarantine}
+	if err = s.flusher.recoverSegments(found); err == nil {
+		err = s.quarantine.readRecords()
+	}
+	if err != nil {
+		return errors.Join(err, s.db.Close())
+	}
+	s.live = &liveView{quarantine: s.quarantine}
+	s.base = s.live
+	s.startSegment(found.getLastNumber() + 1)
+	return nil
+}
+
+func (s *Store) startGoroutines(backgroundDamage <-chan *blockError) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.draining, s.stopGoroutines = ctx.Done(), cancel
+	s.eraser, s.scrubber = newEraser(s.db, s.quarantine, s.requestCommit), &scrubber{quarantine: s.quarantine}
+	serveQuarantine := func(ctx context.Context) error { return s.quarantine.serveRequests(ctx, backgroundDamage) }
+	for _, run := range []func(context.Context) error{s.eraser.runPasses, s.scrubber.runPasses, serveQuarantine} {
+		s.goroutines.Go(func() {
+			if err := run(ctx); ctx.Err() == nil {
+				s.fail.check(err)
+			}
+		})
+	}
 }
 
 // requestCommit makes an idle event loop run a turn.
@@ -108,7 +142,7 @@ func (s *Store) requestCommit() { s.log.config.OnSync(0, 0) }
 // Close makes the committed writes durable. Every snapshot must be closed before.
 func (s *Store) Close() error {
 	s.Drain()
-	return errors.Join(s.live.closeSpareIterator(), s.db.Close())
+	return errors.Join(s.live.closeSpareIterator(), s.db.Close(), s.lock.Close())
 }
 
 // Drain makes the committed writes durable and stops the store's goroutines. It suffices before
@@ -170,8 +204,27 @@ func (s *Store) NewSnapshot() host.Snapshot {
 	s.fail.check(err)
 	memtables := slices.Clone(s.memtables)
 	memtables[0] = s.active.copyCommitted()
-	return &snapshot{reader{memtables: memtables, base: pinnedView{iterator}, fail: s.fail}, iterator}
+	return &snapshot{reader{memtables: memtables, base: pinnedView{iterator, s.ListDamage()}, quarantine: s.quarantine, fail: s.fail}, iterator}
 }
+
+// ListDamage implements host.Quarantine.
+func (s *Store) ListDamage() []disk.KeyRange { return s.quarantine.listDamage() }
+
+// AcknowledgeDamage implements host.Quarantine.
+func (s *Store) AcknowledgeDamage(count int) {
+	for _, key := range s.quarantine.removeRanges(count) {
+		s.Delete(key)
+	}
+}
+
+// DiscardDamagedFiles implements host.Quarantine.
+func (s *Store) DiscardDamagedFiles() { trySend(s.quarantine.discardRequests, struct{}{}) }
+
+// CountReadErrors returns the number of reads of a block that have failed since Open. It is safe for concurrent use.
+func (s *Store) CountReadErrors() uint64 { return s.checksums.errorCount.Load() }
+
+// CountScrubbedBytes returns how much the scrub has verified since Open. It is safe for concurrent use.
+func (s *Store) CountScrubbedBytes() uint64 { return s.scrubber.verifiedBytes.Load() }
 
 // ReleaseCache empties the block cache and frees its memory. It is safe for concurrent use.
 func (s *Store) ReleaseCache() {
@@ -192,6 +245,9 @@ func (s *snapshot) Close() {
 	if s.iterator == nil {
 		return
 	}
-	s.fail.check(s.iterator.Close())
+	// Close repeats the error of the last read, which has been handled.
+	if err := s.iterator.Close(); findBlockError(err) == nil {
+		s.fail.check(err)
+	}
 	s.iterator, s.base, s.memtables = nil, nil, nil
 }

@@ -195,21 +195,6 @@ func corruptLargestFile(t *testing.T, pattern string) {
 	require.NoError(t, os.WriteFile(largestPath, largest, 0o600))
 }
 
-func TestCorruptTableStopsTheReadAndLaterStarts(t *testing.T) {
-	directory := t.TempDir()
-	store := openDirectory(t, directory)
-	store.fill("k", 100, 1000)
-	store.close()
-	openDirectory(t, directory).close()
-	corruptLargestFile(t, filepath.Join(directory, "*.sst"))
-
-	store = openDirectory(t, directory)
-	go func() { t.Errorf("the read returned %d keys", len(readContents(store))) }()
-	require.ErrorIs(t, <-store.failures, storage.ErrCorrupt)
-	_, err := tryOpenStore(t, storage.DiskFS, directory, 0)
-	require.ErrorIs(t, err, storage.ErrCorrupt)
-}
-
 func TestCorruptLogIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	store := openDirectory(t, directory)

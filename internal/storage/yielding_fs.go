@@ -29,7 +29,7 @@ type yieldingFS struct {
 
 func (f *yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
-	if err != nil || !strings.HasSuffix(path, ".sst") {
+	if err != nil || !strings.HasSuffix(path, tableExtension) {
 		return file, err
 	}
 	return &tableFile{

@@ -59,19 +59,24 @@ func WriteAt(descriptor uintptr, data []byte, offset int64) (written int, err er
 	return written, nil
 }
 
-// StartSyncData submits fdatasync(2) of descriptor, as DataSyncer describes.
+// StartSyncData submits fdatasync(2) of descriptor, as DataSyncer describes. If the kernel refuses the
+// submission, as it does once other processes have used up fs.aio-max-nr, a goroutine makes the call.
 func StartSyncData(descriptor uintptr, done func(error)) {
-	s, err := acquireSyncer(done)
-	if err != nil {
-		done(err)
-		return
+	if s, err := acquireSyncer(done); err != nil || !s.submitSync(descriptor) {
+		go func() { done(os.NewSyscallError("fdatasync", CallBlocking(unix.SYS_FDATASYNC, descriptor, 0, 0, 0))) }()
 	}
+}
+
+// submitSync releases the syncer and returns false if the kernel refuses the sync.
+func (s *syncer) submitSync(descriptor uintptr) bool {
 	block := &controlBlock{
 		command: commandSyncData, descriptor: uint32(descriptor), flags: flagUseEventFD, eventDescriptor: uint32(s.eventDescriptor),
 	}
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
-		s.finishSync(os.NewSyscallError("io_submit", errno))
+	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&block)))
+	if errno != 0 {
+		s.releaseSyncer()
 	}
+	return errno == 0
 }
 
 func acquireSyncer(done func(error)) (*syncer, error) {
@@ -84,10 +89,11 @@ func acquireSyncer(done func(error)) (*syncer, error) {
 	}
 	s := &syncer{done: done}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&s.context)), 0); errno != 0 {
-		return nil, os.NewSyscallError("io_setup (see the sysctl fs.aio-max-nr)", errno)
+		return nil, os.NewSyscallError("io_setup", errno)
 	}
 	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
+		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, s.context, 0, 0) // The context is valid.
 		return nil, os.NewSyscallError("eventfd", err)
 	}
 	s.eventDescriptor = uintptr(descriptor)
@@ -122,10 +128,13 @@ func (s *syncer) collectCompletion() {
 	}
 }
 
-func (s *syncer) finishSync(err error) {
+func (s *syncer) finishSync(err error) { s.releaseSyncer()(err) }
+
+// releaseSyncer makes the syncer idle, and returns the callback of its last sync.
+func (s *syncer) releaseSyncer() func(error) {
 	idleSyncers.Lock()
+	defer idleSyncers.Unlock()
 	done := s.done
 	idleSyncers.syncers, s.done = append(idleSyncers.syncers, s), nil
-	idleSyncers.Unlock()
-	done(err)
+	return done
 }

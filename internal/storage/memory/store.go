@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/host"
 )
 
@@ -17,12 +18,39 @@ const treeDegree = 8
 type entry struct{ key, value []byte }
 
 // view is a copy-on-write tree. The entries are immutable, so clones share them.
-type view struct{ tree *btree.BTreeG[*entry] }
+type view struct {
+	tree   *btree.BTreeG[*entry]
+	device *device
+	// acknowledgedCount is the number of ranges in device.found that can be read again.
+	acknowledgedCount int
+}
 
-func (v view) clone() view { return view{v.tree.Copy()} }
+func (v view) clone() view { return view{v.tree.Copy(), v.device, v.acknowledgedCount} }
+
+// deleteKeys reports whether bounds held a key.
+func (v view) deleteKeys(bounds disk.KeyRange) bool {
+	var entries []*entry
+	v.visitEntries(bounds, func(stored *entry) bool {
+		entries = append(entries, stored)
+		return true
+	})
+	for _, stored := range entries {
+		v.tree.Delete(stored)
+	}
+	return len(entries) > 0
+}
+
+func (v view) visitEntries(bounds disk.KeyRange, visit func(*entry) bool) {
+	v.tree.Ascend(&entry{key: bounds.Start}, func(stored *entry) bool {
+		return bytes.Compare(stored.key, bounds.End) < 0 && visit(stored)
+	})
+}
 
 // Get implements host.Reader.
 func (v view) Get(key []byte) ([]byte, bool) {
+	if v.hasDamage() {
+		v.checkDamage(disk.NewPointRange(key))
+	}
 	stored, found := v.tree.Get(&entry{key: key})
 	if !found {
 		return nil, false
@@ -32,11 +60,13 @@ func (v view) Get(key []byte) ([]byte, bool) {
 
 // Scan implements host.Reader. It overwrites the slices after each visit, as a real store may.
 func (v view) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(start, end) >= 0 {
+		return
+	}
+	bounds := disk.KeyRange{Start: start, End: end}
+	v.checkDamage(bounds)
 	var key, value []byte
-	v.tree.Ascend(&entry{key: start}, func(stored *entry) bool {
-		if bytes.Compare(stored.key, end) >= 0 {
-			return false
-		}
+	v.visitEntries(bounds, func(stored *entry) bool {
 		key, value = append(key[:0], stored.key...), append(value[:0], stored.value...)
 		proceed := visit(key, value)
 		clear(key)
@@ -67,10 +97,12 @@ type Store struct {
 // later calls CompleteSync and then host.Disk.HandleSynced.
 func New(startSync func(syncID uint64)) *Store {
 	isLess := func(a, b *entry) bool { return bytes.Compare(a.key, b.key) < 0 }
-	return newStore(view{btree.NewBTreeGOptions(isLess, btree.Options{Degree: treeDegree, NoLocks: true})}, startSync)
+	tree := btree.NewBTreeGOptions(isLess, btree.Options{Degree: treeDegree, NoLocks: true})
+	return newStore(view{tree: tree, device: &device{}}, startSync)
 }
 
 func newStore(state view, startSync func(syncID uint64)) *Store {
+	state.device = state.device.clone()
 	return &Store{view: state.clone(), synced: state.clone(), startSync: startSync}
 }
 
@@ -88,13 +120,8 @@ func (s *Store) Delete(key []byte) {
 
 // DeleteRange implements host.Store.
 func (s *Store) DeleteRange(start, end []byte) {
-	var keys [][]byte
-	s.Scan(start, end, func(key, _ []byte) bool {
-		keys = append(keys, bytes.Clone(key))
-		return true
-	})
-	for _, key := range keys {
-		s.Delete(key)
+	if s.deleteKeys(disk.KeyRange{Start: start, End: end}) {
+		s.isDirty = true
 	}
 }
 

@@ -1,0 +1,96 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	tableExtension = ".sst"
+	// unknownOffset is the offset of a blockError that concerns a whole table.
+	unknownOffset = -1
+)
+
+var errChecksumMismatch = errors.New("checksum mismatch")
+
+// blockError is a failed read of one block of a table.
+type blockError struct {
+	path   string
+	offset int64
+	cause  error
+}
+
+func (e *blockError) Error() string {
+	if e.offset == unknownOffset {
+		return fmt.Sprintf("table %s: %v", e.path, e.cause)
+	}
+	return fmt.Sprintf("block at offset %d of %s: %v", e.offset, e.path, e.cause)
+}
+
+// findBlockError returns the damage that caused err, or nil if err has another cause.
+func findBlockError(err error) (damage *blockError) {
+	if errors.As(err, &damage) {
+		return damage
+	}
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return &blockError{info.Path, unknownOffset, info.Details}
+	}
+	return nil
+}
+
+// checksumFS verifies each block of a table before Pebble does, and turns a mismatch or a read error into
+// a blockError. Pebble's own error does not locate the block, and before Pebble returns it, it computes
+// the checksum up to 327,680 times in search of a flipped bit, which takes seconds for a large value.
+type checksumFS struct {
+	vfs.FS
+	errorCount atomic.Uint64
+}
+
+func (f *checksumFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err != nil || !strings.HasSuffix(path, tableExtension) {
+		return file, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &checksumFile{File: file, fs: f, path: path, size: info.Size()}, nil
+}
+
+func (f *checksumFS) Unwrap() vfs.FS { return f.FS }
+
+type checksumFile struct {
+	vfs.File
+	fs   *checksumFS
+	path string
+	size int64
+}
+
+// ReadAt relies on Pebble reading either one whole block of a local table, or the footer at its end.
+func (f *checksumFile) ReadAt(data []byte, offset int64) (int, error) {
+	byteCount, err := f.File.ReadAt(data, offset)
+	if isFooter := offset+int64(len(data)) == f.size; err == nil && !isFooter && !hasValidChecksum(data) {
+		err = errChecksumMismatch
+	}
+	if err != nil {
+		f.fs.errorCount.Add(1)
+		return 0, &blockError{f.path, offset, err}
+	}
+	return byteCount, nil
+}
+
+// hasValidChecksum checks the masked CRC-32C that ends a block in the table format of LevelDB and Pebble.
+func hasValidChecksum(block []byte) bool {
+	const maskRotation, maskDelta = -15, 0xa282ead8
+	length := len(block) - crc32.Size
+	return bits.RotateLeft32(crc32.Checksum(block[:length], castagnoli), maskRotation)+maskDelta == binary.LittleEndian.Uint32(block[length:])
+}
