@@ -11,6 +11,7 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 func TestCallWithEndedContextHasNoEffect(t *testing.T) {
@@ -89,4 +90,28 @@ func TestCallsFailWhenBlockedCallbackFillsBacklog(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrCallbackBlocked)
 	close(released)
 	require.Eventually(t, func() bool { return session.PendingCount() == 0 }, testTimeout, time.Millisecond)
+}
+
+func TestRefusalAfterUnansweredAttemptHasUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	cluster, c := startClient(t)
+	isFirstAttempt := false
+	cluster.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		isFirstAttempt = !isFirstAttempt
+		if isFirstAttempt {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected"))
+		} else {
+			done(execute())
+		}
+	})
+	session := openSession(t, c, "notes", client.SessionOptions{})
+	appendEdit(t, session, "first")
+	_, err := session.AppendIf(newContext(t), 0, nil)
+	require.Equal(t, protocol.CodeExpectedSeqMismatch, client.GetErrorCode(err))
+	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+
+	_, err = session.AppendIf(newContext(t), 2, nil)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Len(t, session.Checkpoint().Edits, 1)
+	require.ErrorIs(t, c.Delete(newContext(t), "missing"), client.ErrOutcomeUnknown)
 }

@@ -58,6 +58,7 @@ func (s *Session) sendAppend() {
 		edit.sendCount++
 	}
 	s.unansweredCount++
+	s.connection.recordAppend(request.SizeVT())
 	s.connection.addAwaited(1)
 	s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Append{Append: request}})
 	s.scheduleAppend()
@@ -65,6 +66,7 @@ func (s *Session) sendAppend() {
 
 func (s *Session) handleAppendResult(result *protocol.AppendResult) {
 	s.unansweredCount--
+	s.connection.recordAppendResult()
 	s.connection.addAwaited(-1)
 	ack := Ack{ClientSeq: result.FirstClientSeq, Route: convertRoute(result.Route), EntrySite: s.connection.hello.Site}
 	for _, run := range result.Acks {
@@ -134,6 +136,8 @@ func (s *Session) handleAppendFailure() {
 		s.failedClientSeq != s.queue.firstClientSeq:
 		// The Append overtook an earlier one, or its edit has an ack from an earlier attempt.
 		s.restartPipeline()
+	case s.queue.edits[0].mayApplyDespite(failure):
+		s.endSession(markOutcomeUnknown(failure))
 	case failure.Code == protocol.CodeExpectedSeqMismatch:
 		if dropped := s.queue.edits[0].PendingEdit; s.options.OnConflict != nil {
 			s.client.queueCallback(func() { s.options.OnConflict(dropped, failure) })
@@ -143,6 +147,13 @@ func (s *Session) handleAppendFailure() {
 	default:
 		s.endSession(failure)
 	}
+}
+
+// mayApplyDespite reports whether an earlier copy of the edit, which another node may still hold, can be
+// applied although this one has failed. Only a condition that the document has passed rules that out.
+func (e *queuedEdit) mayApplyDespite(failure *Error) bool {
+	isPassed := failure.Code == protocol.CodeExpectedSeqMismatch && e.ExpectedSeq != nil && *e.ExpectedSeq < failure.Seq
+	return e.sendCount > 1 && !isPassed
 }
 
 func (s *Session) restartPipeline() {

@@ -18,6 +18,7 @@ func (c *Client) retryOperation(ctx context.Context, documentID string, attempt 
 		return failure
 	}
 	var lastError error
+	var isOutcomeUnknown bool
 	var refusals tokenRefusals
 	for backoffCount := 0; ; {
 		conn, token, err := c.prepareAttempt(ctx, documentID)
@@ -32,10 +33,15 @@ func (c *Client) retryOperation(ctx context.Context, documentID string, attempt 
 		isTerminal := failure != nil && !failure.Retryable && !refusals.handleRefusal(conn, token, failure)
 		c.unlock()
 		if isTerminal || errors.Is(err, ErrCallbackBlocked) {
+			if isOutcomeUnknown {
+				err = markOutcomeUnknown(err)
+			}
 			return convertFailure(err)
 		}
 		if failure != nil && !failure.Retryable {
 			backoffCount++
+		} else {
+			isOutcomeUnknown = true
 		}
 		conn.forgetProgress()
 		if ctx.Err() == nil {

@@ -9,8 +9,8 @@ import (
 // start again on another connection.
 const stallTimeout = 5 * time.Second
 
-// minTransferBytes takes pingDelay at 320 kbit/s.
-const minTransferBytes = 4 << 10
+// minTransferBytes takes pingDelay at 1.3 Mbit/s.
+const minTransferBytes = 16 << 10
 
 // transfer tracks the large messages of a connection. The reader changes it without Client.mutex.
 type transfer struct {
@@ -18,6 +18,8 @@ type transfer struct {
 	activeCount atomic.Int32
 	// progressExpiresAt covers the gaps between the messages of a slow transfer, and the wait for its answer.
 	progressExpiresAt atomic.Int64
+	// appendExpiresAt covers a large Append until the node reports progress or a result.
+	appendExpiresAt atomic.Int64
 }
 
 func (t *transfer) beginDownload() (startedAt time.Duration) {
@@ -35,11 +37,19 @@ func (t *transfer) endDownload(startedAt time.Duration) {
 
 func (t *transfer) recordProgress() { t.progressExpiresAt.Store(int64(readClock() + stallTimeout)) }
 
+func (t *transfer) recordAppend(sizeBytes int) {
+	if sizeBytes > minTransferBytes {
+		t.appendExpiresAt.Store(int64(readClock() + stallTimeout))
+	}
+}
+
+func (t *transfer) recordAppendResult() { t.appendExpiresAt.Store(0) }
+
 // forgetProgress follows a refusal, after which the same bytes must be sent again.
 func (t *transfer) forgetProgress() { t.progressExpiresAt.Store(0) }
 
 func (t *transfer) isTransferring() bool {
-	return t.activeCount.Load() > 0 || readClock() < time.Duration(t.progressExpiresAt.Load())
+	return t.activeCount.Load() > 0 || readClock() < time.Duration(max(t.progressExpiresAt.Load(), t.appendExpiresAt.Load()))
 }
 
 // IsTransferring reports whether a large edit, page or snapshot is on its way to or from a node that

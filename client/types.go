@@ -28,6 +28,9 @@ var (
 	// ErrHistoryLost reports that a restore or a revival has replaced the history that the application
 	// has seen. The application discards its state and opens the document again.
 	ErrHistoryLost = errors.New("the document may lack edits that the client has seen")
+	// ErrOutcomeUnknown accompanies a terminal error that follows an attempt without a final answer. That
+	// attempt may have taken effect, or may still do so.
+	ErrOutcomeUnknown = errors.New("an earlier attempt has no known outcome")
 	// ErrQueueFull reports that a session holds 128 MiB of unacknowledged edits.
 	ErrQueueFull = errors.New("the session's unacknowledged edits have reached the limit of 128 MiB")
 	// ErrCallbackBlocked reports that a call cannot get its answer, because the Client has stopped
@@ -48,6 +51,8 @@ func convertFailure(err error) error {
 	}
 	return err
 }
+
+func markOutcomeUnknown(err error) error { return fmt.Errorf("%w; %w", err, ErrOutcomeUnknown) }
 
 // Site lists the nodes of one site.
 type Site struct {

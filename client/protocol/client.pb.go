@@ -73,7 +73,8 @@ func (x *ClientFrame) GetMessages() []*ClientMessage {
 	return nil
 }
 
-// ServerFrame is one WebSocket message from the server.
+// ServerFrame is one WebSocket message from the server. If the URL has the query "parts=1", a frame
+// above 8 KiB continues in the next messages, so that a browser sees the progress of its transfer.
 type ServerFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Messages      []*ServerMessage       `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`

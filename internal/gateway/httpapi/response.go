@@ -9,16 +9,11 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 )
 
-const (
-	// A client must take each chunk of a page within chunkTimeout, or it would hold the page's memory.
-	chunkBytes   = 64 << 10
-	chunkTimeout = 10 * time.Second
-)
+const chunkBytes = 64 << 10
 
 var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, chunkBytes) }}
 
@@ -78,9 +73,11 @@ func writeJSON(w http.ResponseWriter, status int, body any) {
 // writePage streams page, because encoding/json would hold a second copy of a 128 MiB snapshot.
 // Write errors mean that the client has disconnected, and are ignored.
 func (c *call) writePage(page *protocol.Page, after uint64) {
+	body, finishBody := c.openPageBody(page)
+	defer finishBody()
 	writeHeader(c.response, http.StatusOK)
 	output := writerPool.Get().(*bufio.Writer)
-	output.Reset(deadlineWriter{c})
+	output.Reset(body)
 	defer writerPool.Put(output)
 	defer output.Reset(nil)
 
@@ -131,11 +128,4 @@ func writeDataField(output *bufio.Writer, data []byte) {
 func quoteString(text string) []byte {
 	quoted, _ := json.Marshal(text) // Every string has a JSON encoding.
 	return quoted
-}
-
-type deadlineWriter struct{ call *call }
-
-func (w deadlineWriter) Write(chunk []byte) (int, error) {
-	_ = w.call.controller.SetWriteDeadline(time.Now().Add(chunkTimeout)) // net/http clears it after the response.
-	return w.call.response.Write(chunk)
 }

@@ -16,8 +16,11 @@ import (
 // maxSessions bounds the open sessions of one connection.
 const maxSessions = 1 << 16
 
+// partBytes takes 66 ms at 1 Mbit/s. A browser shows a WebSocket's progress only as whole messages.
+const partBytes = 8 << 10
+
 // Parameters are those of the handshake's URL.
-var Parameters = []string{"sites"}
+var Parameters = []string{"sites", "parts"}
 
 var limits = &protocol.Limits{
 	MaxEditBytes:           protocol.MaxEditBytes,
@@ -77,14 +80,18 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// OnShutdown may run as soon as Upgrade has registered the connection.
 	upgraded := make(chan struct{})
 	defer close(upgraded)
-	var err error
-	c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{
+	options := socket.Options{
 		Subprotocol: protocol.Subprotocol, Coalesce: true, Heartbeat: heartbeat, OnDrain: c.resumeSessions,
 		OnShutdown: func() {
 			<-upgraded
 			c.closeIfUnhealthy()
 		},
-	})
+	}
+	if r.URL.Query().Get("parts") == "1" {
+		options.PartBytes = partBytes
+	}
+	var err error
+	c.socket, err = h.config.Hub.Upgrade(w, r, options)
 	if err != nil || c.closeIfUnhealthy() {
 		return
 	}

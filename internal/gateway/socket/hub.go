@@ -43,7 +43,7 @@ type Limits struct {
 	// MessagesPerSecond is the rate above which a connection's messages are read with a delay. Each
 	// 4 KiB counts as a message, and each session adds a fiftieth.
 	MessagesPerSecond int
-	// WriteTimeout is how long a client may take to read 64 KiB.
+	// WriteTimeout is how long a client may read nothing.
 	WriteTimeout time.Duration
 }
 
@@ -53,6 +53,8 @@ type Options struct {
 	Subprotocol string
 	// Coalesce lets consecutive Sends share one WebSocket message.
 	Coalesce bool
+	// PartBytes, unless it is 0, is the size at which a binary message ends and continues in the next one.
+	PartBytes int
 	// Heartbeat is sent every 100 ms while the reader is delayed by a limit or by a large message.
 	Heartbeat []byte
 	// OnDrain runs, on its own goroutine, when the queue has drained after Send returned false.

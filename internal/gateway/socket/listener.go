@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,7 +82,7 @@ func (c *backlogConn) Close() error {
 
 func (c *backlogConn) Write(data []byte) (written int, err error) {
 	if !c.isUpgraded.Load() {
-		return c.Stream.Write(data)
+		return c.writeUnlessStalled(data, defaultWriteTimeout)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -113,11 +114,32 @@ func (c *backlogConn) consumeBacklog(byteCount int) []byte {
 // drainBacklog blocks until the backlog is written. One goroutine at a time calls it.
 func (c *backlogConn) drainBacklog(timeout time.Duration) error {
 	for backlog := c.consumeBacklog(0); backlog != nil; backlog = c.consumeBacklog(len(backlog)) {
-		_ = c.SetWriteDeadline(time.Now().Add(timeout)) // After a failure the write fails too.
-		if _, err := c.Stream.Write(backlog); err != nil {
+		if _, err := c.writeUnlessStalled(backlog, timeout); err != nil {
 			return err
 		}
-		_ = c.SetWriteDeadline(time.Time{})
 	}
 	return nil
+}
+
+// writeUnlessStalled blocks until data is written, or the socket has accepted no byte for timeout.
+//
+// The kernel wakes a writer only when a third of the send buffer is free, which can take a slow link
+// longer than timeout. So a deadline that passes is followed by an attempt that needs no wake-up.
+func (c *backlogConn) writeUnlessStalled(data []byte, timeout time.Duration) (int, error) {
+	written, err := c.TryWrite(data)
+	for err == nil && written < len(data) {
+		var count int
+		_ = c.SetWriteDeadline(time.Now().Add(timeout)) // After a failure the write fails too.
+		count, err = c.Stream.Write(data[written:])
+		_ = c.SetWriteDeadline(time.Time{})
+		written += count
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			lateCount, lateErr := c.TryWrite(data[written:])
+			written += lateCount
+			if count+lateCount > 0 {
+				err = lateErr
+			}
+		}
+	}
+	return written, err
 }

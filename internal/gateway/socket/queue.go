@@ -2,6 +2,7 @@ package socket
 
 import (
 	"bufio"
+	"cmp"
 	"sync"
 
 	"github.com/gobwas/ws"
@@ -52,17 +53,35 @@ func (q *queue) addMessage(opCode ws.OpCode, parts [][]byte) (size int) {
 	return size
 }
 
-func (q *queue) writeFrames(output *bufio.Writer, coalesce bool) error {
+func (q *queue) writeFrames(output *bufio.Writer, options *Options) error {
 	for segments := q.segments; len(segments) > 0; {
-		count, header := measureFrame(segments, coalesce)
-		// A bufio.Writer keeps its first error, and Flush returns it.
-		_ = ws.WriteHeaderBuffer(output, header, q.header[:])
-		for _, segment := range segments[:count] {
-			_, _ = output.Write(segment.data)
-		}
+		count, header := measureFrame(segments, options.Coalesce)
+		q.writeParts(output, header, segments[:count], cmp.Or(int64(options.PartBytes), header.Length))
 		segments = segments[count:]
 	}
 	return output.Flush()
+}
+
+// writeParts consumes segments, and writes them as messages of up to partBytes. A bufio.Writer keeps its
+// first error, and Flush returns it.
+func (q *queue) writeParts(output *bufio.Writer, header ws.Header, segments []segment, partBytes int64) {
+	for remainingBytes := header.Length; ; {
+		header.Length = min(remainingBytes, partBytes)
+		_ = ws.WriteHeaderBuffer(output, header, q.header[:])
+		for missingBytes := int(header.Length); missingBytes > 0; {
+			count := min(missingBytes, len(segments[0].data))
+			_, _ = output.Write(segments[0].data[:count])
+			missingBytes -= count
+			segments[0].data = segments[0].data[count:]
+			if len(segments[0].data) == 0 {
+				segments = segments[1:]
+			}
+		}
+		remainingBytes -= header.Length
+		if remainingBytes == 0 {
+			return
+		}
+	}
 }
 
 // measureFrame returns how many segments go in the next frame. A control message has one segment.

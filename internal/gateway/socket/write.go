@@ -189,7 +189,7 @@ func (c *Conn) terminateOnError(err error) {
 func (c *Conn) writeQueue(pending *queue, destination io.Writer) error {
 	output := writerPool.Get().(*bufio.Writer)
 	output.Reset(destination)
-	err := pending.writeFrames(output, c.options.Coalesce)
+	err := pending.writeFrames(output, &c.options)
 	output.Reset(nil)
 	writerPool.Put(output)
 	pending.recycle()
@@ -217,7 +217,7 @@ func (c *Conn) releaseQueuedBytes(writtenBytes int) {
 	}
 }
 
-// blockingWriter applies Limits.WriteTimeout to each chunk, so a slow link can take a large message.
+// blockingWriter keeps the backlog to one chunk.
 type blockingWriter Conn
 
 func (w *blockingWriter) Write(data []byte) (total int, err error) {

@@ -1,11 +1,14 @@
 import { createWebSocket } from "#platform";
-import { coalesceCalls, Deferred } from "./async.ts";
+import { coalesceCalls, Deferred, sleep } from "./async.ts";
 import { BivaneError, createRetryableError, decodeError } from "./errors.ts";
+import { concatenateParts, FrameAssembler } from "./frame-assembler.ts";
 import { LivenessMonitor, type Expectation } from "./liveness.ts";
 import * as protocol from "./protocol.ts";
+import { TransferTracker } from "./transfer.ts";
 
 /** Only a frame with a single message exceeds this size. */
 export const FRAME_TARGET_BYTES = 32 << 10;
+const TRANSFER_POLL_INTERVAL_MS = 100;
 
 /** A ClientMessage without its stream ID. */
 export type Command = Omit<protocol.ClientMessage, "id">;
@@ -36,7 +39,11 @@ export class Connection {
   liveness?: LivenessMonitor;
   /** See LivenessTarget.handleSilence. */
   onSilence?: (signal: AbortSignal) => void;
+  /** The node has called a token expired that is not, so another node should replace it. */
+  onWrongClock?: (reason: BivaneError) => void;
+  readonly transfer = new TransferTracker();
 
+  private readonly assembler = new FrameAssembler();
   private readonly socket: WebSocket;
   private readonly controller = new AbortController();
   private readonly createdAt = performance.now();
@@ -53,7 +60,10 @@ export class Connection {
     readonly url: string,
     handshakeTimeoutMs: number,
   ) {
-    this.socket = createWebSocket(`${url.replace(/^http/, "ws")}/v1/ws`, protocol.SUBPROTOCOL);
+    this.socket = createWebSocket(
+      `${url.replace(/^http/, "ws")}/v1/ws?parts=1`,
+      protocol.SUBPROTOCOL,
+    );
     this.socket.binaryType = "arraybuffer";
     this.socket.onmessage = (event) => this.handleFrame(new Uint8Array(event.data as ArrayBuffer));
     this.socket.onerror = (event) =>
@@ -68,6 +78,16 @@ export class Connection {
   /** Aborts with `closeReason`. */
   get signal(): AbortSignal {
     return this.controller.signal;
+  }
+
+  /** A large edit, page or snapshot is on its way to or from a node that works. */
+  get isTransferring(): boolean {
+    return this.transfer.isActive && !this.closeReason && !this.liveness?.isSilent;
+  }
+
+  /** Resolves when replacing the connection would restart no transfer. */
+  async waitForTransfers(): Promise<void> {
+    while (this.isTransferring) await sleep(TRANSFER_POLL_INTERVAL_MS, this.signal).catch(() => {});
   }
 
   /** Sends `command` under a new stream ID. Throws if the connection is closed. */
@@ -121,6 +141,7 @@ export class Connection {
     if (message.open ?? message.append ?? message.request) this.liveness?.recordRequest();
     // The concatenation of encoded frames is the encoding of one frame with all their messages.
     const part = protocol.ClientFrame.encode({ messages: [message] }).finish();
+    if (message.append) this.transfer.recordAppend(part.length);
     if (this.frameBytes + part.length > FRAME_TARGET_BYTES) this.flushFrame();
     this.frameParts.push(part);
     this.frameBytes += part.length;
@@ -129,12 +150,7 @@ export class Connection {
 
   private flushFrame(): void {
     if (this.frameBytes === 0) return;
-    const frame = new Uint8Array(this.frameBytes);
-    let offset = 0;
-    for (const part of this.frameParts) {
-      frame.set(part, offset);
-      offset += part.length;
-    }
+    const frame = concatenateParts(this.frameParts, this.frameBytes);
     this.frameParts = [];
     this.frameBytes = 0;
     this.socket.send(frame);
@@ -144,7 +160,9 @@ export class Connection {
     if (this.closeReason) return;
     this.liveness?.recordMessage();
     try {
-      for (const message of protocol.ServerFrame.decode(data).messages) this.handleMessage(message);
+      const messages = this.assembler.addPart(data);
+      this.transfer.recordPart(this.assembler.hasIncompleteMessage);
+      for (const message of messages) this.handleMessage(message);
     } catch (error) {
       this.fail("invalid_response", String(error));
     }
@@ -153,7 +171,10 @@ export class Connection {
   private handleMessage(message: protocol.ServerMessage): void {
     if (message.hello) return this.handleHello(message.hello);
     if (message.goAway) return this.close(decodeError(message.goAway));
+    if (message.appendResult) this.transfer.recordAppendResult();
     if (message.pong) {
+      // The node is still reading what the client has sent.
+      if (message.pong.nonce === 0) this.transfer.recordProgress();
       this.pongs.get(message.pong.nonce)?.resolve();
       this.pongs.delete(message.pong.nonce);
       return;
@@ -181,6 +202,7 @@ export class Connection {
   }
 
   private getExpectation(): Expectation {
+    if (this.transfer.isActive) return "transfer";
     const expectations = Array.from(this.handlers.values(), (handler) => handler.getExpectation());
     if (expectations.includes("download")) return "download";
     return expectations.includes("answer") ? "answer" : "none";

@@ -37,7 +37,7 @@ export class Connector {
   private closeReason?: BivaneError;
   private lastFailure = { site: "", time: -Infinity };
   private lastSilenceTime = -Infinity;
-  /** Repeated silence indicates a slow link or a large message, so it extends the timeout. */
+  /** Repeated silence indicates a slow link, so it extends the timeout. */
   private timeoutFactor = 1;
 
   /** If `ranking` has no seeds, it stays offline until setSites. */
@@ -150,8 +150,9 @@ export class Connector {
   private async useConnection(connection: Connection): Promise<Connection | undefined> {
     let replacement: Connection | undefined;
     const replaceConnection = (next: Promise<Connection>, reason?: BivaneError) => {
-      const adopt = (nextConnection: Connection) => {
-        if (connection.closeReason) return nextConnection.close();
+      const adopt = async (nextConnection: Connection) => {
+        await connection.waitForTransfers();
+        if (connection.closeReason ?? nextConnection.closeReason) return nextConnection.close();
         replacement = nextConnection;
         connection.close(reason);
       };
@@ -162,6 +163,11 @@ export class Connector {
       this.ranking.recordFailure(connection.url, "node_silent");
       const reason = createRetryableError("node_silent", `${connection.url} did not answer a ping`);
       replaceConnection(this.dialWithRetries(RACE_WIDTH, signal), reason);
+    };
+    connection.onWrongClock = (reason) => {
+      connection.onWrongClock = undefined;
+      this.ranking.recordFailure(connection.url, reason.code);
+      replaceConnection(this.dialWithRetries(1, connection.signal), reason);
     };
     const isAfterFailure = Number.isFinite(this.lastFailure.time);
     replaceConnection(

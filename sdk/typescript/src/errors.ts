@@ -10,23 +10,31 @@ export class BivaneError extends Error {
   readonly seq: number;
   /** For "client_seq_gap", "client_seq_reused" and "already_applied". */
   readonly nextClientSeq: number;
+  /** The error is terminal, but an earlier attempt got no final answer and may take effect. */
+  readonly isOutcomeUnknown: boolean;
 
   constructor(
     readonly code: string,
     message: string,
-    details: Partial<protocol.Error> & ErrorOptions = {},
+    details: Partial<protocol.Error> & ErrorOptions & { isOutcomeUnknown?: boolean } = {},
   ) {
     super(message, details);
     this.retryable = details.retryable ?? false;
     this.retryAfterMs = details.retryAfterMs ?? 0;
     this.seq = details.seq ?? 0;
     this.nextClientSeq = details.nextClientSeq ?? 0;
+    this.isOutcomeUnknown = details.isOutcomeUnknown ?? false;
   }
 }
 
 /** Converts an error that a node sent. */
 export function decodeError(error: protocol.Error): BivaneError {
   return new BivaneError(error.code, error.message, error);
+}
+
+/** Returns a copy of a terminal `error` that follows an attempt without a final answer. */
+export function markOutcomeUnknown(error: BivaneError): BivaneError {
+  return new BivaneError(error.code, error.message, { ...error, isOutcomeUnknown: true });
 }
 
 /** Creates an error that the library retries. */

@@ -1,4 +1,5 @@
 import { addJitter } from "./backoff.ts";
+import { STALL_TIMEOUT_MS } from "./transfer.ts";
 
 // A node is silent after PING_DELAY_MS + RTT + PONG_TIMEOUT_MS without a message, as in the Go
 // library. Both grow with the queueing delay, so that overload causes neither pings nor reconnects.
@@ -8,11 +9,18 @@ const QUEUEING_FACTOR = 3;
 const QUEUEING_HALF_LIFE_MS = 2000;
 const KEEPALIVE_INTERVAL_MS = 10_000;
 const SECOND_SAMPLE_DELAY_MS = 1000;
-/** The WebSocket API shows no progress inside a message, so a download looks like silence. */
+/** A ping may be queued behind a page of which no part has arrived yet. */
 const DOWNLOAD_TIMEOUT_MS = 2000;
 
-/** What the client is waiting for: nothing, a small answer, or a page of unknown size. */
-export type Expectation = "none" | "answer" | "download";
+/** What the client awaits: nothing, a small answer, a page of unknown size, or the rest of a transfer. */
+export type Expectation = "none" | "answer" | "download" | "transfer";
+
+const PING_MARGINS_MS: Record<Expectation, number> = {
+  none: DOWNLOAD_TIMEOUT_MS,
+  answer: PONG_TIMEOUT_MS,
+  download: DOWNLOAD_TIMEOUT_MS,
+  transfer: STALL_TIMEOUT_MS,
+};
 
 /** The connection that a LivenessMonitor checks. */
 export interface LivenessTarget {
@@ -38,6 +46,10 @@ export class LivenessMonitor {
     private rttMs: number,
   ) {
     this.setTimer(KEEPALIVE_INTERVAL_MS, () => this.checkSilence());
+  }
+
+  get isSilent(): boolean {
+    return this.silence?.signal.aborted === false;
   }
 
   /**
@@ -115,8 +127,7 @@ export class LivenessMonitor {
    * adds one interval only, and reads the node's answer before the next.
    */
   private checkPing(waitedMs: number): void {
-    const marginMs =
-      this.target.getExpectation() === "answer" ? PONG_TIMEOUT_MS : DOWNLOAD_TIMEOUT_MS;
+    const marginMs = PING_MARGINS_MS[this.target.getExpectation()];
     const factor = this.silentSince < this.extension.expiresAt ? this.extension.factor : 1;
     const remainingMs = factor * (this.rttMs + this.extendForQueueing(marginMs)) - waitedMs;
     if (remainingMs > 0) {

@@ -47,6 +47,7 @@ export async function waitForNearerSite(
   for (;;) {
     const fraction = MIN_DELAY_FRACTION + (1 - MIN_DELAY_FRACTION) * Math.random();
     await sleep(fraction * intervalMs, current.signal);
+    await current.waitForTransfers();
     const nearer =
       (await dialSite(current, ranking).catch(() => undefined)) ??
       (await dialDocumentNode(current, ranking).catch(() => undefined));
@@ -150,6 +151,7 @@ async function measureLeastRtt(connection: Connection): Promise<number> {
   await connection.opened.promise;
   let leastRttMs = Infinity;
   for (let index = 0; index < RTT_SAMPLE_COUNT; index++) {
+    await connection.waitForTransfers();
     leastRttMs = Math.min(leastRttMs, await connection.measureRtt());
   }
   return leastRttMs;

@@ -2,23 +2,65 @@
 import { Deferred, raceAbort, sleep } from "./async.ts";
 import { Backoff } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
-import { BivaneError, createRetryableError, decodeError, isTransientError } from "./errors.ts";
+import {
+  BivaneError,
+  createRetryableError,
+  decodeError,
+  isTransientError,
+  markOutcomeUnknown,
+} from "./errors.ts";
 import type * as protocol from "./protocol.ts";
+import { disputeExpiry } from "./token.ts";
 
 const REQUEST_TIMEOUT_MS = 30_000;
+const TIMEOUT_EXTENSION_MS = 100;
 
 /** The options of every request. */
 export interface RequestOptions {
-  /** Ends the retries. Without it, the request rejects with "timeout" after 30 s. */
+  /** Ends the retries. Without it, the request rejects with "timeout" after 30 s, unless a transfer makes progress. */
   signal?: AbortSignal;
+}
+
+/** The default timeout of a request. It lets an attempt finish its transfer, and allows no further one. */
+class RequestTimeout extends AbortController {
+  private isOverdue = false;
+  private timer = setTimeout(() => this.expire(), REQUEST_TIMEOUT_MS);
+
+  constructor(private readonly isTransferring: () => boolean) {
+    super();
+  }
+
+  handleFailedAttempt(): void {
+    if (this.isOverdue) this.abort();
+  }
+
+  stop(): void {
+    clearTimeout(this.timer);
+  }
+
+  private expire(): void {
+    this.isOverdue = true;
+    if (this.isTransferring()) this.timer = setTimeout(() => this.expire(), TIMEOUT_EXTENSION_MS);
+    else this.abort();
+  }
 }
 
 /** Calls `attempt` with backoff until it succeeds, fails with a terminal error, or is aborted. */
 export async function retryRequest<T>(
   options: RequestOptions,
   attempt: (signal: AbortSignal) => Promise<T>,
+  isTransferring = () => false,
 ): Promise<T> {
-  const signal = options.signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const timeout = new RequestTimeout(isTransferring);
+  return runAttempts(options, timeout, attempt).finally(() => timeout.stop());
+}
+
+async function runAttempts<T>(
+  options: RequestOptions,
+  timeout: RequestTimeout,
+  attempt: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const signal = options.signal ?? timeout.signal;
   const backoff = new Backoff();
   let lastError: BivaneError | undefined;
   while (!signal.aborted) {
@@ -27,7 +69,9 @@ export async function retryRequest<T>(
       return await raceAbort(attempt(signal), signal);
     } catch (error) {
       if (isTransientError(error)) lastError = error;
-      else if (!signal.aborted) throw error;
+      else if (signal.aborted) break;
+      else throw lastError && error instanceof BivaneError ? markOutcomeUnknown(error) : error;
+      timeout.handleFailedAttempt();
     }
   }
   options.signal?.throwIfAborted();
@@ -58,6 +102,7 @@ export async function sendRequest(
       getExpectation: () => (request.read ? "download" : "answer"),
     },
   );
+  result.promise.catch((error: unknown) => disputeExpiry(connection, request.token, error));
   return raceAbort(result.promise, signal).finally(() => stream.release());
 }
 
@@ -85,8 +130,12 @@ export async function sendHttpRequest(
     return text;
   };
   try {
-    return await raceAbort(raceAbort(fetchResult(), connection.signal), signal);
+    return await connection.transfer.trackUpload(
+      body?.length ?? 0,
+      raceAbort(raceAbort(fetchResult(), connection.signal), signal),
+    );
   } catch (error) {
+    disputeExpiry(connection, token, error);
     if (error instanceof BivaneError) throw error;
     throw createRetryableError(
       "connection_lost",

@@ -5,6 +5,7 @@ import type { Connector } from "./connector.ts";
 import { decodeError, hasErrorCode, isTransientError, type BivaneError } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import type * as protocol from "./protocol.ts";
+import { disputeExpiry } from "./token.ts";
 
 /** The session that a SessionStream carries. */
 export interface SessionStreamListener {
@@ -61,6 +62,7 @@ export class SessionStream {
       } catch (error) {
         const isTokenRefused = hasErrorCode(error, "token_expired", "token_invalid");
         const isTokenStale = isTokenRefused && this.wasTokenAccepted;
+        if (connection && this.token && !isTokenStale) disputeExpiry(connection, this.token, error);
         if (isTokenRefused) this.discardToken();
         if (isTokenStale) continue;
         if (!isTransientError(error)) throw error;

@@ -1,5 +1,7 @@
+import { base64Decode } from "@bufbuild/protobuf/wire";
 import { raceAbort } from "./async.ts";
-import { BivaneError, createRetryableError } from "./errors.ts";
+import type { Connection } from "./connection.ts";
+import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
 import { validateToken } from "./validation.ts";
 
 const TOKEN_TIMEOUT_MS = 10_000;
@@ -26,5 +28,26 @@ export async function fetchToken(
   } catch (error) {
     if (error instanceof BivaneError) throw error;
     throw createRetryableError("token_unavailable", `getToken failed: ${String(error)}`, error);
+  }
+}
+
+/**
+ * Moves the client to another node if `error` calls `token` expired, and by the client's clock it is
+ * not. The caller retries in either case, so a wrong clock at the client costs only reconnects.
+ */
+export function disputeExpiry(connection: Connection, token: string, error: unknown): void {
+  if (hasErrorCode(error, "token_expired") && 1000 * Number(readClaims(token).exp) > Date.now()) {
+    const message = `${connection.url} has refused a token that is not expired`;
+    connection.onWrongClock?.(createRetryableError("node_clock_wrong", message, error));
+  }
+}
+
+/** Returns the claims of a JWT without verifying them, or none if it is malformed. */
+export function readClaims(token: string): Record<string, unknown> {
+  try {
+    const payload = new TextDecoder().decode(base64Decode(token.split(".")[1] ?? ""));
+    return { ...(JSON.parse(payload) as object) };
+  } catch {
+    return {};
   }
 }

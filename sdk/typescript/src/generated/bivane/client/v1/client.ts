@@ -18,7 +18,10 @@ export interface ClientFrame {
   messages: ClientMessage[];
 }
 
-/** ServerFrame is one WebSocket message from the server. */
+/**
+ * ServerFrame is one WebSocket message from the server. If the URL has the query "parts=1", a frame
+ * above 8 KiB continues in the next messages, so that a browser sees the progress of its transfer.
+ */
 export interface ServerFrame {
   messages: ServerMessage[];
 }

@@ -1,0 +1,52 @@
+import * as protocol from "./protocol.ts";
+
+/** Returns the concatenation of `parts`, which have `byteCount` bytes. */
+export function concatenateParts(parts: Uint8Array[], byteCount: number): Uint8Array<ArrayBuffer> {
+  const result = new Uint8Array(byteCount);
+  let offset = 0;
+  for (const part of parts) {
+    result.set(part, offset);
+    offset += part.length;
+  }
+  return result;
+}
+
+/** Decodes ServerFrames that a node has cut into parts at arbitrary offsets. */
+export class FrameAssembler {
+  private parts: Uint8Array[] = [];
+  private byteCount = 0;
+  /** The size of the incomplete message with its header, or 0 while that header is incomplete. */
+  private expectedBytes = 0;
+
+  get hasIncompleteMessage(): boolean {
+    return this.byteCount > 0;
+  }
+
+  /** Returns the messages that `part` completes. */
+  addPart(part: Uint8Array): protocol.ServerMessage[] {
+    this.parts.push(part);
+    this.byteCount += part.length;
+    if (this.byteCount < this.expectedBytes) return [];
+
+    const data = this.parts.length === 1 ? part : concatenateParts(this.parts, this.byteCount);
+    let end = 0;
+    for (;;) {
+      this.expectedBytes = measureMessage(data, end);
+      if (this.expectedBytes === 0 || end + this.expectedBytes > data.length) break;
+      end += this.expectedBytes;
+    }
+    this.byteCount = data.length - end;
+    this.parts = this.byteCount > 0 ? [data.slice(end)] : [];
+    return protocol.ServerFrame.decode(data.subarray(0, end)).messages;
+  }
+}
+
+/** Returns the size of the tag, length and message at `offset`, or 0 if the length is incomplete. */
+function measureMessage(data: Uint8Array, offset: number): number {
+  let length = 0;
+  for (let index = offset + 1, scale = 1; index < data.length; index++, scale *= 0x80) {
+    length += (data[index]! & 0x7f) * scale;
+    if (data[index]! < 0x80) return index + 1 - offset + length;
+  }
+  return 0;
+}
