@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	publicationDelay      = 100 * time.Millisecond
 	publicationRetryDelay = time.Second
 	maxUpdateCount        = 256
+	// registrationStallTimeout exceeds a lookup of the home shard and a commit in it.
+	registrationStallTimeout = 2 * time.Second
 	// maxDeferredHintCount is the queue length at which a renewal of hints is dropped.
 	maxDeferredHintCount = 256
 	// settledConfigurationAge is ample time for the previous owner to have published a configuration.
@@ -23,6 +26,25 @@ const (
 type publication struct {
 	shardKey string
 	replicas []*replication.Replica
+	timer    *host.Timer
+	// inFlightCount exceeds 1 only for registrations, which do not wait for an earlier command.
+	inFlightCount int
+	// progressAt is the time of the last commit, or of the queue's creation.
+	progressAt time.Duration
+	// retryAt is the end of the pause after the last failure.
+	retryAt time.Duration
+}
+
+// needsRegistration reports whether a move waits for the publication of the replica's record (I9).
+func needsRegistration(replica *replication.Replica) bool {
+	return location.AwaitsJointConfiguration(replica.Configuration())
+}
+
+// IsRegistrationStalled reports whether the home shard of a document has left this node's records
+// uncommitted for registrationStallTimeout.
+func (d *Directory) IsRegistrationStalled(key string) bool {
+	queue := d.publications[location.HomeShardKey(key)]
+	return !location.IsShardKey(key) && queue != nil && d.env.Clock.Now()-queue.progressAt >= registrationStallTimeout
 }
 
 // HandleOwnerChange publishes the record of an owned document if the home shard lacks it, and erases
@@ -34,7 +56,7 @@ func (d *Directory) HandleOwnerChange(replica *replication.Replica) {
 		if replica.Configuration().Deleted {
 			replica.Erase()
 		}
-	case replica.ConfigurationAge() >= settledConfigurationAge:
+	case replica.ConfigurationAge() >= settledConfigurationAge && !needsRegistration(replica):
 		d.DeferPublication(replica)
 	default:
 		d.queuePublication(replica)
@@ -60,47 +82,62 @@ func (d *Directory) DeferPublication(replica *replication.Replica) {
 	})
 }
 
+// queuePublication skips the steps of a move that follow its registration.
 func (d *Directory) queuePublication(replica *replication.Replica) {
-	if configuration := replica.Configuration(); d.isQueued[replica] || location.IsMoving(configuration) && !configuration.Deleted {
+	if configuration := replica.Configuration(); location.IsMoving(configuration) && !configuration.Deleted && !needsRegistration(replica) {
 		return
 	}
 	shardKey := location.HomeShardKey(replica.Key())
 	queue := d.publications[shardKey]
 	if queue == nil {
-		queue = &publication{shardKey: shardKey}
+		queue = &publication{shardKey: shardKey, progressAt: d.env.Clock.Now()}
+		queue.timer = d.env.Clock.AfterFunc(publicationDelay, func() { d.publishRecords(queue) })
 		d.publications[shardKey] = queue
-		d.env.Clock.AfterFunc(publicationDelay, func() { d.publishRecords(queue) })
 	}
-	d.isQueued[replica] = true
-	queue.replicas = append(queue.replicas, replica)
+	if !d.isQueued[replica] {
+		d.isQueued[replica] = true
+		queue.replicas = append(queue.replicas, replica)
+	}
+	if needsRegistration(replica) && len(queue.replicas) > 0 {
+		queue.timer.RunWithin(max(0, queue.retryAt-d.env.Clock.Now()))
+	}
 }
 
 func (d *Directory) publishRecords(queue *publication) {
 	if len(queue.replicas) == 0 {
-		delete(d.publications, queue.shardKey)
+		if queue.inFlightCount == 0 {
+			delete(d.publications, queue.shardKey)
+		}
 		return
 	}
 	count := min(len(queue.replicas), maxUpdateCount)
 	replicas := queue.replicas[:count]
 	queue.replicas = queue.replicas[count:]
+	queue.inFlightCount++
 	command := &wire.ShardCommand{}
 	for _, replica := range replicas {
 		command.Updates = append(command.Updates, &wire.KeyedRecord{Key: replica.Key(), Record: replica.Record()})
-		d.router.PushRecord(replica.Key(), replica.Record())
+		if !needsRegistration(replica) {
+			d.router.PushRecord(replica.Key(), replica.Record())
+		}
 	}
 	d.writeHomeShard(queue.shardKey, command, func(_ *wire.Record, failure *wire.Error) {
-		delay := publicationDelay
+		queue.inFlightCount--
+		if now := d.env.Clock.Now(); failure == nil {
+			queue.progressAt = now
+			queue.timer.RunWithin(publicationDelay)
+		} else {
+			queue.retryAt = now + publicationRetryDelay
+			queue.timer.RunWithin(publicationRetryDelay)
+		}
 		for index, replica := range replicas {
 			delete(d.isQueued, replica)
 			if failure == nil {
 				replica.MarkPublished(command.Updates[index].Record)
-			} else {
-				delay = publicationRetryDelay
 			}
 			if replica.IsOwner() && !replica.IsPublished() {
 				d.queuePublication(replica)
 			}
 		}
-		d.env.Clock.AfterFunc(delay, func() { d.publishRecords(queue) })
 	})
 }

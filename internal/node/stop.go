@@ -19,12 +19,15 @@ const (
 	routeDeliveryDelay = 100 * time.Millisecond
 	// clientDrainTimeout lets every request in progress finish or time out.
 	clientDrainTimeout = service.RequestTimeout + time.Second
+	// haltTimeout covers the calls that leave the stop token, and one sync.
+	haltTimeout = 3 * time.Second
 )
 
 // stopBlockers counts the groups that a stop would interrupt.
 type stopBlockers struct{ ownedGroups, atRiskGroups int }
 
-// stopGracefully hands over ownership, waits until stopping is safe, and sends the clients elsewhere.
+// stopGracefully hands over ownership, waits until stopping is safe, sends the clients elsewhere,
+// and leaves a stop token.
 func (n *node) stopGracefully() {
 	n.isStopping.Store(true)
 	n.logger.Info("handing over before stopping", "stop_timeout", n.config.StopTimeout.String())
@@ -39,10 +42,19 @@ func (n *node) stopGracefully() {
 	if err := errors.Join(n.gateway.Shutdown(ctx), n.clientServer.Shutdown(ctx)); err != nil {
 		n.logger.Warn("some client connections did not close in time", "error", err)
 	}
+	n.haltFabric()
 	n.loop.Stop()
 	n.transport.Shutdown()
 	n.store.Drain()
 	n.logger.Info("node stopped")
+}
+
+func (n *node) haltFabric() {
+	ctx, cancel := context.WithTimeout(context.Background(), haltTimeout)
+	defer cancel()
+	if _, err := eventloop.Call(ctx, n.loop, func(done func(struct{})) { n.fabric.Halt(func() { done(struct{}{}) }) }); err != nil {
+		n.logger.Warn("the stop token was not stored in time; the next start may recover as after a crash", "error", err)
+	}
 }
 
 func (n *node) waitUntilSafeToStop() {

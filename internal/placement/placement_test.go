@@ -221,9 +221,13 @@ func TestStormIsPacedAtASiteThatHoldsItsReplicas(t *testing.T) {
 	const holder = west + 2
 	c := startCluster(t, placement.Config{})
 	c.openDocuments(holder, c.createDocuments(300))
+	// Each move ends one commit of the home shard after its admission, so the rate shows in a later second.
 	c.RunFor(time.Second)
-	require.InDelta(t, 100, c.moveCounts[holder], 10)
-	c.RunFor(3 * time.Second)
+	firstCount := c.moveCounts[holder]
+	require.LessOrEqual(t, firstCount, 110)
+	c.RunFor(time.Second)
+	require.InDelta(t, 100, c.moveCounts[holder]-firstCount, 10)
+	c.RunFor(2 * time.Second)
 	require.Equal(t, 300, c.moveCounts[holder])
 }
 

@@ -1,8 +1,8 @@
 // Package migration changes the replicas of a group while it serves requests.
 //
-// A move reserves nodes, adds them as learners, copies the state, passes through a joint
-// configuration, hands ownership over, and removes the old replicas. The configuration names the
-// next step, so any owner can finish or abandon a move from the log alone.
+// A move reserves nodes, adds them as learners, copies the state while the home shard registers the
+// learners, passes through a joint configuration, hands ownership over, and removes the old replicas.
+// The configuration names the next step, so any owner can finish or abandon a move from the log alone.
 package migration
 
 import (
@@ -40,8 +40,10 @@ type Config struct {
 	BytesPerSecond int
 }
 
-// Handler supplies the receiver's policy.
+// Handler connects the migrator to the rest of the node.
 type Handler interface {
+	// IsRegistrationStalled reports whether the home shard of key does not commit this node's records.
+	IsRegistrationStalled(key string) bool
 	// CheckCapacity returns why this node takes no more replicas, or nil.
 	CheckCapacity() error
 	// ChooseCompanions returns count nodes to hold the other voters of a group that this node will
@@ -60,6 +62,8 @@ type Plan struct {
 	History []byte
 	// IsObsolete, if set, abandons the move when it returns true before the voters change.
 	IsObsolete func() bool
+	// OnRegistrationWait, if set, runs once if the state has arrived and only the home shard is awaited.
+	OnRegistrationWait func()
 }
 
 // Statistics counts the moves that a node drove and the transfers that it received.
@@ -123,7 +127,8 @@ func (m *Migrator) CanMove(replica *replication.Replica) bool {
 
 // Move starts a move. It calls done once, when this node's part has ended; done must not use replica.
 func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error)) {
-	if !m.CanMove(replica) || len(m.moves) >= maxMoveCount {
+	// Moves that could only wait for their home shards would otherwise use up maxMoveCount.
+	if !m.CanMove(replica) || len(m.moves) >= maxMoveCount || m.handler.IsRegistrationStalled(replica.Key()) {
 		done(ErrBusy)
 		return
 	}
@@ -159,6 +164,13 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 }
 
 func (m *move) isObsolete() bool { return m != nil && m.plan.IsObsolete != nil && m.plan.IsObsolete() }
+
+func (m *move) reportRegistrationWait() {
+	if m != nil && m.plan.OnRegistrationWait != nil {
+		m.plan.OnRegistrationWait()
+		m.plan.OnRegistrationWait = nil
+	}
+}
 
 // HandleOwnershipStop ends this node's part in the group's move and transfers.
 func (m *Migrator) HandleOwnershipStop(replica *replication.Replica) {

@@ -29,19 +29,20 @@ func (m *Migrator) HandleOwnerChange(replica *replication.Replica) {
 		// The old owner commits this, so that the new one is elected by its own nearby voters. If
 		// the old owner is outgoing, the engine offers the ownership when it applies the result.
 		replica.ProposeConfiguration(leaveJoint, nil)
-	case slices.ContainsFunc(configuration.Members, awaitsJointConfiguration):
+	case location.AwaitsJointConfiguration(configuration):
 		m.promoteLearners(replica, own)
 	default:
 		m.completeMove(replica, own)
 	}
 }
 
-// awaitsJointConfiguration reports whether member has yet to be promoted or demoted.
-func awaitsJointConfiguration(member *wire.Member) bool {
-	return member.Role == wire.Role_ROLE_LEARNER || member.Role == wire.Role_ROLE_VOTER && member.Leaving
-}
-
+// promoteLearners enters the joint configuration when the learners are ready. It abandons the move as
+// soon as a learner is unavailable, because a voter that restarts needs that learner's answer (I8).
 func (m *Migrator) promoteLearners(replica *replication.Replica, own *move) {
+	if m.isBlockingWaiter(replica) {
+		replica.ProposeConfiguration(removeNonVoters, nil)
+		return
+	}
 	isReady := true
 	for _, member := range replica.Configuration().Members {
 		if member.Role != wire.Role_ROLE_LEARNER {
@@ -55,6 +56,12 @@ func (m *Migrator) promoteLearners(replica *replication.Replica, own *move) {
 		isReady = isReady && status.IsCurrent
 	}
 	if !isReady {
+		return
+	}
+	// The old voters may all forget this move, so the home shard must know of it first (I9).
+	// MarkPublished reports a change, which continues the move.
+	if !location.IsShardKey(replica.Key()) && !replica.IsPublished() {
+		own.reportRegistrationWait()
 		return
 	}
 	if own != nil {

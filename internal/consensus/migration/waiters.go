@@ -11,7 +11,8 @@ import (
 const moveEndTimeout = time.Second
 
 // AwaitMoveEnd calls done when replica drives no move and no other change of its configuration, or
-// after moveEndTimeout. It may call done before it returns.
+// after moveEndTimeout. It may call done before it returns. A move whose registration has stalled is
+// abandoned for the caller.
 func (m *Migrator) AwaitMoveEnd(replica *replication.Replica, done func()) {
 	if !m.isReconfiguring(replica) {
 		done()
@@ -28,6 +29,14 @@ func (m *Migrator) AwaitMoveEnd(replica *replication.Replica, done func()) {
 		done()
 	})
 	m.waiters[replica] = append(m.waiters[replica], waiter)
+	if m.isBlockingWaiter(replica) {
+		m.HandleOwnerChange(replica)
+	}
+}
+
+// isBlockingWaiter reports whether a request, such as a deletion, waits for a move that cannot be registered.
+func (m *Migrator) isBlockingWaiter(replica *replication.Replica) bool {
+	return len(m.waiters[replica]) > 0 && m.handler.IsRegistrationStalled(replica.Key())
 }
 
 func (m *Migrator) isReconfiguring(replica *replication.Replica) bool {

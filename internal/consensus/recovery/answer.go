@@ -24,9 +24,19 @@ func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.M
 			}
 			mayElect = false
 		}
-		batch.Reports = append(batch.Reports, r.engine.AnswerQuery(from, query))
+		batch.Reports = append(batch.Reports, r.answerQuery(from, query, request.GetQueryBatch().StopToken))
 	}
 	r.env.Disk.AfterSync(func() {
 		from.Reply(request, &wire.Message{Body: &wire.Message_ReportBatch{ReportBatch: batch}})
 	})
+}
+
+func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uint64) *wire.Report {
+	report := r.engine.AnswerQuery(from, query)
+	report.ShardIndex = r.shardIndexes.getEntry(query.Key)
+	report.AcceptsToken = r.heldTokens.acceptsToken(from, stopToken)
+	if report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT && !report.Intact {
+		r.HandleSender(query.Key, from, query.AskerId)
+	}
+	return report
 }

@@ -32,13 +32,12 @@ func (b *batcher) sendQuery(peer *link.Peer, isUrgent bool, query *wire.Query, d
 	b.batches = append(b.batches, &batch{peer, isUrgent, []*wire.Query{query}, []func(*wire.Report){done}})
 }
 
-func (b *batcher) sendBatches() bool {
+func (b *batcher) sendBatches(stopToken uint64) bool {
 	batches := b.batches
 	b.batches = nil
 	for _, batch := range batches {
-		request := &wire.Message{
-			Body: &wire.Message_QueryBatch{QueryBatch: &wire.QueryBatch{Queries: batch.queries, Urgent: batch.isUrgent}},
-		}
+		body := &wire.QueryBatch{Queries: batch.queries, Urgent: batch.isUrgent, StopToken: stopToken}
+		request := &wire.Message{Body: &wire.Message_QueryBatch{QueryBatch: body}}
 		batch.peer.Call(request, queryTimeout, func(reply *wire.Message, _ error) {
 			reports := reply.GetReportBatch().GetReports()
 			if len(reports) != len(batch.callbacks) {

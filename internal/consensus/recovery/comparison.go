@@ -52,6 +52,11 @@ func (r *Recovery) getAbsence(peer *link.Peer) *absence {
 
 // HandleRestart compares every replica shared with peer, whose disk may now be old or empty.
 func (r *Recovery) HandleRestart(peer *link.Peer) {
+	r.heldTokens.observeBoot(peer)
+	r.scheduleComparison(peer)
+}
+
+func (r *Recovery) scheduleComparison(peer *link.Peer) {
 	if r.engine.SharedCount(peer) > 0 && !r.postponed[peer] {
 		r.postponed[peer] = true
 		r.compareAfterRecovery(peer, r.env.Clock.Now()+maxComparisonDelay)
@@ -92,12 +97,12 @@ func (r *Recovery) HandleHealthChange(peer *link.Peer) {
 	}
 	delete(r.absences, peer)
 	if ended.hasMissedQuery || r.env.Clock.Now()-ended.startedAt >= longAbsence {
-		r.HandleRestart(peer)
+		r.scheduleComparison(peer)
 	}
 	// The peer may not have noticed its absence, during which it was sent nothing.
 	peer.Send(&wire.Message{Body: &wire.Message_ComparisonRequest{ComparisonRequest: &wire.ComparisonRequest{}}})
 	if r.engine.SharedCount(peer) > 0 {
-		r.Resume()
+		r.retryRecoveries()
 	}
 }
 

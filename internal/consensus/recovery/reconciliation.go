@@ -3,12 +3,17 @@ package recovery
 import (
 	"slices"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // reconcileReplicas asks for an owner if a replica is lost or behind, or if a move or a deletion may have
 // committed. Only an owner can repair or finish that.
-func (s *survey) reconcileReplicas(answers []*answer) {
+func (s *survey) reconcileReplicas(answers round) {
+	// A learner has no state until its transfer ends, and the move's owner tracks it.
+	answers = slices.DeleteFunc(answers, func(a *answer) bool {
+		return location.FindMember(s.newest.Configuration, a.member.ReplicaId).Role == wire.Role_ROLE_LEARNER
+	})
 	last, pending := s.engine.InspectLog(s.key, s.state)
 	replica := s.engine.Find(s.key)
 	hasLeader := replica != nil && replica.HasLiveLeader()
@@ -38,7 +43,7 @@ func (s *survey) reconcileReplicas(answers []*answer) {
 
 // isLeaderReplicating reports whether the leader of the newest known term has answered, and ordinary
 // replication is all that the group needs from it.
-func (s *survey) isLeaderReplicating(answers []*answer) bool {
+func (s *survey) isLeaderReplicating(answers round) bool {
 	var leaderTerm uint64
 	highestTerm := s.state.Term
 	for _, answer := range answers {
@@ -47,5 +52,5 @@ func (s *survey) isLeaderReplicating(answers []*answer) bool {
 			leaderTerm = max(leaderTerm, answer.report.Term)
 		}
 	}
-	return leaderTerm == highestTerm && countLost(answers) == 0 && !s.newest.Configuration.Deleted
+	return leaderTerm == highestTerm && !slices.ContainsFunc(answers, (*answer).isLost) && !s.newest.Configuration.Deleted
 }

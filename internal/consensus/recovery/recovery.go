@@ -1,8 +1,10 @@
 // Package recovery compares a node's replicas with the other replicas of their groups.
 //
 // After a start, when the disk may be an old copy, the comparison is what lets a replica take part
-// again (I8). After a peer restarts or returns, it finds replicas that were lost, left behind or
-// removed, closed ones included.
+// again (I8), and only in a configuration that has not been superseded (I9). After a peer restarts or
+// returns, it finds replicas that were lost, left behind or removed, closed ones included.
+//
+// Comments cite the rules by their numbers in docs/recovery.md. model/recovery checks those rules.
 package recovery
 
 import (
@@ -13,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/membership"
 )
 
 const (
@@ -22,31 +25,41 @@ const (
 	maxRetryDelay           = 30 * time.Second
 	// demandRetryDelay separates the surveys of one replica that a request waits for.
 	demandRetryDelay = 100 * time.Millisecond
-	// learnerCheckDelay lets the learners that are unloaded together share a pass.
-	learnerCheckDelay = 5 * time.Second
+	// removalCheckDelay lets the replicas that are unloaded together share a pass.
+	removalCheckDelay = 5 * time.Second
 )
 
 // Handler connects recovery to the rest of the node.
 type Handler interface {
-	// IsLost reports whether an operator has declared the node's store lost.
-	IsLost(node *wire.Node) bool
-	// ReadHomeShard reads the record of a document from its home shard, linearizably.
+	// ReadHomeShard reads the record of key from its home shard, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
+	// ReadHomeShardBatch is ReadHomeShard for documents of one home shard, with one result for each key.
+	ReadHomeShardBatch(keys []string, done func([]*wire.KeyedRecord, *wire.Error))
 }
 
 // Recovery runs the comparisons of one node.
 type Recovery struct {
-	env       *host.Environment
-	links     *link.Manager
-	engine    *replication.Engine
-	handler   Handler
-	batcher   batcher
-	findings  findings
-	elections *host.Pacer
-	sweep     *replication.Sweep
+	env          *host.Environment
+	links        *link.Manager
+	membership   *membership.Membership
+	engine       *replication.Engine
+	handler      Handler
+	batcher      batcher
+	homeReader   *homeReader
+	shardIndexes shardIndexes
+	fences       fences
+	lastStop     lastStop
+	heldTokens   heldTokens
+	findings     findings
+	elections    *host.Pacer
+	sweep        *replication.Sweep
 
 	// surveys holds the running surveys that may complete a recovery.
 	surveys map[string]*survey
+	// detachedCount is the number of surveys that wait for a home shard without a slot of the sweep.
+	detachedCount int
+	// senders holds, for a replica that is not intact, the last one outside its stored configuration that contacted it.
+	senders map[string]*wire.Member
 	// demanded holds the keys whose survey a request started, until demandRetryDelay after its end.
 	demanded map[string]bool
 	absences map[*link.Peer]*absence
@@ -59,15 +72,16 @@ type Recovery struct {
 }
 
 // New starts the recovery of every stored replica.
-func New(env *host.Environment, links *link.Manager, engine *replication.Engine, handler Handler) *Recovery {
+func New(env *host.Environment, links *link.Manager, cluster *membership.Membership, engine *replication.Engine, handler Handler) *Recovery {
 	r := &Recovery{
-		env: env, links: links, engine: engine, handler: handler, retryDelay: minRetryDelay,
-		surveys: map[string]*survey{}, demanded: map[string]bool{},
+		env: env, links: links, membership: cluster, engine: engine, handler: handler, retryDelay: minRetryDelay,
+		homeReader: newHomeReader(env.Clock, handler), shardIndexes: shardIndexes{cluster}, fences: newFences(), heldTokens: heldTokens{},
+		surveys: map[string]*survey{}, demanded: map[string]bool{}, senders: map[string]*wire.Member{},
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
 	r.elections = env.Clock.NewPacer(electionsPerMillisecond)
 	r.sweep = engine.NewSweep(sweepConcurrency, r)
-	r.sweep.RequestPass(0)
+	r.lastStop.takeFromDisk(env.Disk, func() { r.sweep.RequestPass(0) })
 	return r
 }
 
@@ -85,18 +99,43 @@ func (r *Recovery) Prioritize(key string) {
 	}
 	r.demanded[key] = true
 	r.startSurvey(key, nil, func(isSettled bool) {
-		if !isSettled {
-			r.sweep.RequestPass(r.retryDelay)
-		}
+		r.retryUnlessSettled(isSettled)
 		r.env.Clock.AfterFunc(demandRetryDelay, func() { delete(r.demanded, key) })
 	})
 }
 
 // Flush sends the queries of this turn, and reports whether there were any.
-func (r *Recovery) Flush() bool { return r.batcher.sendBatches() }
+func (r *Recovery) Flush() bool { return r.batcher.sendBatches(r.lastStop.record.GetToken()) }
 
-// Resume retries the unfinished recoveries now.
-func (r *Recovery) Resume() {
+// HandleSender makes a replica that is not intact fetch the committed configuration of a sender that it
+// does not know (rule 2). The members that it does know may all have left the group and forgotten it.
+func (r *Recovery) HandleSender(key string, sender *link.Peer, senderID uint64) {
+	state := r.engine.FindState(key)
+	if senderID < state.Record.Configuration.NextReplicaId || r.senders[key].GetReplicaId() == senderID || r.engine.IsIntact(key, state) {
+		return
+	}
+	r.senders[key] = &wire.Member{ReplicaId: senderID, Node: sender.Node()}
+	r.RequestPass()
+	if running := r.surveys[key]; running != nil {
+		r.env.Clock.AfterFunc(0, running.advanceSurvey)
+	}
+}
+
+// HandleMembershipChange follows the removal of a node, which now counts as answering "lost".
+func (r *Recovery) HandleMembershipChange() {
+	r.fences.removalCount++
+	r.retryRecoveries()
+}
+
+// HandleFence follows a new boot generation of the node with nodeName.
+func (r *Recovery) HandleFence(nodeName string) {
+	if peer := r.links.FindPeer(nodeName); peer != nil {
+		r.fences.generationCounts[peer]++
+	}
+}
+
+// retryRecoveries retries the unfinished recoveries now.
+func (r *Recovery) retryRecoveries() {
 	if r.engine.Statistics().RecoveringReplicas > 0 {
 		r.retryDelay = minRetryDelay
 		r.sweep.RequestPass(demandRetryDelay)
@@ -107,14 +146,38 @@ func (r *Recovery) Resume() {
 func (r *Recovery) StartPass() {
 	r.findings.passNumber++
 	r.current, r.next, r.isRetryDue = r.next, newComparisons(), false
+	if r.engine.Statistics().RecoveringReplicas > 0 {
+		r.surveyHomeShards()
+	}
+}
+
+// surveyHomeShards starts with the groups that the sweep would reach last, because documents wait for them.
+func (r *Recovery) surveyHomeShards() {
+	var keys []string
+	r.engine.ScanStates(location.ShardKey(0), func(key string, state *wire.ReplicaState) bool {
+		if r.engine.IsRecovering(state) {
+			keys = append(keys, key)
+		}
+		return true
+	})
+	for _, key := range keys {
+		r.startSurvey(key, nil, r.retryUnlessSettled)
+	}
+}
+
+// retryUnlessSettled ends a survey that has no slot of the sweep.
+func (r *Recovery) retryUnlessSettled(isSettled bool) {
+	if !isSettled {
+		r.sweep.RequestPass(r.retryDelay)
+	}
 }
 
 // VisitReplica implements replication.SweepHandler.
 func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	var peers []*link.Peer
-	isRecovering, isVoter := r.engine.IsRecovering(state), isVoter(state)
+	isRecovering, mayBeRemoved := r.engine.IsRecovering(state), mayHaveMissedRemoval(state)
 	for _, member := range state.Record.Configuration.Members {
-		if peer := r.links.GetPeer(member.Node); !peer.IsSelf() && (r.current.includesReplica(key, peer) || !isVoter) {
+		if peer := r.links.GetPeer(member.Node); !peer.IsSelf() && (r.current.includesReplica(key, peer) || mayBeRemoved) {
 			peers = append(peers, peer)
 		}
 	}
@@ -147,13 +210,16 @@ func (r *Recovery) EndPass() {
 	}
 }
 
-// HandleUnload checks later whether a closed learner has missed its removal.
+// HandleUnload checks later whether a closed replica has missed its removal.
 func (r *Recovery) HandleUnload(state *wire.ReplicaState) {
-	if !isVoter(state) {
-		r.sweep.RequestPass(learnerCheckDelay)
+	if mayHaveMissedRemoval(state) {
+		r.sweep.RequestPass(removalCheckDelay)
 	}
 }
 
-func isVoter(state *wire.ReplicaState) bool {
-	return location.HasVoter(state.Record.Configuration, state.ReplicaId)
+// mayHaveMissedRemoval reports whether the replica may have left its group without a failure of any link.
+// A non-voter is about to leave. One that has learned of no commit may have been replaced while it was
+// dormant, when no comparison covered it.
+func mayHaveMissedRemoval(state *wire.ReplicaState) bool {
+	return !location.HasVoter(state.Record.Configuration, state.ReplicaId) || state.Commit == 1
 }

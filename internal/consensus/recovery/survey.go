@@ -9,43 +9,45 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// survey is one attempt to collect the reports of the other voters of a replica's group.
+// maxDetachedCount bounds the surveys that wait for a home shard without a slot of the sweep. It lets
+// a batch of reads have about 16 keys for each shard.
+const maxDetachedCount = 16 * location.ShardCount
+
+// survey is one attempt to collect the reports of the other members of a replica's group.
 type survey struct {
 	*Recovery
 	key   string
 	state *wire.ReplicaState
 	// comparedPeers restricts a comparison to these peers. It is nil in a full survey, which asks
-	// every voter and so can complete a recovery.
+	// every member and so can complete a recovery.
 	comparedPeers []*link.Peer
 	done          func(isSettled bool)
 
+	phase surveyPhase
 	// isUrgent is set once a request waits for the survey.
 	isUrgent bool
 	// last is the end of the log at the start of a full survey. A recovering replica does not change it.
 	last replication.Position
 	// newest holds the newest committed configuration that is known.
-	newest  *wire.Record
-	pending []*wire.Configuration
-	answers []*answer
-	// outstandingCount is the number of unanswered queries and home shard reads.
-	outstandingCount int
-	// confirmedLostCount is the number of "lost" answers that preceded the last home shard read.
-	confirmedLostCount int
+	newest *wire.Record
+	round  round
+	// firstRound is a complete earlier round, in which all members of repeated have answered (rule 3).
+	firstRound round
+	repeated   *wire.Configuration
+	// homeReadCount identifies the last read of the home shard.
+	homeReadCount int
 }
 
-type answer struct {
-	member *wire.Member
-	peer   *link.Peer
-	// report is nil until it arrives, and after a failed query.
-	report    *wire.Report
-	isAwaited bool
-}
+// surveyPhase returns to phaseQuerying with each new query, because the read of the home shard
+// counts only if it has started after the last answer (rule 4).
+type surveyPhase uint8
 
-func (a *answer) isLost() bool { return a.report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_LOST }
-
-func (a *answer) getLastPosition() replication.Position {
-	return replication.Position{Term: a.report.LastTerm, Index: a.report.LastIndex}
-}
+const (
+	phaseQuerying surveyPhase = iota
+	phaseReadingHome
+	phaseHomeRead
+	phaseEnded
+)
 
 func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func(isSettled bool)) {
 	state := r.engine.FindState(key)
@@ -55,7 +57,7 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 		r.engine.HandleRemoval(key, state.Record)
 		state = nil
 	}
-	if state == nil || r.surveys[key] != nil {
+	if state == nil || r.surveys[key] != nil || !r.lastStop.isErased {
 		done(state == nil)
 		return
 	}
@@ -64,52 +66,80 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 	}
 	if s.isFull() {
 		r.surveys[key] = s
-		s.last, s.pending = r.engine.InspectLog(key, state)
+		s.last, _ = r.engine.InspectLog(key, state)
 	}
-	s.queryVoters()
+	s.advanceSurvey()
 }
 
 func (s *survey) isFull() bool { return s.comparedPeers == nil }
 
-// queryVoters queries the voters of the newest and the pending configurations that it has not asked yet.
-func (s *survey) queryVoters() {
-	var required []*answer
-	for _, configuration := range location.ListCurrentConfigurations(s.newest.Configuration, s.pending) {
-		for _, member := range configuration.Members {
-			// A retired voter may not know that it is, and may hold a vote of this replica's last boot.
-			if member.Role == wire.Role_ROLE_LEARNER || member.ReplicaId == s.state.ReplicaId {
-				continue
-			}
-			if found := s.requireAnswer(member); found != nil && !slices.Contains(required, found) {
-				required = append(required, found)
-			}
-		}
+// advanceSurvey takes the next step after any event.
+func (s *survey) advanceSurvey() {
+	if s.phase == phaseEnded {
+		return
 	}
-	if s.outstandingCount == 0 {
-		s.evaluateAnswers(required)
+	state := s.engine.FindState(s.key)
+	if state.GetReplicaId() != s.state.ReplicaId {
+		delete(s.senders, s.key)
+		s.finishSurvey(true)
+		return
+	}
+	s.state = state
+	if s.round.isFenced(&s.fences) || s.firstRound.isFenced(&s.fences) || s.round.hasLossSince(s.firstRound) {
+		s.round, s.firstRound, s.repeated = nil, nil, nil
+	}
+	required := s.queryMembers(s.newest.Configuration)
+	if s.isFull() {
+		s.querySender()
+		s.resumeByToken()
+	}
+	switch {
+	case s.round.isAwaited() || s.phase == phaseReadingHome:
+	case s.isFull():
+		s.concludeFullSurvey(required)
+	case s.hasNewerConfiguration():
+		// The compared peers may have left the group, and know no more than the next configuration.
+		s.restartAsFullSurvey()
+	default:
+		s.reconcileReplicas(s.collectAnswered(required))
 	}
 }
 
-func (s *survey) requireAnswer(member *wire.Member) *answer {
-	// Uncommitted configurations of different terms may give one replica ID to different nodes.
-	peer := s.links.GetPeer(member.Node)
-	for _, known := range s.answers {
-		if known.member.ReplicaId == member.ReplicaId && known.peer == peer {
-			return known
+func (s *survey) hasNewerConfiguration() bool {
+	return location.IsLaterConfiguration(s.newest.Configuration, s.state.Record.Configuration)
+}
+
+// queryMembers returns the answers of the other members of configuration, and asks those that the round
+// lacks (rule 2). A learner may have become a voter without the knowledge of any old one. A retired voter
+// may not know that it is, and may hold a vote of this replica's last boot.
+func (s *survey) queryMembers(configuration *wire.Configuration) (answers round) {
+	for _, member := range configuration.Members {
+		if member.ReplicaId != s.state.ReplicaId && (s.isFull() || slices.Contains(s.comparedPeers, s.links.GetPeer(member.Node))) {
+			answers = append(answers, s.queryMember(member))
 		}
 	}
-	if !s.isFull() && !slices.Contains(s.comparedPeers, peer) {
-		return nil
+	return answers
+}
+
+// querySender only looks for a newer configuration, which then decides whose answers are required.
+func (s *survey) querySender() {
+	if sender := s.senders[s.key]; sender != nil && sender.ReplicaId >= s.newest.Configuration.NextReplicaId {
+		s.queryMember(sender)
 	}
-	added := &answer{member: member, peer: peer}
-	s.answers = append(s.answers, added)
-	if s.handler.IsLost(member.Node) {
-		added.report = &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}
-		return added
+}
+
+func (s *survey) queryMember(member *wire.Member) *answer {
+	if known := s.round.findAnswer(member.ReplicaId); known != nil {
+		return known
 	}
-	s.outstandingCount++
-	added.isAwaited = true
-	s.sendQuery(added)
+	added := &answer{member: member, peer: s.links.GetPeer(member.Node)}
+	s.round, s.phase = append(s.round, added), phaseQuerying
+	if s.membership.IsLost(member.Node) {
+		added.report, added.version = &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}, s.fences.getVersion(added.peer)
+	} else {
+		added.isAwaited = true
+		s.sendQuery(added)
+	}
 	return added
 }
 
@@ -119,27 +149,30 @@ func (s *survey) markUrgent() {
 		return
 	}
 	s.isUrgent = true
-	for _, asked := range s.answers {
+	for _, asked := range s.round {
 		if asked.isAwaited {
 			s.sendQuery(asked)
 		}
 	}
+	if s.phase == phaseReadingHome {
+		s.homeReader.markUrgent(s.key)
+	}
 }
 
 func (s *survey) sendQuery(asked *answer) {
+	newest := s.newest.Configuration
 	s.batcher.sendQuery(asked.peer, s.isUrgent, &wire.Query{
-		Key: s.key, GroupId: s.newest.Configuration.GroupId, ReplicaId: asked.member.ReplicaId,
-		ConfigurationIndex: s.newest.Configuration.Index, Recovering: s.engine.IsRecovering(s.state),
+		Key: s.key, GroupId: newest.GroupId, ReplicaId: asked.member.ReplicaId, Generation: newest.Generation,
+		ConfigurationIndex: newest.Index, Recovering: s.engine.IsRecovering(s.state),
 		AskerId: s.state.ReplicaId, LastTerm: s.last.Term, LastIndex: s.last.Index,
 	}, func(report *wire.Report) {
 		if !asked.isAwaited {
 			return
 		}
-		s.outstandingCount--
-		asked.report, asked.isAwaited = report, false
-		s.pending = append(s.pending, report.GetPending()...)
+		asked.report, asked.version, asked.isAwaited = report, s.fences.getVersion(asked.peer), false
+		s.membership.MergeEntries(report.GetShardIndex())
 		s.learnRecord(report.GetRecord(), report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_REMOVED)
-		s.queryVoters()
+		s.advanceSurvey()
 	})
 }
 
@@ -148,38 +181,20 @@ func (s *survey) learnRecord(record *wire.Record, isFinal bool) {
 	if record == nil {
 		return
 	}
-	if isFinal || !record.Configuration.Deleted {
+	learned, newest := record.Configuration, s.newest.Configuration
+	if isFinal || !learned.Deleted {
 		s.engine.HandleRemoval(s.key, record)
 	}
-	if record.Configuration.GroupId == s.newest.Configuration.GroupId && record.Configuration.Index > s.newest.Configuration.Index {
+	if learned.GroupId == newest.GroupId && location.IsLaterConfiguration(learned, newest) {
 		s.newest = record
 	}
 }
 
-func (s *survey) evaluateAnswers(answers []*answer) {
-	state := s.engine.FindState(s.key)
-	if state.GetReplicaId() != s.state.ReplicaId {
-		s.finishSurvey(true)
-		return
-	}
-	s.state = state
-	answered := s.collectAnswered(answers)
-	switch {
-	case s.isFull():
-		s.concludeFullSurvey(answers, answered)
-	case s.newest.Configuration.Index > state.Record.Configuration.Index:
-		// The compared peers may have left the group, and know no more than the next configuration.
-		s.restartAsFullSurvey()
-	default:
-		s.reconcileReplicas(answered)
-	}
-}
-
 // collectAnswered returns the answers that have a report, and schedules a comparison with each other peer.
-func (s *survey) collectAnswered(answers []*answer) (answered []*answer) {
+func (s *survey) collectAnswered(answers round) (answered round) {
 	for _, answer := range answers {
 		switch {
-		case answer.report != nil:
+		case !answer.isMissing():
 			answered = append(answered, answer)
 		case answer.peer.IsSuspected():
 			s.getAbsence(answer.peer).hasMissedQuery = true
@@ -190,19 +205,98 @@ func (s *survey) collectAnswered(answers []*answer) (answered []*answer) {
 	return answered
 }
 
-// concludeFullSurvey completes the recovery only if every voter has answered (I8).
-func (s *survey) concludeFullSurvey(answers, answered []*answer) {
-	if len(answered) < len(answers) {
+// concludeFullSurvey follows the last answer of a round, and a read of the home shard.
+func (s *survey) concludeFullSurvey(required round) {
+	answered := s.collectAnswered(required)
+	switch {
+	case len(answered) < len(required):
 		s.finishSurvey(false)
-		return
+	case !s.engine.IsIntact(s.key, s.state):
+		s.concludeRecovery(answered)
+	case s.phase == phaseQuerying && !location.IsShardKey(s.key) && answered.selectVoters(s.newest.Configuration).countLostDomains() > 0:
+		// The lost voter may have been the only member that knew of this replica's removal.
+		s.readHomeShard()
+	default:
+		s.reconcileReplicas(answered)
 	}
-	if s.confirmLosses(answers) {
-		s.completeRecovery(answers)
+}
+
+// concludeRecovery applies rules 3 to 5 to the answers of all other members.
+func (s *survey) concludeRecovery(answers round) {
+	newest, isShard := s.newest.Configuration, location.IsShardKey(s.key)
+	voters := answers.selectVoters(newest)
+	// Each half of a configuration has at most one voter in a failure domain, so the others know what that one did.
+	isShardInDoubt := isShard && (voters.countLostDomains() > 1 || s.shardIndexes.isSuperseded(s.key, newest))
+	needsHomeRead := isShardInDoubt || !isShard && !voters.isIntact()
+	switch {
+	case (isShard || location.IsMoving(newest)) && s.repeated != newest:
+		// The answers of one round are from different times. An outgoing owner may have committed with an
+		// acknowledgement of this replica's last boot after the others answered, and then have answered as
+		// a retired voter. The members of a home shard may have had old disks one after the other.
+		s.firstRound, s.repeated, s.round = s.round, newest, nil
+		s.advanceSurvey()
+	case needsHomeRead && s.phase == phaseQuerying:
+		s.readHomeShard()
+	case isShardInDoubt:
+		// A home shard reads itself only to find a newer configuration.
+		s.finishSurvey(false)
+	default:
+		s.completeRecovery(voters)
 		s.reconcileReplicas(answers)
 	}
 }
 
+// readHomeShard continues the survey with the registered record, or ends it if the read fails.
+func (s *survey) readHomeShard() {
+	s.phase = phaseReadingHome
+	s.homeReadCount++
+	readNumber := s.homeReadCount
+	s.homeReader.readRecord(s.key, func(record *wire.Record, failure *wire.Error) {
+		switch {
+		case s.phase != phaseReadingHome || s.homeReadCount != readNumber:
+		case failure != nil:
+			s.finishSurvey(false)
+		default:
+			s.phase = phaseHomeRead
+			s.learnRecord(record, true)
+			s.advanceSurvey()
+		}
+	})
+	if s.isUrgent {
+		s.homeReader.markUrgent(s.key)
+	} else if readNumber == 1 && s.engine.IsRecovering(s.state) && s.detachedCount < maxDetachedCount {
+		s.detachFromSweep()
+	}
+}
+
+// detachFromSweep frees the survey's slot. The sweep visits keys in their own order, so its window alone
+// would hold about one key of each home shard.
+func (s *survey) detachFromSweep() {
+	s.detachedCount++
+	s.done(true)
+	s.done = func(isSettled bool) {
+		s.detachedCount--
+		s.retryUnlessSettled(isSettled)
+	}
+}
+
+func (s *survey) completeRecovery(voters round) {
+	var minimum replication.Position
+	// A configuration that committed during the survey may postdate the reports of all its voters.
+	if newest := s.newest.Configuration; s.hasNewerConfiguration() {
+		minimum = replication.Position{Term: newest.Term, Index: newest.Index}
+	}
+	for _, voter := range voters {
+		if minimum.IsBefore(voter.getLastPosition()) {
+			minimum = voter.getLastPosition()
+		}
+	}
+	delete(s.senders, s.key)
+	s.engine.CompleteRecovery(s.key, s.state, s.round.getHighestTerm(), minimum)
+}
+
 func (s *survey) restartAsFullSurvey() {
+	s.phase = phaseEnded
 	s.startSurvey(s.key, nil, func(isSettled bool) {
 		if !isSettled {
 			for _, peer := range s.comparedPeers {
@@ -213,77 +307,13 @@ func (s *survey) restartAsFullSurvey() {
 	})
 }
 
-// confirmLosses reports whether every "lost" answer counts. If not, it reads the home shard, which
-// knows of a newer configuration that a lost replica has forgotten, or it ends the survey.
-func (s *survey) confirmLosses(answers []*answer) bool {
-	// A home shard is its own home, and the read may need this replica's vote. Each half of a
-	// configuration has at most one voter in a failure domain, so the others know what that one did.
-	if location.IsShardKey(s.key) && s.countLostDomains(answers) <= 1 {
-		return true
-	}
-	lostCount := countLost(s.answers)
-	if countLost(answers) == 0 || lostCount == s.confirmedLostCount {
-		return true
-	}
-	s.outstandingCount++
-	s.handler.ReadHomeShard(s.key, func(record *wire.Record, failure *wire.Error) {
-		if failure != nil {
-			s.finishSurvey(false)
-			return
-		}
-		s.outstandingCount--
-		s.confirmedLostCount = lostCount
-		s.learnRecord(record, true)
-		s.queryVoters()
-	})
-	return false
-}
-
-func countLost(answers []*answer) (count int) {
-	for _, answer := range answers {
-		if answer.isLost() {
-			count++
-		}
-	}
-	return count
-}
-
-// countLostDomains counts the failure domains with a lost voter that has not been replaced.
-func (s *survey) countLostDomains(answers []*answer) int {
-	domains := map[string]bool{}
-	for _, answer := range answers {
-		if answer.isLost() && location.FindMember(s.newest.Configuration, answer.member.ReplicaId).GetRole() != wire.Role_ROLE_RETIRED {
-			domains[answer.member.Node.FailureDomain] = true
-		}
-	}
-	return len(domains)
-}
-
-func (s *survey) completeRecovery(answers []*answer) {
-	var term uint64
-	for _, answer := range s.answers {
-		term = max(term, answer.report.GetTerm())
-	}
-	var minimum replication.Position
-	// A configuration that committed during the survey may postdate the reports of all its voters.
-	if newest := s.newest.Configuration; newest.Index > s.state.Record.Configuration.Index {
-		minimum = replication.Position{Term: newest.Term, Index: newest.Index}
-	}
-	for _, answer := range answers {
-		isVoter := location.HasVoter(s.newest.Configuration, answer.member.ReplicaId)
-		if isVoter && minimum.IsBefore(answer.getLastPosition()) {
-			minimum = answer.getLastPosition()
-		}
-	}
-	s.engine.CompleteRecovery(s.key, s.state, term, minimum)
-}
-
 func (s *survey) finishSurvey(isSettled bool) {
 	s.unregisterSurvey()
 	s.done(isSettled)
 }
 
 func (s *survey) unregisterSurvey() {
+	s.phase = phaseEnded
 	if s.isFull() {
 		delete(s.surveys, s.key)
 	}

@@ -55,6 +55,8 @@ type Handler interface {
 	HandleRecoveryDemand(key string)
 	// HandleUnrecovered reports a message for a recovering replica that nothing waits for.
 	HandleUnrecovered()
+	// HandleUnknownSender reports a message from a replica that the stored configuration does not list.
+	HandleUnknownSender(key string, sender *link.Peer, senderID uint64)
 	// HandleUnrepairedLoss reports that a leader has stopped before it replaced a lost member on peer.
 	HandleUnrepairedLoss(peer *link.Peer)
 	// HandleUnload reports that an idle replica has left memory.

@@ -36,10 +36,17 @@ func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *R
 		}}})
 		return nil
 	}
+	e.reportUnknownSender(key, replica.state, from, message)
 	if replica.findContact(message.GetFrom()) == nil {
 		replica.contacts = append(replica.contacts, &contact{replicaID: message.GetFrom(), peer: from})
 	}
 	return replica
+}
+
+func (e *Engine) reportUnknownSender(key string, state *wire.ReplicaState, from *link.Peer, message envelope) {
+	if message.GetFrom() >= state.Record.Configuration.NextReplicaId {
+		e.handler.HandleUnknownSender(key, from, message.GetFrom())
+	}
 }
 
 // HandleRaftMessage processes a message from another replica.
@@ -50,6 +57,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		return
 	}
 	if replica == nil && !message.Urgent && e.isRecipientRecovering(key, message) {
+		e.reportUnknownSender(key, e.FindState(key), from, message)
 		e.handler.HandleUnrecovered()
 		return
 	}
@@ -60,6 +68,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		}
 	}
 	if replica.IsRecovering() {
+		e.reportUnknownSender(key, replica.state, from, message)
 		if message.Urgent {
 			replica.deferred = &deferredMessage{from, from.BootID(), message.CloneVT()}
 			e.handler.HandleRecoveryDemand(key)

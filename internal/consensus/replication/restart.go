@@ -21,6 +21,22 @@ func (e *Engine) IsRecovering(state *wire.ReplicaState) bool {
 	return state.RecoveredBootId != e.env.BootID
 }
 
+// IsIntact reports whether the replica with state was created or has recovered in this boot, and its
+// log has reached its minimum. Only such a replica is sure to remember everything that it helped to commit.
+func (e *Engine) IsIntact(key string, state *wire.ReplicaState) bool {
+	return !e.IsRecovering(state) && e.HasReachedMinimum(key, state)
+}
+
+// HasReachedMinimum reports whether the log has caught up with the minimum of the replica's last recovery.
+func (e *Engine) HasReachedMinimum(key string, state *wire.ReplicaState) bool {
+	minimum := Position{state.MinimumTerm, state.MinimumIndex}
+	if checkpoint := (Position{state.CheckpointTerm, state.CheckpointIndex}); !checkpoint.IsBefore(minimum) {
+		return true
+	}
+	last, _ := e.InspectLog(key, state)
+	return !last.IsBefore(minimum)
+}
+
 func (e *Engine) isRecipientRecovering(key string, message *wire.RaftMessage) bool {
 	state := e.FindState(key)
 	return state != nil && state.ReplicaId == message.To && state.Record.Configuration.GroupId == message.GroupId && e.IsRecovering(state)
@@ -85,7 +101,8 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	}
 	last, pending := e.InspectLog(query.Key, state)
 	report := &wire.Report{Term: state.Term, LastTerm: last.Term, LastIndex: last.Index, Pending: pending}
-	if state.Record.Configuration.Index > query.ConfigurationIndex {
+	report.Intact = e.IsIntact(query.Key, state)
+	if location.IsLaterConfiguration(configuration, &wire.Configuration{Generation: query.Generation, Index: query.ConfigurationIndex}) {
 		report.Record = state.Record
 	}
 	if replica != nil && replica.IsLeader() && asker.IsAvailable() {
@@ -117,14 +134,22 @@ func (e *Engine) NeedsNewTerm(asker *link.Peer, query *wire.Query) bool {
 // log is behind minimum it supports no candidate that is too (I8). For a replica that has recovered,
 // it only replaces minimum.
 func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uint64, minimum Position) {
-	wasRecovering := e.IsRecovering(state)
-	if wasRecovering {
+	if e.IsRecovering(state) {
 		state.Term = max(state.Term, term)
 		state.Vote = state.ReplicaId
+	}
+	state.MinimumTerm, state.MinimumIndex = minimum.Term, minimum.Index
+	e.ResumeReplica(key, state)
+}
+
+// ResumeReplica lets the replica of key take part again with the term, the vote and the minimum of
+// state. The caller has established that these are current.
+func (e *Engine) ResumeReplica(key string, state *wire.ReplicaState) {
+	wasRecovering := e.IsRecovering(state)
+	if wasRecovering {
 		state.RecoveredBootId = e.env.BootID
 		e.statistics.RecoveringReplicas--
 	}
-	state.MinimumTerm, state.MinimumIndex = minimum.Term, minimum.Index
 	e.writeState(key, state)
 	replica := e.replicas[key]
 	if replica == nil {

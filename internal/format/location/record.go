@@ -127,6 +127,21 @@ func IsJoint(configuration *wire.Configuration) bool {
 	return HasRole(configuration, wire.Role_ROLE_INCOMING) || HasRole(configuration, wire.Role_ROLE_OUTGOING)
 }
 
+// AwaitsJointConfiguration reports whether a member of configuration has yet to be promoted or demoted.
+func AwaitsJointConfiguration(configuration *wire.Configuration) bool {
+	return slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool {
+		return member.Role == wire.Role_ROLE_LEARNER || member.Role == wire.Role_ROLE_VOTER && member.Leaving
+	})
+}
+
+// IsLaterConfiguration reports whether the committed configuration supersedes the committed other.
+func IsLaterConfiguration(configuration, other *wire.Configuration) bool {
+	if configuration.Generation != other.Generation {
+		return configuration.Generation > other.Generation
+	}
+	return configuration.Index > other.Index
+}
+
 // IsMoving reports whether configuration is a step of an unfinished move.
 func IsMoving(configuration *wire.Configuration) bool { return configuration.TargetOwnerId != 0 }
 

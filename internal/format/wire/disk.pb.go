@@ -186,6 +186,68 @@ func (x *ReplicaState) GetPublishedIndex() uint64 {
 	return 0
 }
 
+// CleanStop is the last write of a boot that stopped cleanly. The next boot erases it.
+type CleanStop struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Token  uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Sorted names of the nodes that acknowledged the token.
+	Holders       []string `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CleanStop) Reset() {
+	*x = CleanStop{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CleanStop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CleanStop) ProtoMessage() {}
+
+func (x *CleanStop) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
+func (*CleanStop) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CleanStop) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *CleanStop) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *CleanStop) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 // DocumentCommand is the data of a split's log entry. Its edits are already validated and ordered.
 type DocumentCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +274,7 @@ type DocumentCommand struct {
 
 func (x *DocumentCommand) Reset() {
 	*x = DocumentCommand{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[1]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +286,7 @@ func (x *DocumentCommand) String() string {
 func (*DocumentCommand) ProtoMessage() {}
 
 func (x *DocumentCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[1]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +299,7 @@ func (x *DocumentCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentCommand.ProtoReflect.Descriptor instead.
 func (*DocumentCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{1}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DocumentCommand) GetPreviousSeq() uint64 {
@@ -334,7 +396,7 @@ type DocumentState struct {
 
 func (x *DocumentState) Reset() {
 	*x = DocumentState{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +408,7 @@ func (x *DocumentState) String() string {
 func (*DocumentState) ProtoMessage() {}
 
 func (x *DocumentState) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +421,7 @@ func (x *DocumentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentState.ProtoReflect.Descriptor instead.
 func (*DocumentState) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{2}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DocumentState) GetSeq() uint64 {
@@ -444,7 +506,7 @@ type FenceCounts struct {
 
 func (x *FenceCounts) Reset() {
 	*x = FenceCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +518,7 @@ func (x *FenceCounts) String() string {
 func (*FenceCounts) ProtoMessage() {}
 
 func (x *FenceCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +531,7 @@ func (x *FenceCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceCounts.ProtoReflect.Descriptor instead.
 func (*FenceCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FenceCounts) GetAppends() uint64 {
@@ -497,7 +559,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +571,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +584,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -553,7 +615,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +627,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +640,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -619,7 +681,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +693,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +706,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -677,7 +739,11 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x11recovered_boot_id\x18\f \x01(\x06R\x0frecoveredBootId\x12#\n" +
 	"\rminimum_index\x18\r \x01(\x04R\fminimumIndex\x12!\n" +
 	"\fminimum_term\x18\x0e \x01(\x04R\vminimumTerm\x12'\n" +
-	"\x0fpublished_index\x18\x0f \x01(\x04R\x0epublishedIndex\"\xb6\x03\n" +
+	"\x0fpublished_index\x18\x0f \x01(\x04R\x0epublishedIndex\"T\n" +
+	"\tCleanStop\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xb6\x03\n" +
 	"\x0fDocumentCommand\x12!\n" +
 	"\fprevious_seq\x18\x01 \x01(\x04R\vpreviousSeq\x12*\n" +
 	"\x05edits\x18\x02 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x124\n" +
@@ -731,30 +797,31 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
-	(*DocumentCommand)(nil), // 1: bivane.disk.v1.DocumentCommand
-	(*DocumentState)(nil),   // 2: bivane.disk.v1.DocumentState
-	(*FenceCounts)(nil),     // 3: bivane.disk.v1.FenceCounts
-	(*EpochStart)(nil),      // 4: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 5: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 6: bivane.disk.v1.InitialShards
-	(*Record)(nil),          // 7: bivane.wire.v1.Record
-	(*Edit)(nil),            // 8: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 9: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 10: bivane.wire.v1.Restore
-	(*KeyedRecord)(nil),     // 11: bivane.wire.v1.KeyedRecord
+	(*CleanStop)(nil),       // 1: bivane.disk.v1.CleanStop
+	(*DocumentCommand)(nil), // 2: bivane.disk.v1.DocumentCommand
+	(*DocumentState)(nil),   // 3: bivane.disk.v1.DocumentState
+	(*FenceCounts)(nil),     // 4: bivane.disk.v1.FenceCounts
+	(*EpochStart)(nil),      // 5: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 6: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 7: bivane.disk.v1.InitialShards
+	(*Record)(nil),          // 8: bivane.wire.v1.Record
+	(*Edit)(nil),            // 9: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 10: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 11: bivane.wire.v1.Restore
+	(*KeyedRecord)(nil),     // 12: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	7,  // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
-	8,  // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	9,  // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
-	3,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	10, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
-	3,  // 5: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	10, // 6: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	11, // 7: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	8,  // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	9,  // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	10, // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	4,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	11, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	4,  // 5: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	11, // 6: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	12, // 7: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -775,7 +842,7 @@ func file_bivane_disk_v1_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

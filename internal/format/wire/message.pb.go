@@ -51,6 +51,7 @@ type Message struct {
 	//	*Message_QueryBatch
 	//	*Message_ReportBatch
 	//	*Message_ComparisonRequest
+	//	*Message_StopToken
 	//	*Message_Reserve
 	//	*Message_Reservation
 	//	*Message_Chunk
@@ -306,6 +307,15 @@ func (x *Message) GetComparisonRequest() *ComparisonRequest {
 	return nil
 }
 
+func (x *Message) GetStopToken() *StopToken {
+	if x != nil {
+		if x, ok := x.Body.(*Message_StopToken); ok {
+			return x.StopToken
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetReserve() *Reserve {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Reserve); ok {
@@ -498,6 +508,10 @@ type Message_ComparisonRequest struct {
 	ComparisonRequest *ComparisonRequest `protobuf:"bytes,35,opt,name=comparison_request,json=comparisonRequest,proto3,oneof"`
 }
 
+type Message_StopToken struct {
+	StopToken *StopToken `protobuf:"bytes,36,opt,name=stop_token,json=stopToken,proto3,oneof"`
+}
+
 type Message_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,21,opt,name=reserve,proto3,oneof"`
 }
@@ -585,6 +599,8 @@ func (*Message_QueryBatch) isMessage_Body() {}
 func (*Message_ReportBatch) isMessage_Body() {}
 
 func (*Message_ComparisonRequest) isMessage_Body() {}
+
+func (*Message_StopToken) isMessage_Body() {}
 
 func (*Message_Reserve) isMessage_Body() {}
 
@@ -911,7 +927,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xcd\x0f\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x89\x10\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -937,7 +953,9 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\vquery_batch\x18\x13 \x01(\v2\x1a.bivane.wire.v1.QueryBatchH\x00R\n" +
 	"queryBatch\x12@\n" +
 	"\freport_batch\x18\x14 \x01(\v2\x1b.bivane.wire.v1.ReportBatchH\x00R\vreportBatch\x12R\n" +
-	"\x12comparison_request\x18# \x01(\v2!.bivane.wire.v1.ComparisonRequestH\x00R\x11comparisonRequest\x123\n" +
+	"\x12comparison_request\x18# \x01(\v2!.bivane.wire.v1.ComparisonRequestH\x00R\x11comparisonRequest\x12:\n" +
+	"\n" +
+	"stop_token\x18$ \x01(\v2\x19.bivane.wire.v1.StopTokenH\x00R\tstopToken\x123\n" +
 	"\areserve\x18\x15 \x01(\v2\x17.bivane.wire.v1.ReserveH\x00R\areserve\x12?\n" +
 	"\vreservation\x18\x16 \x01(\v2\x1b.bivane.wire.v1.ReservationH\x00R\vreservation\x12-\n" +
 	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x12C\n" +
@@ -1015,15 +1033,16 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*QueryBatch)(nil),        // 22: bivane.wire.v1.QueryBatch
 	(*ReportBatch)(nil),       // 23: bivane.wire.v1.ReportBatch
 	(*ComparisonRequest)(nil), // 24: bivane.wire.v1.ComparisonRequest
-	(*Reserve)(nil),           // 25: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 26: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 27: bivane.wire.v1.Chunk
-	(*ClusterState)(nil),      // 28: bivane.wire.v1.ClusterState
-	(*OperatorRequest)(nil),   // 29: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 30: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 31: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 32: bivane.wire.v1.SurveyResult
-	(*Node)(nil),              // 33: bivane.wire.v1.Node
+	(*StopToken)(nil),         // 25: bivane.wire.v1.StopToken
+	(*Reserve)(nil),           // 26: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 27: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 28: bivane.wire.v1.Chunk
+	(*ClusterState)(nil),      // 29: bivane.wire.v1.ClusterState
+	(*OperatorRequest)(nil),   // 30: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 31: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 32: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 33: bivane.wire.v1.SurveyResult
+	(*Node)(nil),              // 34: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	6,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1046,26 +1065,27 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	22, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
 	23, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
 	24, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
-	25, // 20: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	26, // 21: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	27, // 22: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	28, // 23: bivane.wire.v1.Message.cluster_state:type_name -> bivane.wire.v1.ClusterState
-	2,  // 24: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	3,  // 25: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	4,  // 26: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	29, // 27: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	30, // 28: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	31, // 29: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	32, // 30: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	5,  // 31: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	0,  // 32: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	33, // 33: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	3,  // 34: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	25, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
+	26, // 21: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	27, // 22: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	28, // 23: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	29, // 24: bivane.wire.v1.Message.cluster_state:type_name -> bivane.wire.v1.ClusterState
+	2,  // 25: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	3,  // 26: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	4,  // 27: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	30, // 28: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	31, // 29: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	32, // 30: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	33, // 31: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	5,  // 32: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
+	0,  // 33: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	34, // 34: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	3,  // 35: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1104,6 +1124,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_QueryBatch)(nil),
 		(*Message_ReportBatch)(nil),
 		(*Message_ComparisonRequest)(nil),
+		(*Message_StopToken)(nil),
 		(*Message_Reserve)(nil),
 		(*Message_Reservation)(nil),
 		(*Message_Chunk)(nil),

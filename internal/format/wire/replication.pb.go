@@ -619,6 +619,7 @@ type Query struct {
 	GroupId   uint64                 `protobuf:"fixed64,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The asker's applied configuration. The report omits one that is not newer.
+	Generation         uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	ConfigurationIndex uint64 `protobuf:"varint,4,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	// The asker has restarted, so an owner starts a new term if the asker's log, which ends at
 	// (last_term, last_index), may lack an entry that it acknowledged.
@@ -681,6 +682,13 @@ func (x *Query) GetReplicaId() uint64 {
 	return 0
 }
 
+func (x *Query) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 func (x *Query) GetConfigurationIndex() uint64 {
 	if x != nil {
 		return x.ConfigurationIndex
@@ -721,7 +729,9 @@ type QueryBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Queries []*Query               `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
 	// Requests wait for these replicas, so the receiver does not pace its answers.
-	Urgent        bool `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The token of the clean stop that ended the sender's previous boot, or 0.
+	StopToken     uint64 `protobuf:"fixed64,3,opt,name=stop_token,json=stopToken,proto3" json:"stop_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +780,58 @@ func (x *QueryBatch) GetUrgent() bool {
 	return false
 }
 
+func (x *QueryBatch) GetStopToken() uint64 {
+	if x != nil {
+		return x.StopToken
+	}
+	return 0
+}
+
+// StopToken announces a clean stop. The receiver keeps the token in memory, and an Outcome confirms that.
+type StopToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopToken) Reset() {
+	*x = StopToken{}
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopToken) ProtoMessage() {}
+
+func (x *StopToken) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopToken.ProtoReflect.Descriptor instead.
+func (*StopToken) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StopToken) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 // ComparisonRequest tells a peer that it was unavailable to the sender, so it compares the replicas that they share.
 type ComparisonRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -779,7 +841,7 @@ type ComparisonRequest struct {
 
 func (x *ComparisonRequest) Reset() {
 	*x = ComparisonRequest{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +853,7 @@ func (x *ComparisonRequest) String() string {
 func (*ComparisonRequest) ProtoMessage() {}
 
 func (x *ComparisonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +866,7 @@ func (x *ComparisonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparisonRequest.ProtoReflect.Descriptor instead.
 func (*ComparisonRequest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 // Report answers a Query with synced state.
@@ -819,14 +881,20 @@ type Report struct {
 	// Configurations in the log that are not applied.
 	Pending []*Configuration `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"`
 	// The replica leads term, and sends the asker the entries that it lacks.
-	Leading       bool `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
+	Leading bool `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
+	// The replica was created or has recovered in this boot, and its log has reached its minimum.
+	Intact bool `protobuf:"varint,8,opt,name=intact,proto3" json:"intact,omitempty"`
+	// For a home shard, whatever the status: the sender's cluster entry with the shard's index (I9).
+	ShardIndex *ClusterEntry `protobuf:"bytes,9,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
+	// The sender holds the batch's stop token, and has seen no other boot of the asker since that stop.
+	AcceptsToken  bool `protobuf:"varint,10,opt,name=accepts_token,json=acceptsToken,proto3" json:"accepts_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +906,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +919,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetStatus() ReplicaStatus {
@@ -903,6 +971,27 @@ func (x *Report) GetLeading() bool {
 	return false
 }
 
+func (x *Report) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
+}
+
+func (x *Report) GetShardIndex() *ClusterEntry {
+	if x != nil {
+		return x.ShardIndex
+	}
+	return nil
+}
+
+func (x *Report) GetAcceptsToken() bool {
+	if x != nil {
+		return x.AcceptsToken
+	}
+	return false
+}
+
 // ReportBatch holds one report for each query, in order.
 type ReportBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -913,7 +1002,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1014,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1027,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportBatch) GetReports() []*Report {
@@ -952,7 +1041,7 @@ var File_bivane_wire_v1_replication_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	" bivane/wire/v1/replication.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"p\n" +
+	" bivane/wire/v1/replication.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\"p\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
@@ -988,12 +1077,15 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x05Start\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"#\n" +
 	"\aOutcome\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusal\"\xfb\x01\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\"\x9b\x02\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12/\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\t \x01(\x04R\n" +
+	"generation\x12/\n" +
 	"\x13configuration_index\x18\x04 \x01(\x04R\x12configurationIndex\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x05 \x01(\bR\n" +
@@ -1001,12 +1093,16 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x19\n" +
-	"\basker_id\x18\b \x01(\x04R\aaskerId\"U\n" +
+	"\basker_id\x18\b \x01(\x04R\aaskerId\"t\n" +
 	"\n" +
 	"QueryBatch\x12/\n" +
 	"\aqueries\x18\x01 \x03(\v2\x15.bivane.wire.v1.QueryR\aqueries\x12\x16\n" +
-	"\x06urgent\x18\x02 \x01(\bR\x06urgent\"\x13\n" +
-	"\x11ComparisonRequest\"\x92\x02\n" +
+	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12\x1d\n" +
+	"\n" +
+	"stop_token\x18\x03 \x01(\x06R\tstopToken\"!\n" +
+	"\tStopToken\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"\x13\n" +
+	"\x11ComparisonRequest\"\x8e\x03\n" +
 	"\x06Report\x125\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1d.bivane.wire.v1.ReplicaStatusR\x06status\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1015,7 +1111,12 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12.\n" +
 	"\x06record\x18\x05 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x127\n" +
 	"\apending\x18\x06 \x03(\v2\x1d.bivane.wire.v1.ConfigurationR\apending\x12\x18\n" +
-	"\aleading\x18\a \x01(\bR\aleading\"?\n" +
+	"\aleading\x18\a \x01(\bR\aleading\x12\x16\n" +
+	"\x06intact\x18\b \x01(\bR\x06intact\x12=\n" +
+	"\vshard_index\x18\t \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\n" +
+	"shardIndex\x12#\n" +
+	"\raccepts_token\x18\n" +
+	" \x01(\bR\facceptsToken\"?\n" +
 	"\vReportBatch\x120\n" +
 	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports*\xca\x01\n" +
 	"\n" +
@@ -1045,7 +1146,7 @@ func file_bivane_wire_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(SignalKind)(0),           // 0: bivane.wire.v1.SignalKind
 	(ReplicaStatus)(0),        // 1: bivane.wire.v1.ReplicaStatus
@@ -1058,29 +1159,32 @@ var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(*Outcome)(nil),           // 8: bivane.wire.v1.Outcome
 	(*Query)(nil),             // 9: bivane.wire.v1.Query
 	(*QueryBatch)(nil),        // 10: bivane.wire.v1.QueryBatch
-	(*ComparisonRequest)(nil), // 11: bivane.wire.v1.ComparisonRequest
-	(*Report)(nil),            // 12: bivane.wire.v1.Report
-	(*ReportBatch)(nil),       // 13: bivane.wire.v1.ReportBatch
-	(*Record)(nil),            // 14: bivane.wire.v1.Record
-	(*KeyedRecord)(nil),       // 15: bivane.wire.v1.KeyedRecord
-	(*Configuration)(nil),     // 16: bivane.wire.v1.Configuration
+	(*StopToken)(nil),         // 11: bivane.wire.v1.StopToken
+	(*ComparisonRequest)(nil), // 12: bivane.wire.v1.ComparisonRequest
+	(*Report)(nil),            // 13: bivane.wire.v1.Report
+	(*ReportBatch)(nil),       // 14: bivane.wire.v1.ReportBatch
+	(*Record)(nil),            // 15: bivane.wire.v1.Record
+	(*KeyedRecord)(nil),       // 16: bivane.wire.v1.KeyedRecord
+	(*Configuration)(nil),     // 17: bivane.wire.v1.Configuration
+	(*ClusterEntry)(nil),      // 18: bivane.wire.v1.ClusterEntry
 }
 var file_bivane_wire_v1_replication_proto_depIdxs = []int32{
 	2,  // 0: bivane.wire.v1.RaftMessage.entries:type_name -> bivane.wire.v1.Entry
 	0,  // 1: bivane.wire.v1.Signal.kind:type_name -> bivane.wire.v1.SignalKind
-	14, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
-	15, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
-	15, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
+	15, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
+	16, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
+	16, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
 	9,  // 5: bivane.wire.v1.QueryBatch.queries:type_name -> bivane.wire.v1.Query
 	1,  // 6: bivane.wire.v1.Report.status:type_name -> bivane.wire.v1.ReplicaStatus
-	14, // 7: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
-	16, // 8: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
-	12, // 9: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 7: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
+	17, // 8: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
+	18, // 9: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
+	13, // 10: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_replication_proto_init() }
@@ -1089,13 +1193,14 @@ func file_bivane_wire_v1_replication_proto_init() {
 		return
 	}
 	file_bivane_wire_v1_location_proto_init()
+	file_bivane_wire_v1_membership_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_replication_proto_rawDesc), len(file_bivane_wire_v1_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -219,6 +219,7 @@ type Request struct {
 	//	*Request_Move
 	//	*Request_ShardCommand
 	//	*Request_ShardRead
+	//	*Request_ShardBatchRead
 	//	*Request_ShardList
 	//	*Request_Backup
 	//	*Request_Restore
@@ -436,6 +437,15 @@ func (x *Request) GetShardRead() *ShardRead {
 	return nil
 }
 
+func (x *Request) GetShardBatchRead() *ShardBatchRead {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ShardBatchRead); ok {
+			return x.ShardBatchRead
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetShardList() *ShardList {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ShardList); ok {
@@ -503,6 +513,10 @@ type Request_ShardRead struct {
 	ShardRead *ShardRead `protobuf:"bytes,16,opt,name=shard_read,json=shardRead,proto3,oneof"`
 }
 
+type Request_ShardBatchRead struct {
+	ShardBatchRead *ShardBatchRead `protobuf:"bytes,60,opt,name=shard_batch_read,json=shardBatchRead,proto3,oneof"`
+}
+
 type Request_ShardList struct {
 	ShardList *ShardList `protobuf:"bytes,50,opt,name=shard_list,json=shardList,proto3,oneof"`
 }
@@ -532,6 +546,8 @@ func (*Request_Move) isRequest_Operation() {}
 func (*Request_ShardCommand) isRequest_Operation() {}
 
 func (*Request_ShardRead) isRequest_Operation() {}
+
+func (*Request_ShardBatchRead) isRequest_Operation() {}
 
 func (*Request_ShardList) isRequest_Operation() {}
 
@@ -1053,6 +1069,52 @@ func (x *ShardRead) GetKey() string {
 	return ""
 }
 
+// ShardBatchRead is a linearizable read of the records of several keys of one home shard. The
+// response's listing has one item for each key, in order, without a record if none is registered.
+type ShardBatchRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardBatchRead) Reset() {
+	*x = ShardBatchRead{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardBatchRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardBatchRead) ProtoMessage() {}
+
+func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
+func (*ShardBatchRead) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ShardBatchRead) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // ShardList is a linearizable read of a home shard's keys, in order.
 type ShardList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1063,7 +1125,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1137,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1150,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -1109,7 +1171,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1183,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1196,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -1163,7 +1225,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1237,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1250,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -1212,7 +1274,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1286,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1299,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -1288,7 +1350,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1362,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1375,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -1352,7 +1414,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1426,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1439,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -1452,7 +1514,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1526,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1539,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Response) GetError() *Error {
@@ -1622,7 +1684,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1696,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1709,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -1706,7 +1768,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1780,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1793,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -1788,7 +1850,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1862,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1875,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -1880,7 +1942,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1954,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1967,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -1953,7 +2015,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2027,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2040,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2033,7 +2095,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2107,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2120,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -2110,7 +2172,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2184,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2197,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -2163,7 +2225,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xce\b\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x9a\t\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -2194,7 +2256,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x04move\x18\x0e \x01(\v2\x14.bivane.wire.v1.MoveH\x00R\x04move\x12C\n" +
 	"\rshard_command\x18\x0f \x01(\v2\x1c.bivane.wire.v1.ShardCommandH\x00R\fshardCommand\x12:\n" +
 	"\n" +
-	"shard_read\x18\x10 \x01(\v2\x19.bivane.wire.v1.ShardReadH\x00R\tshardRead\x12:\n" +
+	"shard_read\x18\x10 \x01(\v2\x19.bivane.wire.v1.ShardReadH\x00R\tshardRead\x12J\n" +
+	"\x10shard_batch_read\x18< \x01(\v2\x1e.bivane.wire.v1.ShardBatchReadH\x00R\x0eshardBatchRead\x12:\n" +
 	"\n" +
 	"shard_list\x182 \x01(\v2\x19.bivane.wire.v1.ShardListH\x00R\tshardList\x120\n" +
 	"\x06backup\x183 \x01(\v2\x16.bivane.wire.v1.BackupH\x00R\x06backup\x123\n" +
@@ -2232,7 +2295,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\aupdates\x18\x03 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\aupdates\x122\n" +
 	"\breplaced\x18\x0f \x01(\v2\x16.bivane.wire.v1.RecordR\breplaced\"\x1d\n" +
 	"\tShardRead\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"(\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"$\n" +
+	"\x0eShardBatchRead\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"(\n" +
 	"\tShardList\x12\x1b\n" +
 	"\tafter_key\x18\x01 \x01(\tR\bafterKey\"Y\n" +
 	"\fShardListing\x125\n" +
@@ -2376,36 +2441,37 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
-	(ErrorCode)(0),        // 0: bivane.wire.v1.ErrorCode
-	(Tier)(0),             // 1: bivane.wire.v1.Tier
-	(*Request)(nil),       // 2: bivane.wire.v1.Request
-	(*Append)(nil),        // 3: bivane.wire.v1.Append
-	(*Read)(nil),          // 4: bivane.wire.v1.Read
-	(*Snapshot)(nil),      // 5: bivane.wire.v1.Snapshot
-	(*Create)(nil),        // 6: bivane.wire.v1.Create
-	(*Delete)(nil),        // 7: bivane.wire.v1.Delete
-	(*Locate)(nil),        // 8: bivane.wire.v1.Locate
-	(*Move)(nil),          // 9: bivane.wire.v1.Move
-	(*ShardCommand)(nil),  // 10: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),     // 11: bivane.wire.v1.ShardRead
-	(*ShardList)(nil),     // 12: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),  // 13: bivane.wire.v1.ShardListing
-	(*Backup)(nil),        // 14: bivane.wire.v1.Backup
-	(*ClientHistory)(nil), // 15: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),  // 16: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),       // 17: bivane.wire.v1.Restore
-	(*Response)(nil),      // 18: bivane.wire.v1.Response
-	(*Ack)(nil),           // 19: bivane.wire.v1.Ack
-	(*Edit)(nil),          // 20: bivane.wire.v1.Edit
-	(*Page)(nil),          // 21: bivane.wire.v1.Page
-	(*Location)(nil),      // 22: bivane.wire.v1.Location
-	(*Error)(nil),         // 23: bivane.wire.v1.Error
-	(*Interest)(nil),      // 24: bivane.wire.v1.Interest
-	(*Delivery)(nil),      // 25: bivane.wire.v1.Delivery
-	(*KeyedRecord)(nil),   // 26: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),        // 27: bivane.wire.v1.Record
+	(ErrorCode)(0),         // 0: bivane.wire.v1.ErrorCode
+	(Tier)(0),              // 1: bivane.wire.v1.Tier
+	(*Request)(nil),        // 2: bivane.wire.v1.Request
+	(*Append)(nil),         // 3: bivane.wire.v1.Append
+	(*Read)(nil),           // 4: bivane.wire.v1.Read
+	(*Snapshot)(nil),       // 5: bivane.wire.v1.Snapshot
+	(*Create)(nil),         // 6: bivane.wire.v1.Create
+	(*Delete)(nil),         // 7: bivane.wire.v1.Delete
+	(*Locate)(nil),         // 8: bivane.wire.v1.Locate
+	(*Move)(nil),           // 9: bivane.wire.v1.Move
+	(*ShardCommand)(nil),   // 10: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),      // 11: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil), // 12: bivane.wire.v1.ShardBatchRead
+	(*ShardList)(nil),      // 13: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),   // 14: bivane.wire.v1.ShardListing
+	(*Backup)(nil),         // 15: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),  // 16: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),   // 17: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),        // 18: bivane.wire.v1.Restore
+	(*Response)(nil),       // 19: bivane.wire.v1.Response
+	(*Ack)(nil),            // 20: bivane.wire.v1.Ack
+	(*Edit)(nil),           // 21: bivane.wire.v1.Edit
+	(*Page)(nil),           // 22: bivane.wire.v1.Page
+	(*Location)(nil),       // 23: bivane.wire.v1.Location
+	(*Error)(nil),          // 24: bivane.wire.v1.Error
+	(*Interest)(nil),       // 25: bivane.wire.v1.Interest
+	(*Delivery)(nil),       // 26: bivane.wire.v1.Delivery
+	(*KeyedRecord)(nil),    // 27: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),         // 28: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	3,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
@@ -2417,39 +2483,40 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	9,  // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
 	10, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
 	11, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	12, // 9: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	14, // 10: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
-	17, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	24, // 12: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	26, // 13: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	26, // 14: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	26, // 15: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	27, // 16: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	26, // 17: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	15, // 18: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	5,  // 19: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	20, // 20: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	16, // 21: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	23, // 22: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	27, // 23: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	19, // 24: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	21, // 25: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	22, // 26: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	27, // 27: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	13, // 28: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	15, // 29: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	5,  // 30: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	20, // 31: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	27, // 32: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	0,  // 33: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	1,  // 34: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	1,  // 35: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	21, // 36: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	12, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	13, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	15, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
+	18, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	25, // 13: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	27, // 14: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	27, // 15: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	27, // 16: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	28, // 17: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	27, // 18: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	16, // 19: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	5,  // 20: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	21, // 21: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	17, // 22: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	24, // 23: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	28, // 24: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	20, // 25: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	22, // 26: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	23, // 27: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	28, // 28: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	14, // 29: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	16, // 30: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	5,  // 31: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	21, // 32: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	28, // 33: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	0,  // 34: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	1,  // 35: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	1,  // 36: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	22, // 37: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -2468,20 +2535,21 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_Move)(nil),
 		(*Request_ShardCommand)(nil),
 		(*Request_ShardRead)(nil),
+		(*Request_ShardBatchRead)(nil),
 		(*Request_ShardList)(nil),
 		(*Request_Backup)(nil),
 		(*Request_Restore)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[12].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

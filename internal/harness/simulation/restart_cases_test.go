@@ -50,7 +50,7 @@ func TestMinimumPositionCoversMoveThatCommitsDuringRecovery(t *testing.T) {
 	s.runUntilStep(stepHandover, "A", anySite)
 	deliverQuery()
 	s.runUntil(func() bool { return !s.isRecovering("B") })
-	require.Equal(t, 2, *reportCount, "the survey was repeated")
+	require.Equal(t, 4, *reportCount, "C and D must each report in exactly two rounds")
 	require.GreaterOrEqual(t, s.getState("B").MinimumIndex, committed.Index)
 	s.healAndVerify()
 }

@@ -99,6 +99,7 @@ type Fabric struct {
 	failoverCount uint64
 	moveCount     uint64
 	isDiskLow     bool
+	isHalted      bool
 }
 
 // wiring implements the Handler interfaces of the protocol packages without exporting their methods.
@@ -114,7 +115,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.overlay = overlay.New(env, f.links, config.Overlay, handler)
 	f.membership = membership.New(env, f.links, f.overlay, handler.handleMembershipChange)
 	f.engine = replication.NewEngine(env, f.links, handler)
-	f.recovery = recovery.New(env, f.links, f.engine, handler)
+	f.recovery = recovery.New(env, f.links, f.membership, f.engine, handler)
 	f.migrator = migration.New(env, f.links, f.engine, migration.Config{BytesPerSecond: config.TransferBytesPerSecond}, handler)
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
@@ -145,6 +146,9 @@ func (f *Fabric) Flush() {
 	for hasWork := true; hasWork; {
 		f.env.Clock.RunTimers()
 		hasWork = f.links.DeliverLocal() || f.engine.Flush() || f.recovery.Flush()
+	}
+	if f.isHalted {
+		return
 	}
 	f.updateLocalState()
 	f.env.Disk.Flush()
@@ -177,6 +181,17 @@ func (f *Fabric) TakeCensus(done func(repair.Census)) { f.repairer.TakeCensus(do
 func (f *Fabric) HandOver() {
 	f.HandOverRoutes()
 	f.engine.Stop()
+}
+
+// Halt is the last step of a planned stop, which lets the next boot serve at once. After its last write
+// the node commits and sends nothing. done runs when that write is durable.
+func (f *Fabric) Halt(done func()) {
+	f.recovery.DistributeStopToken(func(stop *wire.CleanStop) {
+		f.recovery.WriteCleanStop(stop)
+		f.env.Disk.AfterSync(done)
+		f.env.Disk.Flush()
+		f.isHalted = true
+	})
 }
 
 // HandOverRoutes gives the current routes to the site's other nodes. Repeat it just before the stop.

@@ -37,6 +37,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.directory.HandleStart(from, message)
 	case *wire.Message_QueryBatch:
 		w.recovery.HandleQueries(from, message)
+	case *wire.Message_StopToken:
+		w.recovery.HandleStopToken(from, message)
 	case *wire.Message_ComparisonRequest:
 		w.recovery.HandleReset(from)
 	case *wire.Message_Reserve:
@@ -136,6 +138,6 @@ func (w wiring) HandleRTT(peer *link.Peer, sample time.Duration) { w.overlay.Han
 func (w wiring) HandleTopologyChange() { w.repairer.HandleTopologyChange() }
 
 func (w wiring) handleMembershipChange() {
-	w.recovery.Resume()
+	w.recovery.HandleMembershipChange()
 	w.repairer.HandleMembershipChange()
 }

@@ -28,6 +28,9 @@ func (w wiring) HandleElected(replica *replication.Replica) {
 
 // HandleApply implements replication.Handler.
 func (w wiring) HandleApply(replica *replication.Replica, entry *wire.Entry) {
+	if entry.IsConfiguration {
+		w.recovery.HandleConfigurationEnd(replica.Key(), replica.Configuration())
+	}
 	if observe := w.config.Observer.OnApplied; observe != nil {
 		observe(replica.Key(), replica.Configuration(), replica.ID(), entry)
 	}
@@ -115,6 +118,11 @@ func (w wiring) HandleRecord(key string, record *wire.Record) {
 // HandleRecoveryDemand implements replication.Handler.
 func (w wiring) HandleRecoveryDemand(key string) { w.recovery.Prioritize(key) }
 
+// HandleUnknownSender implements replication.Handler.
+func (w wiring) HandleUnknownSender(key string, sender *link.Peer, senderID uint64) {
+	w.recovery.HandleSender(key, sender, senderID)
+}
+
 // HandleUnrepairedLoss implements replication.Handler.
 func (w wiring) HandleUnrepairedLoss(peer *link.Peer) { w.recovery.VerifyAgain(peer) }
 
@@ -127,8 +135,8 @@ func (w wiring) HandleUnload(state *wire.ReplicaState) {
 	w.repairer.HandleUnload(state)
 }
 
-// IsLost implements recovery.Handler.
-func (w wiring) IsLost(node *wire.Node) bool { return w.membership.IsLost(node) }
+// IsRegistrationStalled implements migration.Handler.
+func (w wiring) IsRegistrationStalled(key string) bool { return w.directory.IsRegistrationStalled(key) }
 
 // CheckCapacity implements migration.Handler.
 func (w wiring) CheckCapacity() error {

@@ -76,6 +76,8 @@ func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard,
 		shard.List(operation.ShardList.AfterKey, reply)
 	case *wire.Request_ShardRead:
 		shard.Read(operation.ShardRead.Key, reply)
+	case *wire.Request_ShardBatchRead:
+		shard.ReadBatch(operation.ShardBatchRead.Keys, reply)
 	case *wire.Request_Locate:
 		w.locateGroup(replica, "", shard.SizeBytes(), reply)
 	default:
@@ -126,6 +128,11 @@ func (w wiring) FindRegistered(key string) *wire.Record { return w.directory.Fin
 // ReadHomeShard implements routing.Handler and recovery.Handler.
 func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) {
 	w.directory.ReadHomeShard(key, done)
+}
+
+// ReadHomeShardBatch implements recovery.Handler.
+func (w wiring) ReadHomeShardBatch(keys []string, done func([]*wire.KeyedRecord, *wire.Error)) {
+	w.directory.ReadHomeShardBatch(keys, done)
 }
 
 // CreateDocument implements routing.Handler.

@@ -177,9 +177,18 @@ func (r *Repairer) startRepair(replica *replication.Replica) {
 
 func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan) {
 	r.activeCount++
+	holdsSlot := true
+	releaseSlot := func() {
+		if holdsSlot {
+			holdsSlot = false
+			r.activeCount--
+			r.queueTimer.RunWithin(0)
+		}
+	}
+	// A home shard that is out of reach must not delay the repairs of other shards' documents.
+	plan.OnRegistrationWait = releaseSlot
 	r.Migrator.Move(replica, plan, func(err error) {
-		r.activeCount--
-		r.queueTimer.RunWithin(0)
+		releaseSlot()
 		if err != nil {
 			r.reviewTimer.RunWithin(reviewInterval)
 		} else {

@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// stopTokenTimeout bounds the wait for a peer that is slow but not suspected.
+const stopTokenTimeout = 2 * time.Second
+
+var cleanStopKey = disk.TableNode.Key("clean-stop")
+
+// DistributeStopToken leaves a new token with the members of this node's groups (rule 6). The caller
+// passes the resulting record to WriteCleanStop.
+func (r *Recovery) DistributeStopToken(done func(*wire.CleanStop)) {
+	stop := &wire.CleanStop{BootId: r.env.BootID, Token: r.env.NewID()}
+	request := &wire.Message{Body: &wire.Message_StopToken{StopToken: &wire.StopToken{Token: stop.Token}}}
+	peers := slices.DeleteFunc(slices.Clone(r.links.Peers()), func(peer *link.Peer) bool {
+		return peer.IsSelf() || r.engine.SharedCount(peer) == 0
+	})
+	host.RunForEach(peers, func(peer *link.Peer, finish func()) {
+		peer.Call(request, stopTokenTimeout, func(reply *wire.Message, err error) {
+			if wire.CheckOutcome(reply, err) == nil {
+				stop.Holders = append(stop.Holders, peer.Node().Name)
+			}
+			finish()
+		})
+	}, func() {
+		slices.Sort(stop.Holders)
+		done(stop)
+	})
+}
+
+// WriteCleanStop stores stop. The boot must neither sync nor send anything after this turn, so that a
+// disk with the record has every vote and every acknowledgement of the boot.
+func (r *Recovery) WriteCleanStop(stop *wire.CleanStop) {
+	r.env.Disk.Set(cleanStopKey, disk.Encode(stop))
+}
+
+// lastStop is what a boot knows of the end of the previous one.
+type lastStop struct {
+	// record is nil unless the disk is from a clean stop.
+	record *wire.CleanStop
+	// isErased is set once no copy of the disk that is made from now on can present the token.
+	isErased bool
+}
+
+// takeFromDisk moves the record into memory, and calls done when replicas may recover.
+func (l *lastStop) takeFromDisk(store *host.Disk, done func()) {
+	finish := func() {
+		l.isErased = true
+		done()
+	}
+	stored, found := store.Get(cleanStopKey)
+	if !found {
+		finish()
+		return
+	}
+	l.record = disk.Decode[wire.CleanStop](stored)
+	store.Delete(cleanStopKey)
+	store.AfterSync(finish)
+}
+
+func (l *lastStop) isHolder(member *wire.Member) bool {
+	_, found := slices.BinarySearch(l.record.Holders, member.Node.Name)
+	return found
+}
+
+// isConfirmed is rule 7: it reports whether answers prove that no boot has used the replica with state
+// since the stop. Such a boot had to query every holder, which would now refuse the token. The quorums
+// show that the group has not moved on to members that could have let it recover without the holders.
+func (l *lastStop) isConfirmed(state *wire.ReplicaState, newest *wire.Configuration, answers round) bool {
+	stored := state.Record.Configuration
+	hasNotAccepted := func(member *wire.Member) bool {
+		return l.isHolder(member) && !answers.findReport(member.ReplicaId).GetAcceptsToken()
+	}
+	if !slices.ContainsFunc(stored.Members, l.isHolder) || slices.ContainsFunc(stored.Members, hasNotAccepted) {
+		return false
+	}
+	isCounted := func(member *wire.Member) bool {
+		// A node that has left the group and joined it again may have missed a boot in between.
+		hasRejoined := slices.ContainsFunc(newest.Members, func(other *wire.Member) bool {
+			return other.Node.Name == member.Node.Name && other.ReplicaId >= stored.NextReplicaId
+		})
+		return member.ReplicaId == state.ReplicaId || l.isHolder(member) && !hasRejoined && answers.findReport(member.ReplicaId).GetIntact()
+	}
+	return location.HasQuorum(stored, isCounted) && location.HasQuorum(newest, isCounted)
+}
+
+// resumeByToken ends the recovery of a replica that was intact at a clean stop, as soon as the answers
+// allow it. The survey then continues as a comparison.
+func (s *survey) resumeByToken() {
+	stop := &s.lastStop
+	if stop.record == nil || s.state.RecoveredBootId != stop.record.BootId || !s.engine.HasReachedMinimum(s.key, s.state) {
+		return
+	}
+	s.queryMembers(s.state.Record.Configuration)
+	if stop.isConfirmed(s.state, s.newest.Configuration, s.round) {
+		delete(s.senders, s.key)
+		s.engine.ResumeReplica(s.key, s.state)
+	}
+}

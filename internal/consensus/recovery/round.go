@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// fences counts the events that make an answer obsolete (rule 9).
+type fences struct {
+	removalCount     uint64
+	generationCounts map[*link.Peer]uint64
+}
+
+func newFences() fences { return fences{generationCounts: map[*link.Peer]uint64{}} }
+
+// fenceVersion changes with a peer's boot, and with each fence that concerns the peer's answers.
+type fenceVersion struct{ bootID, generationCount, removalCount uint64 }
+
+func (f *fences) getVersion(peer *link.Peer) fenceVersion {
+	return fenceVersion{peer.BootID(), f.generationCounts[peer], f.removalCount}
+}
+
+// answer is the result of one query.
+type answer struct {
+	member *wire.Member
+	peer   *link.Peer
+	// report is nil until it arrives, and after a failed query.
+	report    *wire.Report
+	isAwaited bool
+	// version is that of peer when report arrived.
+	version fenceVersion
+}
+
+func (a *answer) isLost() bool { return a.report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_LOST }
+
+func (a *answer) isMissing() bool { return a.report == nil }
+
+func (a *answer) getLastPosition() replication.Position {
+	return replication.Position{Term: a.report.LastTerm, Index: a.report.LastIndex}
+}
+
+// round holds one answer for each replica that a survey has asked since it last started over.
+type round []*answer
+
+func (r round) findAnswer(replicaID uint64) *answer {
+	for _, asked := range r {
+		if asked.member.ReplicaId == replicaID {
+			return asked
+		}
+	}
+	return nil
+}
+
+func (r round) findReport(replicaID uint64) *wire.Report {
+	if found := r.findAnswer(replicaID); found != nil {
+		return found.report
+	}
+	return nil
+}
+
+func (r round) isAwaited() bool {
+	return slices.ContainsFunc(r, func(a *answer) bool { return a.isAwaited })
+}
+
+// isFenced reports whether a report comes from a boot that has ended since, or precedes a removal.
+func (r round) isFenced(current *fences) bool {
+	return slices.ContainsFunc(r, func(a *answer) bool { return a.report != nil && a.version != current.getVersion(a.peer) })
+}
+
+// hasLossSince reports whether a replica that answered in the earlier round is now lost. A node that
+// gives up a damaged replica keeps its boot, but has forgotten as much as after a restart on an empty disk.
+func (r round) hasLossSince(earlier round) bool {
+	return slices.ContainsFunc(earlier, func(before *answer) bool {
+		after := r.findAnswer(before.member.ReplicaId)
+		return after != nil && after.isLost() && !before.isMissing() && !before.isLost()
+	})
+}
+
+func (r round) getHighestTerm() (term uint64) {
+	for _, asked := range r {
+		term = max(term, asked.report.GetTerm())
+	}
+	return term
+}
+
+// selectVoters returns the answers of the voters of configuration.
+func (r round) selectVoters(configuration *wire.Configuration) round {
+	return slices.DeleteFunc(slices.Clone(r), func(a *answer) bool { return !location.HasVoter(configuration, a.member.ReplicaId) })
+}
+
+// isIntact reports whether the round has answers, and all are from intact replicas.
+func (r round) isIntact() bool {
+	return len(r) > 0 && !slices.ContainsFunc(r, func(a *answer) bool { return !a.report.GetIntact() })
+}
+
+func (r round) countLostDomains() int {
+	domains := map[string]bool{}
+	for _, asked := range r {
+		if asked.isLost() {
+			domains[asked.member.Node.FailureDomain] = true
+		}
+	}
+	return len(domains)
+}
