@@ -24,6 +24,8 @@ var (
 	partialPartitionFault = fault{"partial_partition", (*injector).blockSomePeers}
 	cloneFault            = fault{"clone", (*injector).startClones}
 	runningRemovedFault   = fault{"declared_lost_while_running", (*injector).declareRunningNodesLost}
+	regionFault           = fault{"cut_off_region", (*injector).isolateRegion}
+	laggingShardFault     = fault{"lagging_home_shard", (*injector).blockPublications}
 	drainFault            = fault{"drain", onEachNode(
 		func(node *world.Node) { setDraining(node, true) }, func(node *world.Node) { setDraining(node, false) })}
 )
@@ -53,8 +55,8 @@ var disturbances = []weighted[fault]{
 	{1, drainFault},
 	{3, fault{"late_delivery", (*injector).holdConnections}},
 	{2, cutLinkFault},
-	{2, fault{"cut_off_region", (*injector).isolateRegion}},
-	{2, fault{"lagging_home_shard", (*injector).blockPublications}},
+	{2, regionFault},
+	{2, laggingShardFault},
 	{2, fault{"new_address", (*injector).assignNewAddresses}},
 	{1, fault{"swapped_address", (*injector).swapAddresses}},
 	{1, fault{"wrong_failure_domain", (*injector).misconfigureFailureDomain}},

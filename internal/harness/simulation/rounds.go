@@ -89,8 +89,14 @@ func (n *injector) runSequence(clients *workload) {
 	d := drawOne(n.cluster, n.documents...)
 	members := n.drawMemberOrder(drawOne(n.cluster, d.key, d.key, location.HomeShardKey(d.key)))
 	var mixes [][]fault
-	for _, index := range n.Random.Perm(3)[:drawOne(n.cluster, 1, 2, 3, 3, 3)] {
-		mixes = append(mixes, drawMix(n.cluster, [][]weighted[fault]{n.outages, n.nodeRemovals, n.diskLosses}[index]))
+	// In the given order each fault is harsher than the one before, as when an incident escalates.
+	classes := [][]weighted[fault]{n.outages, n.nodeRemovals, n.diskLosses}
+	for _, index := range drawOne(n.cluster, []int{0, 1, 2}, n.Random.Perm(len(classes))[:1+n.Random.IntN(len(classes))]) {
+		mixes = append(mixes, drawMix(n.cluster, classes[index]))
+	}
+	var lasting *activeFault
+	if n.DrawBool(0.25) {
+		lasting = n.injectFault(drawOne(n.cluster, laggingShardFault, regionFault), members[:1])
 	}
 	disturbanceMix := drawMix(n.cluster, n.disturbances)
 	for index := range drawOne(n.cluster, 3, 3, 4, 5, 6, 10) {
@@ -110,8 +116,12 @@ func (n *injector) runSequence(clients *workload) {
 			n.healFault(drawOne(n.cluster, n.active...))
 		}
 	}
-	for len(n.active) > 1 && n.DrawBool(0.8) {
+	for len(n.active) > 1 && n.DrawBool(0.6) {
 		n.healFault(drawOne(n.cluster, n.active...))
+		n.pauseSequence(clients)
+	}
+	if lasting != nil {
+		n.healOthers(lasting)
 		n.pauseSequence(clients)
 	}
 }
@@ -139,10 +149,12 @@ func (n *injector) drawSequenceTargets(members []*world.Node, stepIndex int) []*
 	switch choice := n.Random.Float64(); {
 	case choice < 0.1:
 		return n.listMachines(members)
-	case choice < 0.25:
+	case choice < 0.2:
 		return n.drawScope(n.drawTarget(n.monitor.GetGroup(drawOne(n.cluster, n.listKeys()...)).Configuration()))
-	default:
+	case choice < 0.6:
 		return n.drawScope(n.getNamedNode(members[stepIndex%len(members)].Self.Name))
+	default:
+		return n.listMachines(members[stepIndex%len(members):][:1])
 	}
 }
 

@@ -62,7 +62,7 @@ func drawClusterConfig(seed uint64) clusterConfig {
 	}
 	config.fabric.Overlay.SiteCacheSize = -random.IntN(2)
 	domainCount := config.fabric.ReplicaCount + []int{0, 0, 1, 1, 2, 3, 3, 4, 5, 10}[random.IntN(10)]
-	areaCount, maxNodeCount := 1+random.IntN(3), []int{1, 1, 2, 3}[random.IntN(4)]
+	areaCount, maxNodeCount := 1+random.IntN(3), []int{1, 1, 2, 3, 3}[random.IntN(5)]
 	var sites []geography.Site
 	for index := range domainCount + random.IntN(2) {
 		centre := geography.Point{Latitude: 40, Longitude: 60 * float64(random.IntN(areaCount))}
