@@ -10,8 +10,8 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
-	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -26,7 +26,7 @@ var sitePositionsMs = []int{0, 3, 8, 15, 100, 103, 108, 115, 200, 203, 208, 215}
 
 // cluster has one node at each site, and one document that starts in the west.
 type cluster struct {
-	*world.World
+	*testbed.Cluster
 	t                *testing.T
 	owner, moveCount int
 	// moveCounts counts the moves by their target site.
@@ -43,48 +43,48 @@ func startCluster(t *testing.T, policy placement.Config) *cluster {
 func startSeededCluster(t *testing.T, policy placement.Config, seed uint64) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, moveCounts: map[int]int{}, extraRTTs: map[[2]int]time.Duration{}}
-	c.World = world.New(world.Config{Seed: seed, Jitter: 0.05, RTT: func(from, to *world.Node) time.Duration {
-		a, b := min(from.Index, to.Index), max(from.Index, to.Index)
-		return time.Duration(sitePositionsMs[b]-sitePositionsMs[a])*time.Millisecond + c.extraRTTs[[2]int{a, b}]
-	}})
+	config := fabric.Config{Placement: policy, InitialShards: []int{location.HomeShardIndex(location.DocumentKey(documentID))}}
+	config.Overlay.Seeds, config.Observer.OnOwnership = []string{getSiteName(west)}, c.recordOwnership
+	c.Cluster = testbed.New(testbed.Config{
+		World: world.Config{Seed: seed, Jitter: 0.05}, Sites: testbed.NewSites(len(sitePositionsMs)), NewProgram: testbed.NewFabricFactory(config),
+		SiteRTT: func(a, b int) time.Duration {
+			a, b = min(a, b), max(a, b)
+			return time.Duration(sitePositionsMs[b]-sitePositionsMs[a])*time.Millisecond + c.extraRTTs[[2]int{a, b}]
+		},
+	})
 	for site := range sitePositionsMs {
-		config := fabric.Config{Placement: policy, InitialShards: []int{location.HomeShardIndex(location.DocumentKey(documentID))}}
-		config.Overlay.Seeds = []string{getSiteName(west)}
-		config.Observer.OnOwnership = func(key string, _ *wire.Record, cause, _ string) {
-			if !location.IsShardKey(key) {
-				c.owner = site
-				if cause == fabric.CauseMove {
-					c.moveCount++
-					c.moveCounts[site]++
-					t.Logf("moved to site %d at %v", site, c.Now())
-				}
-			}
-		}
-		name := getSiteName(site)
-		c.AddNode(&wire.Node{Name: name, Site: name, FailureDomain: name}, func(env *host.Environment) world.Program {
-			return fabric.New(env, config)
-		})
+		c.StartNode(getSiteName(site), getSiteName(site))
 	}
 	c.RunFor(10 * time.Second)
-	c.runAt(west, func(f *fabric.Fabric) { f.Initialize(func(err error) { require.NoError(t, err) }) })
-	c.RunFor(20 * time.Second)
+	require.NoError(t, c.Initialize())
+	c.RunFor(30*time.Second - c.Now())
 	c.appendWithoutSession(west)
 	c.RunFor(5 * time.Second)
 	return c
 }
 
-func getSiteName(site int) string { return fmt.Sprint("site", site) }
+var getSiteName = testbed.FormatSiteName
+
+func (c *cluster) recordOwnership(key string, record *wire.Record, cause, _ string) {
+	if location.IsShardKey(key) {
+		return
+	}
+	c.owner = c.GetSiteIndex(c.FindNode(location.Owner(record).Address))
+	if cause == fabric.CauseMove {
+		c.moveCount++
+		c.moveCounts[c.owner]++
+		c.t.Logf("moved to site %d at %v", c.owner, c.Now())
+	}
+}
 
 func (c *cluster) runAt(site int, action func(*fabric.Fabric)) {
 	node := c.Nodes()[site]
-	node.Do(func() { action(node.Program().(*fabric.Fabric)) })
+	node.Do(func() { action(testbed.GetFabric(node)) })
 }
 
 func (c *cluster) submitRequest(site int, request *wire.Request) (response *wire.Response) {
-	c.runAt(site, func(f *fabric.Fabric) {
-		f.Service().Submit(documentID, request, func(result *wire.Response) { response = result })
-	})
-	require.True(c.t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	response = c.Submit(c.Nodes()[site], documentID, request)
+	require.NotNil(c.t, response)
 	require.Nil(c.t, response.Error)
 	return response
 }
@@ -118,9 +118,10 @@ func (c *cluster) createDocuments(count int) (ids []string) {
 }
 
 func (c *cluster) openDocuments(site int, ids []string) {
-	c.runAt(site, func(f *fabric.Fabric) {
+	// Calls within a turn of the node run together in its next turn.
+	c.Nodes()[site].Do(func() {
 		for _, id := range ids {
-			f.Service().Open(service.OpenOptions{DocumentID: id, ClientID: id, Editor: true, SkipHistory: true}, &client{cluster: c})
+			c.newClient(id, id).connectAt(site, true)
 		}
 	})
 }
@@ -142,50 +143,52 @@ func (c *cluster) waitForOwner(site int, timeout time.Duration) {
 	require.Equal(c.t, site, c.owner)
 }
 
+// client fails the test at any error.
 type client struct {
-	service.Session
-	cluster   *cluster
-	site      int
-	id        string
-	clientSeq uint64
+	*testbed.Client
+	cluster *cluster
+	site    int
+}
+
+func (c *cluster) newClient(documentID, clientID string) *client {
+	e := &client{cluster: c}
+	requireNoError := func(failure *wire.Error) { require.Nil(c.t, failure) }
+	e.Client = c.NewClient(testbed.ClientConfig{
+		Options: service.OpenOptions{DocumentID: documentID, ClientID: clientID, SkipHistory: true}, HasSession: true,
+		ChooseNode: func() *world.Node { return c.Nodes()[e.site] }, OnError: requireNoError,
+		OnAppend: func(*wire.Append) func(*wire.Response) {
+			return func(response *wire.Response) { requireNoError(response.Error) }
+		},
+	})
+	return e
 }
 
 func (c *cluster) openSession(site int, isEditor bool) *client {
-	opened := &client{cluster: c, id: c.newClientID()}
+	opened := c.newClient(documentID, c.newClientID())
 	opened.connectAt(site, isEditor)
 	return opened
 }
 
+// connectAt opens a session at site, and leaves any earlier one open, as a broken connection does.
 func (e *client) connectAt(site int, isEditor bool) {
-	e.site = site
-	e.cluster.runAt(site, func(f *fabric.Fabric) {
-		e.Session = f.Service().Open(service.OpenOptions{DocumentID: documentID, ClientID: e.id, Editor: isEditor, SkipHistory: true}, e)
-	})
+	e.site, e.Options.Editor, e.Options.RouteToken = site, isEditor, nil
+	e.AbandonConnection()
+	e.Connect()
 }
 
-func (e *client) closeSession() { e.cluster.Nodes()[e.site].Do(e.Close) }
+func (e *client) closeSession() { e.Disconnect() }
 
 // startTyping sends each edit pause after the previous ack, for duration.
 func (e *client) startTyping(duration, pause time.Duration) {
 	c, end := e.cluster, e.cluster.Now()+duration
-	e.clientSeq++
-	c.Nodes()[e.site].Do(func() {
-		e.Append(&wire.Append{ClientId: e.id, FirstClientSeq: e.clientSeq, Edits: [][]byte{{1}}}, func(response *wire.Response) {
-			require.Nil(c.t, response.Error)
-			if c.Now()+pause < end {
-				c.AfterFunc(pause, func() { e.startTyping(end-c.Now(), pause) })
-			}
-		})
-	})
+	e.SubmitEdits(func(*wire.Response) {
+		if c.Now()+pause < end {
+			c.AfterFunc(pause, func() { e.startTyping(end-c.Now(), pause) })
+		}
+	}, []byte{1})
 }
 
 func (e *client) typeFor(duration time.Duration) {
 	e.startTyping(duration-300*time.Millisecond, 200*time.Millisecond)
 	e.cluster.RunFor(duration)
 }
-
-func (e *client) HandleOpened(*wire.Page, service.RouteStatistics) {}
-func (e *client) HandlePage(*wire.Page) bool                       { return true }
-func (e *client) HandleRouteToken([]byte)                          {}
-func (e *client) HandlePresence([]*wire.Presence)                  {}
-func (e *client) HandleError(failure *wire.Error)                  { require.Nil(e.cluster.t, failure) }

@@ -160,12 +160,12 @@ func (e *roamingEditor) getCost(c *cluster, node *world.Node) time.Duration {
 	if e.avoided[node] {
 		return time.Hour
 	}
-	return c.getRTT(e.home, node)
+	return c.GetRTT(e.home, node)
 }
 
 func (e *roamingEditor) switchSite() {
-	e.disconnect()
-	e.AfterFunc(clientHandshakeRoundTrips*e.getRTT(e.home, e.chooseNode()), e.connect)
+	e.Disconnect()
+	e.AfterFunc(clientHandshakeRoundTrips*e.GetRTT(e.home, e.ChooseNode()), e.Connect)
 }
 
 func (r *churn) injectSiteFault() {
@@ -197,10 +197,10 @@ func (r *churn) redirectEditors(node *world.Node) {
 	}
 	for _, editor := range r.editors {
 		// An editor that the node has refused is between two attempts.
-		if editor.attempt == nil && editor.chooseNode() != node || editor.attempt != nil && editor.attempt.node != node {
+		if editor.Connection() == nil && editor.ChooseNode() != node || editor.Connection() != nil && editor.Connection().Node != node {
 			continue
 		}
-		isSilent := node.IsPaused() && len(editor.pending) > 0 && r.Now()-editor.pending[0].submittedAt >= clientSilenceTimeout
+		isSilent := node.IsPaused() && editor.PendingDuration() >= clientSilenceTimeout
 		if isSilent || !node.IsRunning() || getFabric(node).Links().IsIsolated() {
 			editor.avoided[node] = true
 			editor.switchSite()

@@ -14,15 +14,13 @@ import (
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/harness/simulation/invariant"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/node/fabric"
 )
 
-const (
-	intraSiteRTT = 100 * time.Microsecond
-	pollInterval = 100 * time.Millisecond
-)
+const pollInterval = testbed.PollInterval
 
 type clusterConfig struct {
 	world  world.Config
@@ -36,7 +34,7 @@ type clusterConfig struct {
 
 // cluster is a fabric on a simulated world, with its monitor and its documents' histories.
 type cluster struct {
-	*world.World
+	*testbed.Cluster
 	config    clusterConfig
 	monitor   *invariant.Monitor
 	documents []*document
@@ -46,15 +44,12 @@ type cluster struct {
 	// isBeyondFaultBound ends the run without a verdict on what follows.
 	isBeyondFaultBound bool
 	counters           Counters
-	// failureDomains holds the true failure domain of each site.
-	failureDomains map[string]string
 	// onStep sees each protocol step as it is sent, and drops its frame by returning false.
 	onStep func(step string, from, to *world.Node, message *wire.Message) bool
 }
 
 // machine is what the cluster knows of a node beyond its world.Node.
 type machine struct {
-	siteIndex   int
 	extraRTT    time.Duration
 	isDestroyed bool
 	// isRemoved is set once the operator has decided to remove the node, which may still run.
@@ -62,14 +57,17 @@ type machine struct {
 }
 
 func newCluster(config clusterConfig) *cluster {
-	c := &cluster{counters: Counters{}, failureDomains: map[string]string{}}
-	config.world.RTT, config.world.Log = c.getRTT, config.trace
+	c := &cluster{counters: Counters{}}
+	config.world.Log = config.trace
 	for siteIndex := range min(3, len(config.sites.Sites)) {
 		config.fabric.Overlay.Seeds = append(config.fabric.Overlay.Seeds, config.sites.Sites[siteIndex].Name+"1")
 	}
-	c.World, c.config, c.monitor = world.New(config.world), config, invariant.NewMonitor(c.reportViolation)
+	c.Cluster = testbed.New(testbed.Config{
+		World: config.world, Sites: config.sites.Sites, SiteRTT: config.sites.RTT, ExtraRTT: c.getExtraRTT, NewProgram: c.newProgram,
+	})
+	c.config, c.monitor = config, invariant.NewMonitor(c.reportViolation)
 	c.OnSend, c.OnReceive = c.handleSend, c.handleReceive
-	history := &checker.Checker{FailureDomains: c.failureDomains, Report: func(violation checker.Violation) {
+	history := &checker.Checker{FailureDomains: c.FailureDomains, Report: func(violation checker.Violation) {
 		c.reportf(string(violation.Kind), "%s: %s", violation.Document, violation.Detail)
 	}}
 	for _, id := range config.documentIDs {
@@ -81,22 +79,20 @@ func newCluster(config clusterConfig) *cluster {
 	}
 	for siteIndex, site := range config.sites.Sites {
 		for number := range config.nodeCounts[siteIndex] {
-			c.startNode(fmt.Sprint(site.Name, number+1), site.Name, siteIndex)
+			c.startNode(fmt.Sprint(site.Name, number+1), site.Name)
 		}
 	}
 	return c
 }
 
-// startNode adds a node to site, which has the location and the failure domain of siteIndex.
-func (c *cluster) startNode(name, site string, siteIndex int) *world.Node {
-	c.failureDomains[site] = c.config.sites.Sites[siteIndex].FailureDomain
-	c.machines = append(c.machines, &machine{siteIndex: siteIndex})
-	return c.AddNode(&wire.Node{Name: name, Site: site, FailureDomain: c.failureDomains[site]}, c.newProgram)
+func (c *cluster) startNode(name, site string) *world.Node {
+	c.machines = append(c.machines, &machine{})
+	return c.StartNode(name, site)
 }
 
-func (c *cluster) newProgram(env *host.Environment) world.Program {
+func (c *cluster) newProgram(node *world.Node, env *host.Environment) world.Program {
 	config := c.config.fabric
-	config.Observer = c.monitor.ObserveBoot(c.FindNode(env.Self.Address), env)
+	config.Observer = c.monitor.ObserveBoot(node, env)
 	config.Observer.OnOwnership = func(key string, record *wire.Record, cause, previousSite string) {
 		c.counters["ownership."+cause]++
 		c.tracef("%s owns %s (%s from %s): %v", env.Self.Name, key, cause, previousSite, summary{record})
@@ -104,12 +100,11 @@ func (c *cluster) newProgram(env *host.Environment) world.Program {
 	return fabric.New(env, config)
 }
 
-func (c *cluster) getRTT(from, to *world.Node) time.Duration {
-	a, b := c.machines[from.Index], c.machines[to.Index]
-	return max(intraSiteRTT, c.config.sites.RTT(a.siteIndex, b.siteIndex)) + a.extraRTT + b.extraRTT
+func (c *cluster) getExtraRTT(from, to *world.Node) time.Duration {
+	return c.machines[from.Index].extraRTT + c.machines[to.Index].extraRTT
 }
 
-func getFabric(node *world.Node) *fabric.Fabric { return node.Program().(*fabric.Fabric) }
+var getFabric = testbed.GetFabric
 
 func (c *cluster) handleSend(from, to *world.Node, frame *wire.Frame) (isKept bool) {
 	isKept = true
@@ -161,15 +156,14 @@ func (c *cluster) repeatEvery(interval time.Duration, action func()) {
 
 // waitUntil polls check until it returns nil. After timeout it reports the error as a violation of kind.
 func (c *cluster) waitUntil(kind string, timeout time.Duration, check func() error) {
-	for start := c.Now(); !c.hasEnded(); {
-		err, elapsed := check(), c.Now()-start
-		if err == nil {
-			return
+	err := c.WaitUntil(timeout, func() error {
+		if c.hasEnded() {
+			return nil
 		}
-		if elapsed >= timeout {
-			c.reportf(kind, "after %v: %v", timeout, err)
-		}
-		c.advanceTime(min(max(pollInterval, elapsed/10), timeout-elapsed))
+		return check()
+	})
+	if err != nil {
+		c.reportf(kind, "after %v: %v", timeout, err)
 	}
 }
 

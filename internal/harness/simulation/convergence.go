@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -133,19 +134,19 @@ func (c *cluster) checkContents() {
 
 // readToEnd repeats a request whose node has restarted, which a node may do by itself after a heal.
 func (d *document) readToEnd(reader *checker.Reader, done func()) {
-	through, isAnswered := connectTo(d.drawNode()), false
+	through, isAnswered := testbed.ConnectTo(d.drawNode()), false
 	var checkConnection func()
 	checkConnection = func() {
 		switch {
 		case isAnswered:
-		case through.isOpen():
+		case through.IsOpen():
 			d.AfterFunc(pollInterval, checkConnection)
 		default:
 			d.readToEnd(reader, done)
 		}
 	}
 	d.AfterFunc(pollInterval, checkConnection)
-	d.readPage(through.node, reader, nil, func(response *wire.Response) {
+	d.readPage(through.Node, reader, nil, func(response *wire.Response) {
 		isAnswered = true
 		switch {
 		case response.Page != nil && reader.Position() >= response.Page.Seq:
@@ -154,7 +155,7 @@ func (d *document) readToEnd(reader *checker.Reader, done func()) {
 		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_DELETED:
 			done()
 		default:
-			d.AfterFunc(reconnectDelay, func() { d.readToEnd(reader, done) })
+			d.AfterFunc(testbed.ReconnectDelay, func() { d.readToEnd(reader, done) })
 		}
 	})
 }

@@ -9,9 +9,8 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/simulation/invariant"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
-	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // document compares what the clients of one document receive with each other, through the checker,
@@ -40,55 +39,29 @@ func newDocument(c *cluster, id string, history *checker.Document) *document {
 	return d
 }
 
-// connection is a client's connection to one boot of a node.
-type connection struct {
-	node *world.Node
-	env  *host.Environment // nil if the node was stopped
-}
-
-func connectTo(node *world.Node) connection {
-	if !node.IsRunning() {
-		return connection{node: node}
-	}
-	return connection{node, node.Environment()}
-}
-
-func (c connection) isOpen() bool { return c.node.IsRunning() && c.node.Environment() == c.env }
-
-// callService runs action on the node's event loop, unless the connection has ended.
-func (c connection) callService(action func(service.Service)) {
-	if c.isOpen() {
-		c.node.Do(func() { action(getFabric(c.node).Service()) })
-	}
-}
-
 func (d *document) isDeleted() bool { return d.group.Configuration().GetDeleted() }
 
 // submitRequest sends request to node. done is not called if the node stops first.
 func (d *document) submitRequest(node *world.Node, request *wire.Request, done func(*wire.Response)) {
-	through := connectTo(node)
-	through.callService(func(s service.Service) { s.Submit(d.id, request, d.wrapCallback(through, done)) })
+	testbed.ConnectTo(node).Submit(d.id, request, d.wrapCallback(node, done))
 }
 
 // wrapCallback adds the checks that hold for every response to a request that starts now.
-func (d *document) wrapCallback(through connection, done func(*wire.Response)) func(*wire.Response) {
+func (d *document) wrapCallback(node *world.Node, done func(*wire.Response)) func(*wire.Response) {
 	didExist, wasDeleted, isAnswered := d.isCreated || d.group.Configuration() != nil, d.isDeleted(), false
 	return func(response *wire.Response) {
-		if !through.isOpen() {
-			return
-		}
-		d.tracef("%s answers a client of %s: %v", through.node, d.key, summary{response})
+		d.tracef("%s answers a client of %s: %v", node, d.key, summary{response})
 		d.history.RecordRoute(response.ForwardCount, response.LookupHops)
 		d.history.RecordPath(response.Location.GetPath())
 		switch {
 		case isAnswered:
-			d.reportf("two responses", "%s answered a request for %s twice", through.node, d.id)
+			d.reportf("two responses", "%s answered a request for %s twice", node, d.id)
 		case response.Created && d.isCreated:
 			d.reportf("I6 created twice", "two requests created %s", d.id)
 		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND && didExist:
-			d.reportf("I6 false not found", "%s did not find %s", through.node, d.id)
+			d.reportf("I6 false not found", "%s did not find %s", node, d.id)
 		case wasDeleted && (response.Error == nil || len(response.Acks) > 0) && isEnabled("deposed_owner"):
-			d.reportf("I9 success after deletion", "%s served a request that began after the deletion of %s", through.node, d.id)
+			d.reportf("I9 success after deletion", "%s served a request that began after the deletion of %s", node, d.id)
 		}
 		d.isCreated, isAnswered = d.isCreated || response.Created, true
 		done(response)

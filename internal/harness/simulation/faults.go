@@ -122,8 +122,8 @@ func (n *injector) cutLink(targets []*world.Node) func() {
 
 // isolateRegion cuts off the nodes that are near targets.
 func (n *injector) isolateRegion(targets []*world.Node) func() {
-	maxRTT := n.getRTT(targets[0], n.drawNode())
-	region := n.listNodes(func(node *world.Node) bool { return n.getRTT(targets[0], node) <= maxRTT })
+	maxRTT := n.GetRTT(targets[0], n.drawNode())
+	region := n.listNodes(func(node *world.Node) bool { return n.GetRTT(targets[0], node) <= maxRTT })
 	n.tracef("FAULT region: %v", region)
 	return n.isolateNodes(region)
 }
@@ -218,7 +218,7 @@ func (n *injector) handleStep(step string, from, to *world.Node, _ *wire.Message
 		if n.DrawBool(0.3) {
 			armed[0](target)
 		} else {
-			n.scheduleFault(n.DrawDuration(0, n.getRTT(from, to)+n.config.world.SyncDuration), func() { armed[0](target) })
+			n.scheduleFault(n.DrawDuration(0, n.GetRTT(from, to)+n.config.world.SyncDuration), func() { armed[0](target) })
 		}
 	}
 	return n.blockedSteps[step] == 0 && (n.droppedSteps[step] == 0 || n.DrawBool(0.5))

@@ -30,7 +30,7 @@ func (c *cluster) allocateAddress() string {
 // cloneNode returns a stopped machine at a new address, with the name of node and a copy of its disk.
 // The cluster converges only after one of the two is destroyed.
 func (c *cluster) cloneNode(node *world.Node) *world.Node {
-	c.machines = append(c.machines, &machine{siteIndex: c.machines[node.Index].siteIndex})
+	c.machines = append(c.machines, &machine{})
 	return node.Clone(c.allocateAddress())
 }
 
@@ -78,10 +78,10 @@ func (n *injector) misconfigureFailureDomain(targets []*world.Node) func() {
 		node.Reconfigure(func(self *wire.Node) { self.FailureDomain = domain })
 		node.Start()
 	}
-	wrongDomain := drawOne(n.cluster, "unknown", n.failureDomains[n.drawNode().Self.Site])
+	wrongDomain := drawOne(n.cluster, "unknown", n.FailureDomains[n.drawNode().Self.Site])
 	return onEachNode(
 		func(node *world.Node) { restartInDomain(node, wrongDomain) },
-		func(node *world.Node) { restartInDomain(node, n.failureDomains[node.Self.Site]) })(n, targets)
+		func(node *world.Node) { restartInDomain(node, n.FailureDomains[node.Self.Site]) })(n, targets)
 }
 
 // changeReplicaCount switches between 3 and 5 replicas. It restarts targets now, and the others at the heal.
@@ -99,10 +99,9 @@ func (n *injector) changeReplicaCount(targets []*world.Node) func() {
 
 // growSite adds a node to the site of targets, which divides the site's key ranges again.
 func (n *injector) growSite(targets []*world.Node) func() {
-	sibling := n.machines[targets[0].Index]
-	if sibling.isRemoved {
+	if n.machines[targets[0].Index].isRemoved {
 		return nil
 	}
-	n.startNode(fmt.Sprint(targets[0].Self.Site, len(n.Nodes())+1), targets[0].Self.Site, sibling.siteIndex)
+	n.startNode(fmt.Sprint(targets[0].Self.Site, len(n.Nodes())+1), targets[0].Self.Site)
 	return func() {}
 }

@@ -110,7 +110,7 @@ func (n *injector) drawScope(target *world.Node) []*world.Node {
 		func(node *world.Node) bool { return node == target },
 		func(node *world.Node) bool { return node.Self.Site == target.Self.Site },
 		func(node *world.Node) bool {
-			return n.failureDomains[node.Self.Site] == n.failureDomains[target.Self.Site]
+			return n.FailureDomains[node.Self.Site] == n.FailureDomains[target.Self.Site]
 		}))
 }
 

@@ -157,7 +157,7 @@ func TestHeartbeatDoesNotCommitDivergentTail(t *testing.T) {
 		s.runFor(10 * time.Millisecond)
 	}
 	rollBack := s.copyDisk("A")
-	writer.close()
+	writer.Close()
 	s.writeAt("B")
 	heal()
 	s.waitForConvergence()

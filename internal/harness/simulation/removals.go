@@ -180,7 +180,7 @@ func (c *cluster) drawOperator(leaving []*world.Node) *world.Node {
 func (c *cluster) countFailureDomains(nodes []*world.Node) int {
 	domains := map[string]bool{}
 	for _, node := range nodes {
-		domains[c.failureDomains[node.Self.Site]] = true
+		domains[c.FailureDomains[node.Self.Site]] = true
 	}
 	return len(domains)
 }
@@ -191,7 +191,9 @@ func (c *cluster) addReplacements(leaving []*world.Node) {
 		remaining := c.listRemainingNodes(leaving)
 		if count := c.countFailureDomains(remaining); count < c.config.fabric.ReplicaCount && count < c.countFailureDomains(append(remaining, node)) {
 			site := fmt.Sprint("new", len(c.Nodes()), "-")
-			c.tracef("FAULT %s replaces %s", c.startNode(site+"1", site, c.machines[node.Index].siteIndex), node)
+			c.AddSite(site, c.GetSiteIndex(node))
+			replacement := c.startNode(site+"1", site)
+			c.tracef("FAULT %s replaces %s", replacement, node)
 		}
 	}
 }

@@ -214,7 +214,7 @@ func (s *script) connectClient(kind clientKind, site string) *client {
 func (s *script) startWrite(site string) (isAcknowledged func() bool) {
 	writer := s.connectClient(httpClient, site)
 	writer.submitEdits(1, 0)
-	return func() bool { return writer.ackedCount == 1 }
+	return func() bool { return writer.AckedCount() == 1 }
 }
 
 func (s *script) writeAt(site string) (latency time.Duration) {

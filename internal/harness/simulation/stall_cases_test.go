@@ -46,7 +46,7 @@ func TestReadOfEarlierBootDoesNotSubscribeTheNextBoot(t *testing.T) {
 	viewer := s.connectClient(viewerClient, "D")
 	s.runUntilStep(stepVote, "A", anySite)
 	s.restartNodes(s.getNode("D"))
-	viewer.close()
+	viewer.Close()
 	s.sendRequest("D", "A", wire.NewLocateRequest(), func(*wire.Response) {})
 	peer := getFabric(s.getNode("A")).Links().GetPeer(s.getNode("D").Self)
 	s.runUntil(func() bool { return peer.BootID() == s.getNode("D").Environment().BootID })

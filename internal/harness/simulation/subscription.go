@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -17,66 +18,68 @@ const (
 	maxSubscriberSilence = 15 * time.Second
 )
 
-// HandleOpened implements service.Listener.
-func (a *attempt) HandleOpened(head *wire.Page, route service.RouteStatistics) {
-	if a.isCurrent() {
-		a.isOpened, a.isStalled, a.informedAt = true, false, a.client.Now()
-		a.checkSeq(head.Seq)
-		a.client.history.RecordRoute(route.ForwardCount, route.LookupHops)
-		a.client.reader.RecordHead(checker.Head{Seq: head.Seq, Epoch: head.Epoch, Owner: head.Owner})
-	}
+// subscription is what a client has received, on its current connection unless a field says otherwise.
+type subscription struct {
+	// reader spans all connections.
+	reader   *checker.Reader
+	checkSeq func(uint64)
+	isOpened bool
+	// isStalled is set from a retryable error until the next event.
+	isStalled bool
+	// informedAt is the last time at which the subscriber had an event, or needed none.
+	informedAt time.Duration
 }
 
-// HandlePage implements service.Listener.
-func (a *attempt) HandlePage(page *wire.Page) bool {
-	c := a.client
-	if !a.isCurrent() {
-		return true
-	}
-	a.isStalled, a.informedAt = false, c.Now()
+func (c *client) handleConnect(connection testbed.Connection) {
+	c.tracef("%s of %s connects to %s", c.name, c.key, connection.Node)
+	c.subscription = subscription{reader: c.reader, checkSeq: c.beginLinearizableRead(), informedAt: c.Now()}
+	c.reader.RecordReopen()
+	c.Options.After = c.reader.Position()
+}
+
+func (c *client) handleOpened(head *wire.Page, route service.RouteStatistics) {
+	c.isOpened, c.isStalled, c.informedAt = true, false, c.Now()
+	c.checkSeq(head.Seq)
+	c.history.RecordRoute(route.ForwardCount, route.LookupHops)
+	c.reader.RecordHead(checker.Head{Seq: head.Seq, Epoch: head.Epoch, Owner: head.Owner})
+}
+
+func (c *client) handlePage(page *wire.Page) bool {
+	c.isStalled, c.informedAt = false, c.Now()
 	c.recordPage(c.reader, page)
 	if !c.DrawBool(readPauseProbability) {
 		return true
 	}
-	c.AfterFunc(c.DrawDuration(0, maxReadPause), func() { a.callService(func(service.Service) { a.session.Resume() }) })
+	paused := c.Connection()
+	c.AfterFunc(c.DrawDuration(0, maxReadPause), func() {
+		if c.Connection() == paused {
+			c.UseSession(service.Session.Resume)
+		}
+	})
 	return false
 }
 
-// HandleRouteToken implements service.Listener.
-func (a *attempt) HandleRouteToken(token []byte) { a.client.routeToken = token }
-
-// HandlePresence implements service.Listener.
-func (a *attempt) HandlePresence([]*wire.Presence) {}
-
-// HandleError implements service.Listener. After a retryable error the client stays, so the
-// session has to recover by itself.
-func (a *attempt) HandleError(failure *wire.Error) {
-	if !a.isCurrent() {
-		return
-	}
-	a.isStalled = true
-	if a.client.kind == viewerClient && !a.isOpened {
-		a.client.checkError(failure, wire.ErrorCode_ERROR_CODE_NOT_FOUND)
+func (c *client) handleError(failure *wire.Error) {
+	c.isStalled = true
+	if c.kind == viewerClient && !c.isOpened {
+		c.checkError(failure, wire.ErrorCode_ERROR_CODE_NOT_FOUND)
 	} else {
-		a.client.checkError(failure)
-	}
-	if !failure.IsRetryable() {
-		a.client.close()
+		c.checkError(failure)
 	}
 }
 
 // checkCaughtUp returns an error if the client still waits for an ack or a delivery.
 func (c *client) checkCaughtUp() error {
 	switch {
-	case c.isClosed:
+	case c.IsClosed():
 		return nil
-	case len(c.pending) > 0:
-		return fmt.Errorf("%s has %d unacknowledged edits of %s", c.name, len(c.pending), c.key)
-	case !c.hasSession():
+	case c.PendingCount() > 0:
+		return fmt.Errorf("%s has %d unacknowledged edits of %s", c.name, c.PendingCount(), c.key)
+	case !c.HasSession:
 		return nil
 	case c.isDeleted():
 		return fmt.Errorf("%s has not been told that %s is deleted", c.name, c.key)
-	case c.attempt == nil || !c.attempt.isOpened || c.reader.Position() < c.group.Seq():
+	case c.Connection() == nil || !c.isOpened || c.reader.Position() < c.group.Seq():
 		return fmt.Errorf("%s has received %s up to seq %d of %d", c.name, c.key, c.reader.Position(), c.group.Seq())
 	}
 	return nil
@@ -87,15 +90,15 @@ func (c *client) checkCaughtUp() error {
 func (w *workload) checkSubscribers(injected *injector) {
 	isLossy := w.MessageFaults.DropProbability > 0 || len(injected.droppedSteps)+len(injected.blockedSteps) > 0
 	for _, c := range w.clients {
-		a := c.attempt
+		through := c.Connection()
 		switch {
-		case a == nil || !c.hasSession() || !a.isOpen():
+		case through == nil || !c.HasSession || !through.IsOpen():
 		// The gateway, which the simulator lacks, disconnects the clients of an isolated node.
-		case c.reader.Position() >= c.group.Seq() && !c.isDeleted(), a.isStalled, isLossy, a.node.IsPaused(), getFabric(a.node).Links().IsIsolated():
-			a.informedAt = w.Now()
-		case w.Now()-max(a.informedAt, injected.changedAt) > maxSubscriberSilence:
+		case c.reader.Position() >= c.group.Seq() && !c.isDeleted(), c.isStalled, isLossy, through.Node.IsPaused(), getFabric(through.Node).Links().IsIsolated():
+			c.informedAt = w.Now()
+		case w.Now()-max(c.informedAt, injected.changedAt) > maxSubscriberSilence:
 			w.reportf("silent subscriber", "%s at %s has %s up to seq %d of %d (deleted: %t), and no error",
-				c.name, a.node, c.key, c.reader.Position(), c.group.Seq(), c.isDeleted())
+				c.name, through.Node, c.key, c.reader.Position(), c.group.Seq(), c.isDeleted())
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -59,9 +60,9 @@ func newWorkload(c *cluster) *workload {
 }
 
 func (w *workload) checkConnections() {
-	w.clients = slices.DeleteFunc(w.clients, func(c *client) bool { return c.isClosed })
+	w.clients = slices.DeleteFunc(w.clients, func(c *client) bool { return c.IsClosed() })
 	for _, c := range w.clients {
-		c.checkConnection()
+		c.CheckConnection()
 	}
 }
 
@@ -124,9 +125,9 @@ func (w *workload) drawClient(d *document) *client {
 
 func (w *workload) submitEdits(d *document) {
 	switch c := w.drawClient(d); {
-	case c == nil || len(c.pending) >= maxPendingEdits:
+	case c == nil || c.PendingCount() >= testbed.MaxSentEdits:
 	case c.kind == conditionalClient:
-		c.submitEdits(1-len(c.pending), 0)
+		c.submitEdits(1-c.PendingCount(), 0)
 	case w.largeWriteCount > 0 && w.DrawBool(0.2):
 		w.largeWriteCount--
 		c.submitEdits(1, largeEditBytes)
@@ -139,12 +140,11 @@ func (w *workload) disturbClient(d *document) {
 	switch c := w.drawClient(d); {
 	case c == nil:
 	case w.DrawBool(0.3):
-		c.close()
-	case w.DrawBool(0.3) && c.hasSession() && c.attempt != nil:
-		a := c.attempt
-		a.callService(func(service.Service) { a.session.SetPresence([]byte(c.name)) })
+		c.Close()
+	case w.DrawBool(0.3) && c.HasSession:
+		c.UseSession(func(session service.Session) { session.SetPresence([]byte(c.name)) })
 	default:
-		c.reconnect()
+		c.Reconnect()
 	}
 }
 
@@ -192,6 +192,6 @@ func (w *workload) checkCaughtUp() error {
 
 func (w *workload) closeClients() {
 	for _, c := range w.clients {
-		c.close()
+		c.Close()
 	}
 }

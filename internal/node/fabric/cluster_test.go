@@ -11,8 +11,8 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
-	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
@@ -29,7 +29,7 @@ const (
 
 // cluster is two distant areas of four sites each. Documents move only on command.
 type cluster struct {
-	*world.World
+	*testbed.Cluster
 	t testing.TB
 	// rttStep makes the RTTs within an area differ.
 	rttStep time.Duration
@@ -44,34 +44,39 @@ func startCluster(t testing.TB) *cluster { return startClusterWithRTT(t, farRTT)
 
 func startClusterWithRTT(t testing.TB, areaRTT time.Duration) *cluster {
 	c := &cluster{t: t}
-	c.World = world.New(world.Config{Seed: 1, RTT: func(from, to *world.Node) time.Duration {
-		switch {
-		case from.Self.Site == to.Self.Site:
-			return 100 * time.Microsecond
-		case from.Index/(sitesPerArea*nodesPerSite) == to.Index/(sitesPerArea*nodesPerSite):
-			return nearRTT + c.rttStep*time.Duration(from.Index+to.Index)
-		default:
+	c.Cluster = testbed.New(testbed.Config{
+		World: world.Config{Seed: 1}, Sites: testbed.NewSites(2 * sitesPerArea),
+		SiteRTT: func(a, b int) time.Duration {
+			if a/sitesPerArea == b/sitesPerArea {
+				return nearRTT
+			}
 			return areaRTT
-		}
-	}})
+		},
+		ExtraRTT: func(from, to *world.Node) time.Duration {
+			if a, b := c.GetSiteIndex(from), c.GetSiteIndex(to); a == b || a/sitesPerArea != b/sitesPerArea {
+				return 0
+			}
+			return c.rttStep * time.Duration(from.Index+to.Index)
+		},
+		NewProgram: testbed.NewFabricFactory(fabric.Config{
+			Overlay:   overlay.Config{Seeds: []string{"site0-0", "site4-0"}},
+			Placement: placement.Config{Mode: placement.ModeStatic},
+		}),
+	})
 	for index := range 2 * sitesPerArea * nodesPerSite {
 		site := getSiteName(index / nodesPerSite)
-		c.AddNode(&wire.Node{Name: fmt.Sprintf("%s-%d", site, index%nodesPerSite), Site: site, FailureDomain: site}, func(env *host.Environment) world.Program {
-			return fabric.New(env, fabric.Config{
-				Overlay:   overlay.Config{Seeds: []string{"site0-0", "site4-0"}},
-				Placement: placement.Config{Mode: placement.ModeStatic},
-			})
-		})
+		c.StartNode(fmt.Sprintf("%s-%d", site, index%nodesPerSite), site)
 	}
 	c.RunFor(5 * time.Second)
-	c.Nodes()[0].Do(func() { getFabric(c.Nodes()[0]).Initialize(func(err error) { require.NoError(t, err) }) })
-	c.RunFor(5 * time.Second)
+	require.NoError(t, c.Initialize())
+	c.RunFor(10*time.Second - c.Now())
 	return c
 }
 
-func getSiteName(siteIndex int) string { return fmt.Sprintf("site%d", siteIndex) }
-
-func getFabric(node *world.Node) *fabric.Fabric { return node.Program().(*fabric.Fabric) }
+var (
+	getSiteName = testbed.FormatSiteName
+	getFabric   = testbed.GetFabric
+)
 
 func (c *cluster) getSiteNodes(siteIndex int) []*world.Node {
 	return c.Nodes()[siteIndex*nodesPerSite:][:nodesPerSite]
@@ -79,11 +84,8 @@ func (c *cluster) getSiteNodes(siteIndex int) []*world.Node {
 
 func (c *cluster) submitRequest(siteIndex int, request *wire.Request) (response *wire.Response) {
 	c.t.Helper()
-	node := c.getSiteNodes(siteIndex)[0]
-	node.Do(func() {
-		getFabric(node).Service().Submit(documentID, request, func(result *wire.Response) { response = result })
-	})
-	require.True(c.t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	response = c.Submit(c.getSiteNodes(siteIndex)[0], documentID, request)
+	require.NotNil(c.t, response)
 	return response
 }
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
-	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -54,20 +54,19 @@ func BenchmarkColdOpensUnderCongestion(b *testing.B) {
 
 func startSingleNodeSites(b *testing.B, siteCount int) *world.World {
 	points := make([]geography.Point, siteCount)
-	w := world.New(world.Config{Seed: *congestionSeed, RTT: func(from, to *world.Node) time.Duration {
-		return geography.PropagationRTT(points[from.Index], points[to.Index])
-	}})
+	c := testbed.New(testbed.Config{
+		World: world.Config{Seed: *congestionSeed}, Sites: testbed.NewSites(siteCount),
+		SiteRTT:    func(a, b int) time.Duration { return geography.PropagationRTT(points[a], points[b]) },
+		NewProgram: testbed.NewFabricFactory(fabric.Config{Overlay: overlay.Config{Seeds: []string{"site0", "site1"}}}),
+	})
 	for index := range points {
-		points[index] = geography.Point{Latitude: 100*w.Random.Float64() - 40, Longitude: 260*w.Random.Float64() - 120}
-		name := getSiteName(index)
-		w.AddNode(&wire.Node{Name: name, Site: name, FailureDomain: name}, func(env *host.Environment) world.Program {
-			return fabric.New(env, fabric.Config{Overlay: overlay.Config{Seeds: []string{"site0", "site1"}}})
-		})
+		points[index] = geography.Point{Latitude: 100*c.Random.Float64() - 40, Longitude: 260*c.Random.Float64() - 120}
+		c.StartNode(getSiteName(index), getSiteName(index))
 	}
-	w.RunFor(10 * time.Second)
-	w.Nodes()[0].Do(func() { getFabric(w.Nodes()[0]).Initialize(func(err error) { require.NoError(b, err) }) })
-	w.RunFor(10 * time.Second)
-	return w
+	c.RunFor(10 * time.Second)
+	require.NoError(b, c.Initialize())
+	c.RunFor(20*time.Second - c.Now())
+	return c.World
 }
 
 // runOpens opens and edits each document at a random node, and returns how many finished within

@@ -56,8 +56,9 @@ func (d *document) loadContent(remainingBytes int, done func()) {
 		return
 	}
 	loader, size := d.newMember(), min(remainingBytes, maxLoadEditBytes)
-	loader.node = d.drawNode(d.plan.CreationSite)
-	loader.submitEdit(loader.newAppend(size), func(*wire.Response) {
+	loader.plan.Site = d.plan.CreationSite
+	loader.Connect()
+	loader.submitEdit(size, func(*wire.Response) {
 		if size == remainingBytes {
 			done()
 		} else {

@@ -7,31 +7,31 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
-	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-const retryDelay = 100 * time.Millisecond
-
-// member is one client. It calls its node directly; its own RTT is added to each latency.
+// member is one user. Its client calls its node directly, so the user's own RTT is added to each latency.
 type member struct {
+	*testbed.Client
 	document *document
 	plan     workload.Member
-	clientID string
-	writer   *checker.Writer
-	node     *world.Node
-	// session is nil while the member is offline, and offlineEditCount edits then wait.
-	session          service.Session
+	// The member is offline while it has no session, and offlineEditCount edits then wait.
 	offlineEditCount int
 	openedAt         time.Duration
-	routeToken       []byte
 }
 
 func (d *document) newMember() *member {
 	d.clientCount++
-	clientID := fmt.Sprint("client-", d.clientCount)
-	return &member{document: d, clientID: clientID, writer: d.history.AddWriter(clientID)}
+	m := &member{document: d}
+	m.Client = d.run.NewClient(testbed.ClientConfig{
+		Options: service.OpenOptions{DocumentID: d.plan.ID, ClientID: fmt.Sprint("client-", d.clientCount), SkipHistory: true},
+		History: d.history, ChooseNode: func() *world.Node { return d.drawNode(m.plan.Site) },
+		OnAppend: func(*wire.Append) func(*wire.Response) { return d.recordResponse },
+		OnOpened: m.recordOpen, OnError: func(*wire.Error) { d.run.measurements.ClientErrors++ },
+	})
+	return m
 }
 
 func (m *member) getUserRTT() time.Duration {
@@ -39,26 +39,23 @@ func (m *member) getUserRTT() time.Duration {
 }
 
 func (m *member) openSession() {
-	if m.session != nil {
+	if m.HasSession {
 		return
 	}
-	d := m.document
-	options := service.OpenOptions{
-		DocumentID: d.plan.ID, ClientID: m.clientID, Editor: m.plan.IsEditor, SkipHistory: true, RouteToken: m.routeToken,
-	}
-	m.node, m.openedAt = d.drawNode(m.plan.Site), d.run.getTime()
-	m.node.Do(func() { m.session = getFabric(m.node).Service().Open(options, m) })
-	d.run.sessionCount++
-	d.run.measurements.Sessions = max(d.run.measurements.Sessions, d.run.sessionCount)
+	r := m.document.run
+	m.Disconnect()
+	m.HasSession, m.Options.Editor, m.openedAt = true, m.plan.IsEditor, r.getTime()
+	m.Connect()
+	r.sessionCount++
+	r.measurements.Sessions = max(r.measurements.Sessions, r.sessionCount)
 	for ; m.offlineEditCount > 0; m.offlineEditCount-- {
 		m.offerEdit()
 	}
 }
 
 func (m *member) closeSession() {
-	if m.session != nil {
-		m.node.Do(m.session.Close)
-		m.session = nil
+	if m.HasSession {
+		m.CloseSession()
 		m.document.run.sessionCount--
 	}
 }
@@ -75,43 +72,25 @@ func (m *member) startTyping(typing workload.Typing) {
 	d.run.scheduleAt(typing.DrawFirstEdit(d.random, max(typing.Origin, d.run.getTime())), typeEdit)
 }
 
-func (m *member) newAppend(size int) *wire.Append {
-	data := workload.DrawPayload(m.document.random, size)
-	return &wire.Append{ClientId: m.clientID, FirstClientSeq: m.writer.RecordSubmit(data), Edits: [][]byte{data}}
-}
-
-// submitEdit repeats edit until it is acknowledged.
-func (m *member) submitEdit(edit *wire.Append, done func(*wire.Response)) {
+// submitEdit sends an edit of sizeBytes, and calls done when it is acknowledged.
+func (m *member) submitEdit(sizeBytes int, done func(*wire.Response)) {
 	d := m.document
 	d.pendingCount++
-	handleResponse := func(response *wire.Response) {
-		if len(response.Acks) == 0 {
-			d.run.measurements.ClientErrors++
-			d.run.AfterFunc(retryDelay, func() {
-				d.pendingCount--
-				m.submitEdit(edit, done)
-			})
-			return
-		}
+	m.SubmitEdits(func(response *wire.Response) {
 		d.pendingCount--
-		ack := response.Acks[0]
-		m.writer.RecordAck(checker.Ack{
-			ClientSeq: edit.FirstClientSeq, Seq: ack.FirstSeq, Epoch: ack.Epoch, Owner: ack.Owner, StoredAt: ack.StoredAt,
-		})
-		d.history.RecordRoute(response.ForwardCount, response.LookupHops)
 		done(response)
+	}, workload.DrawPayload(d.random, sizeBytes))
+}
+
+func (d *document) recordResponse(response *wire.Response) {
+	d.history.RecordRoute(response.ForwardCount, response.LookupHops)
+	if response.Error != nil {
+		d.run.measurements.ClientErrors++
 	}
-	m.node.Do(func() {
-		if m.session != nil {
-			m.session.Append(edit, handleResponse)
-		} else {
-			getFabric(m.node).Service().Submit(d.plan.ID, &wire.Request{Operation: &wire.Request_Append{Append: edit}}, handleResponse)
-		}
-	})
 }
 
 func (m *member) offerEdit() {
-	if m.session == nil {
+	if !m.HasSession {
 		m.offlineEditCount++
 		return
 	}
@@ -125,7 +104,7 @@ func (m *member) offerEdit() {
 	if start >= 0 {
 		d.group.Offered++
 	}
-	m.submitEdit(m.newAppend(workload.DrawByteCount(d.random, d.plan.Group.EditBytes)), func(response *wire.Response) {
+	m.submitEdit(workload.DrawByteCount(d.random, d.plan.Group.EditBytes), func(response *wire.Response) {
 		owner := r.plan.SiteIndexes[response.Acks[0].Owner]
 		if d.phase == editPhase && d.isDistant(owner) {
 			editPhase.lastDistantAck = r.getTime() + userRTT
@@ -147,13 +126,8 @@ func (d *document) recordLatency(start, userRTT, bestPath, actualPath time.Durat
 	d.run.measurements.RecordTimelineAck(latency, now)
 }
 
-func (m *member) HandleOpened(*wire.Page, service.RouteStatistics) {
+func (m *member) recordOpen(*wire.Page, service.RouteStatistics) {
 	if d := m.document; m.openedAt >= 0 {
 		d.group.Open.Record(result.ToMilliseconds(d.run.getTime() - m.openedAt + m.getUserRTT()))
 	}
 }
-
-func (m *member) HandlePage(*wire.Page) bool      { return true }
-func (m *member) HandleRouteToken(token []byte)   { m.routeToken = token }
-func (m *member) HandlePresence([]*wire.Presence) {}
-func (m *member) HandleError(*wire.Error)         { m.document.run.measurements.ClientErrors++ }

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/location"
@@ -18,14 +17,13 @@ import (
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
 	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
-	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
 )
 
 const (
-	intraSiteRTT = 100 * time.Microsecond
 	setupTimeout = 10 * time.Minute
 	drainTime    = 10 * time.Second
 	// maxTimelineDuration is the longest run whose report has a timeline.
@@ -33,7 +31,7 @@ const (
 )
 
 type run struct {
-	*world.World
+	*testbed.Cluster
 	plan         *workload.Plan
 	siteNodes    [][]*world.Node
 	documents    map[string]*document
@@ -54,9 +52,10 @@ func Run(ctx context.Context, s *scenario.Scenario, policy placement.Config) (*r
 		return nil, err
 	}
 	r := newRun(plan, policy)
-	if err := r.initializeCluster(ctx); err != nil {
+	if err := r.Initialize(); err != nil {
 		return nil, err
 	}
+	r.RunFor(drainTime)
 	documents, err := r.loadDocuments(ctx)
 	if err != nil {
 		return nil, err
@@ -87,31 +86,22 @@ func newRun(plan *workload.Plan, policy placement.Config) *run {
 	r.checker = &checker.Checker{FailureDomains: plan.FailureDomains, Report: func(violation checker.Violation) {
 		r.measurements.RecordViolation(violation, r.getTime())
 	}}
-	var nodeSites []int
-	r.World = world.New(world.Config{
-		Seed: uint64(s.Seed), Jitter: s.Topology.Jitter, BytesPerSecond: int(s.Topology.NodeMbit * 1e6 / 8),
-		RTT: func(from, to *world.Node) time.Duration {
-			return max(intraSiteRTT, plan.RTT(nodeSites[from.Index], nodeSites[to.Index]))
-		},
-	})
 	policy.CentralSite = plan.Sites[0].Name
 	config := fabric.Config{Placement: policy, Observer: fabric.Observer{OnOwnership: r.observeOwnership}}
 	config.Overlay.Seeds = []string{plan.Sites[0].FormatNodeName(0)}
+	r.Cluster = testbed.New(testbed.Config{
+		World: world.Config{Seed: uint64(s.Seed), Jitter: s.Topology.Jitter, BytesPerSecond: int(s.Topology.NodeMbit * 1e6 / 8)},
+		Sites: plan.Sites, SiteRTT: plan.RTT, NewProgram: testbed.NewFabricFactory(config),
+	})
 	r.siteNodes = make([][]*world.Node, len(plan.Sites))
 	for index, site := range plan.Sites {
 		for number := range plan.NodeCounts[index] {
-			nodeSites = append(nodeSites, index)
-			node := &wire.Node{Name: site.FormatNodeName(number), Site: site.Name, FailureDomain: site.FailureDomain}
-			r.siteNodes[index] = append(r.siteNodes[index], r.AddNode(node, func(env *host.Environment) world.Program {
-				return fabric.New(env, config)
-			}))
+			r.siteNodes[index] = append(r.siteNodes[index], r.StartNode(site.FormatNodeName(number), site.Name))
 		}
 	}
-	r.measurements.Nodes = len(nodeSites)
+	r.measurements.Nodes = len(r.Nodes())
 	return r
 }
-
-func getFabric(node *world.Node) *fabric.Fabric { return node.Program().(*fabric.Fabric) }
 
 // getTime returns the time since the end of warmup.
 func (r *run) getTime() time.Duration { return r.Now() - r.origin }
@@ -129,21 +119,6 @@ func (r *run) waitUntil(ctx context.Context, timeout time.Duration, condition fu
 		}
 	}
 	return ctx.Err()
-}
-
-func (r *run) initializeCluster(ctx context.Context) error {
-	isJoining := func(node *world.Node) bool { return !getFabric(node).Overlay().IsJoined() }
-	if err := r.waitUntil(ctx, setupTimeout, func() bool { return !slices.ContainsFunc(r.Nodes(), isJoining) }); err != nil {
-		return err
-	}
-	var outcomes []error
-	first := r.Nodes()[0]
-	first.Do(func() { getFabric(first).Initialize(func(err error) { outcomes = append(outcomes, err) }) })
-	if err := r.waitUntil(ctx, setupTimeout, func() bool { return len(outcomes) > 0 }); err != nil {
-		return err
-	}
-	r.RunFor(drainTime)
-	return outcomes[0]
 }
 
 func (r *run) loadDocuments(ctx context.Context) (documents []*document, err error) {
@@ -181,7 +156,7 @@ func (r *run) measureTraffic() {
 	cost := &r.measurements.Cost
 	var total, maintenance uint64
 	for _, node := range r.Nodes() {
-		statistics := getFabric(node).Links().Statistics()
+		statistics := testbed.GetFabric(node).Links().Statistics()
 		total, maintenance = total+statistics.InterSiteBytes, maintenance+statistics.MaintenanceBytes
 	}
 	cost.InterSiteBytes = total - cost.InterSiteBytes

@@ -4,12 +4,11 @@ package overlaytest
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -20,7 +19,7 @@ const SeedCount = 3
 
 // Cluster is a simulated cluster. Methods identify a site by its index in Map.Sites.
 type Cluster struct {
-	*world.World
+	*testbed.Cluster
 	Map *geography.Map
 	// Config applies to each later start of a node.
 	Config overlay.Config
@@ -29,8 +28,8 @@ type Cluster struct {
 	// Sites holds the nodes of each site.
 	Sites [][]*Node
 
-	siteOfNode []int
-	ringIDs    []uint64
+	nodes   map[*world.Node]*Node
+	ringIDs []uint64
 }
 
 // NewCluster returns a cluster without nodes.
@@ -38,33 +37,31 @@ func NewCluster(sites *geography.Map, seed uint64, config overlay.Config) *Clust
 	for _, site := range sites.Sites[:min(SeedCount, len(sites.Sites))] {
 		config.Seeds = append(config.Seeds, site.Name+"-1")
 	}
-	c := &Cluster{Map: sites, Config: config, Sites: make([][]*Node, len(sites.Sites))}
+	c := &Cluster{Map: sites, Config: config, Sites: make([][]*Node, len(sites.Sites)), nodes: map[*world.Node]*Node{}}
 	for _, site := range sites.Sites {
 		c.ringIDs = append(c.ringIDs, overlay.ComputeRingID(site.Name))
 	}
-	c.World = world.New(world.Config{Seed: seed, Jitter: 0.05, RTT: c.computeRTT})
+	c.Cluster = testbed.New(testbed.Config{
+		World: world.Config{Seed: seed, Jitter: 0.05}, Sites: sites.Sites, NewProgram: c.newProgram,
+		SiteRTT: func(a, b int) time.Duration { return c.Map.RTT(a, b) + c.ExtraRTT },
+	})
 	return c
 }
 
-func (c *Cluster) computeRTT(from, to *world.Node) time.Duration {
-	if a, b := c.siteOfNode[from.Index], c.siteOfNode[to.Index]; a != b {
-		return c.Map.RTT(a, b) + c.ExtraRTT
+func (c *Cluster) newProgram(machine *world.Node, env *host.Environment) world.Program {
+	node := c.nodes[machine]
+	if node == nil {
+		node = &Node{Node: machine, SiteIndex: c.GetSiteIndex(machine)}
+		c.nodes[machine], c.Sites[node.SiteIndex] = node, append(c.Sites[node.SiteIndex], node)
 	}
-	return 100 * time.Microsecond
+	node.Boot = newBoot(env, c.Config)
+	return node.Boot
 }
 
 // StartNode adds a node to a site.
 func (c *Cluster) StartNode(siteIndex int) *Node {
 	site := c.Map.Sites[siteIndex]
-	name := fmt.Sprintf("%s-%d", site.Name, len(c.Sites[siteIndex])+1)
-	node := &Node{SiteIndex: siteIndex}
-	c.Sites[siteIndex] = append(c.Sites[siteIndex], node)
-	c.siteOfNode = append(c.siteOfNode, siteIndex)
-	node.Node = c.AddNode(&wire.Node{Name: name, Site: site.Name, FailureDomain: site.FailureDomain}, func(env *host.Environment) world.Program {
-		node.Boot = newBoot(env, c.Config)
-		return node.Boot
-	})
-	return node
+	return c.nodes[c.Cluster.StartNode(site.FormatNodeName(len(c.Sites[siteIndex])), site.Name)]
 }
 
 // StartSites adds nodeCount nodes to each site with an index in [first, end).
@@ -95,12 +92,3 @@ func (c *Cluster) ListRing() []int {
 
 // RingID returns the ring ID of a site.
 func (c *Cluster) RingID(siteIndex int) uint64 { return c.ringIDs[siteIndex] }
-
-// WaitUntil polls check until it returns nil, and returns its last error if timeout passes first.
-func (c *Cluster) WaitUntil(timeout time.Duration, check func() error) error {
-	for deadline := c.Now() + timeout; ; c.RunFor(100 * time.Millisecond) {
-		if err := check(); err == nil || c.Now() >= deadline {
-			return err
-		}
-	}
-}
