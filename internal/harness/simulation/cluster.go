@@ -66,7 +66,7 @@ func newCluster(config clusterConfig) *cluster {
 		World: config.world, Sites: config.sites.Sites, SiteRTT: config.sites.RTT, ExtraRTT: c.getExtraRTT, NewProgram: c.newProgram,
 	})
 	c.config, c.monitor = config, invariant.NewMonitor(c.reportViolation)
-	c.OnSend, c.OnReceive = c.handleSend, c.handleReceive
+	c.OnSend, c.OnReceive, c.OnDuplicate = c.handleSend, c.handleReceive, c.handleDuplicate
 	history := &checker.Checker{FailureDomains: c.FailureDomains, Report: func(violation checker.Violation) {
 		c.reportf(string(violation.Kind), "%s: %s", violation.Document, violation.Detail)
 	}}

@@ -60,7 +60,7 @@ func (d *document) wrapCallback(node *world.Node, done func(*wire.Response)) fun
 			d.reportf("I6 created twice", "two requests created %s", d.id)
 		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND && didExist:
 			d.reportf("I6 false not found", "%s did not find %s", node, d.id)
-		case wasDeleted && (response.Error == nil || len(response.Acks) > 0) && isEnabled("deposed_owner"):
+		case wasDeleted && (response.Error == nil || len(response.Acks) > 0):
 			d.reportf("I9 success after deletion", "%s served a request that began after the deletion of %s", node, d.id)
 		}
 		d.isCreated, isAnswered = d.isCreated || response.Created, true
@@ -139,7 +139,7 @@ func (d *document) makeSnapshot(seq uint64) *wire.Snapshot {
 func (d *document) writeSnapshot(node *world.Node, seq uint64) {
 	d.maxSnapshotSeq = max(d.maxSnapshotSeq, seq)
 	snapshot := d.makeSnapshot(seq)
-	d.submitWrite(node, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, invariant.NewSnapshotEffect(snapshot.Data), d.checkCommand)
+	d.submitWrite(node, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, d.checkCommand)
 }
 
 func (d *document) requestMove(node *world.Node, site string) {
@@ -147,7 +147,7 @@ func (d *document) requestMove(node *world.Node, site string) {
 }
 
 func (d *document) requestDeletion(node *world.Node) {
-	d.submitWrite(node, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, invariant.DeletionEffect, func(response *wire.Response) {
+	d.submitWrite(node, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, func(response *wire.Response) {
 		d.checkCommand(response)
 		if response.Error == nil && !d.isDeleted() {
 			d.reportf("I6 deletion before commit", "the deletion of %s succeeded", d.id)

@@ -10,19 +10,33 @@ import (
 
 // submitWrite is submitRequest for a request that may have effect only until its success or its
 // terminal error. After a retryable error, or without an answer, it may take effect at any time.
-func (d *document) submitWrite(node *world.Node, request *wire.Request, effect invariant.Effect, done func(*wire.Response)) {
+func (d *document) submitWrite(node *world.Node, request *wire.Request, done func(*wire.Response)) {
+	effect := invariant.GetEffect(request)
 	d.openRequestCounts[effect]++
 	d.submitRequest(node, request, func(response *wire.Response) {
 		if !response.Error.IsRetryable() {
+			d.tracef("%s gives the final answer for %s of %s", node, effect, d.key)
 			d.openRequestCounts[effect]--
 		}
 		done(response)
 	})
 }
 
+// handleDuplicate counts a copy that appears within a connection as a further request without an
+// answer. TLS rules such a copy out and its sender cannot know of it, so I11 does not cover it.
+func (c *cluster) handleDuplicate(message *wire.Message) {
+	effect := invariant.GetEffect(message.GetRequest())
+	for _, d := range c.documents {
+		if d.key == message.Key && d.openRequestCounts[effect] > 0 {
+			d.openRequestCounts[effect]++
+		}
+	}
+}
+
 func (d *document) checkEffect(effect invariant.Effect) {
-	if count, isTracked := d.openRequestCounts[effect]; isTracked && count == 0 && isEnabled("finality") {
-		d.reportf("effect after final answer", "%s committed %s after its request had a success or a terminal error", d.id, effect)
+	d.tracef("COMMIT %s %s", d.key, effect)
+	if count, isTracked := d.openRequestCounts[effect]; isTracked && count == 0 {
+		d.reportf("I11 effect after final answer", "%s committed %s after its request had a success or a terminal error", d.id, effect)
 	}
 }
 
@@ -42,14 +56,14 @@ func (d *document) newOneTimeWriter() (newEdit func() *wire.Append) {
 
 // submitOnce sends one edit without a retry.
 func (d *document) submitOnce(edit *wire.Append, done func()) {
-	effect := invariant.NewEditEffect(edit.ClientId, edit.FirstClientSeq)
-	d.submitWrite(d.drawEntryNode(), newAppendRequest(edit.CloneVT()), effect, func(response *wire.Response) {
+	effect := invariant.GetEffect(newAppendRequest(edit))
+	d.submitWrite(d.drawEntryNode(), newAppendRequest(edit.CloneVT()), func(response *wire.Response) {
 		d.checkError(response.Error, wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP)
 		switch seq := d.group.FindSeq(edit.ClientId, edit.FirstClientSeq); {
 		case response.Error == nil && response.Acks[0].FirstSeq != seq:
 			d.reportf("I2 ack without commit", "%s acknowledged %s as seq %d", d.id, effect, response.Acks[0].FirstSeq)
-		case response.Error != nil && !response.Error.IsRetryable() && seq != 0 && !d.isDeleted() && isEnabled("finality"):
-			d.reportf("effect despite terminal error", "%s refused %s, which has seq %d", d.id, effect, seq)
+		case response.Error != nil && !response.Error.IsRetryable() && seq != 0 && !d.isDeleted():
+			d.reportf("I11 effect despite terminal error", "%s refused %s, which has seq %d", d.id, effect, seq)
 		}
 		done()
 	})

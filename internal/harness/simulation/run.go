@@ -86,9 +86,7 @@ func (c *cluster) runRounds() {
 	clients, injected := newWorkload(c), newInjector(c)
 	injected.enableRandomFaults()
 	injected.onFault = clients.scheduleWrites
-	if isEnabled("deposed_owner") {
-		c.repeatEvery(time.Second, func() { clients.checkSubscribers(injected) })
-	}
+	c.repeatEvery(time.Second, func() { clients.checkSubscribers(injected) })
 	for range 1 + c.Random.IntN(4) {
 		if !c.hasEnded() {
 			c.runRound(clients, injected)

@@ -24,7 +24,7 @@ func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 	expected := append([]string{
 		"ownership.move", "ownership.failover", "ownership.reopened", "routing.relay", "routing.forward_count_2",
 		"recovery.REPLICA_STATUS_LOST", "recovery.REPLICA_STATUS_REMOVED", "recovery.pending_configuration",
-		"client.repeated_ack", "client.received_snapshot", "client.expected_seq_mismatch",
+		"client.repeated_ack", "client.received_snapshot", "client.ERROR_CODE_EXPECTED_SEQ_MISMATCH",
 		"client.ERROR_CODE_DELETED", "client.ERROR_CODE_NOT_FOUND", "client.ERROR_CODE_SITE_ISOLATED", "fault.at_protocol_step",
 	}, triggerSteps...)
 	for _, entry := range listEnabled(slices.Concat(outages, disturbances, nodeRemovals, diskLosses)) {

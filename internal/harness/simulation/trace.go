@@ -81,6 +81,9 @@ func formatValue(field protoreflect.FieldDescriptor, value protoreflect.Value) s
 	case protoreflect.EnumNumber:
 		return string(field.Enum().Values().ByNumber(typed).Name())
 	case []byte:
+		if field.FullName() == "bivane.wire.v1.Snapshot.data" {
+			return fmt.Sprintf("%.12q", typed)
+		}
 		return fmt.Sprintf("%dB", len(typed))
 	}
 	if field.FullName() == "bivane.wire.v1.RaftMessage.type" {

@@ -13,25 +13,39 @@ const snapshotPrefixBytes = 64
 // Effect names the change that one request makes to a document.
 type Effect string
 
-// DeletionEffect is the effect of a deletion.
-const DeletionEffect Effect = "the deletion"
+const deletionEffect Effect = "the deletion"
 
-// NewEditEffect returns the effect of an append.
-func NewEditEffect(clientID string, clientSeq uint64) Effect {
+// GetEffect returns the effect of a snapshot, a deletion or the first edit of an append, or "".
+func GetEffect(request *wire.Request) Effect {
+	switch operation := request.GetOperation().(type) {
+	case *wire.Request_Append:
+		return newEditEffect(operation.Append.ClientId, operation.Append.FirstClientSeq)
+	case *wire.Request_Snapshot:
+		return newSnapshotEffect(operation.Snapshot.Data)
+	case *wire.Request_Delete:
+		return deletionEffect
+	default:
+		return ""
+	}
+}
+
+func newEditEffect(clientID string, clientSeq uint64) Effect {
 	return Effect(fmt.Sprintf("edit %d of %s", clientSeq, clientID))
 }
 
-// NewSnapshotEffect returns the effect of a snapshot with data.
-func NewSnapshotEffect(data []byte) Effect {
+func newSnapshotEffect(data []byte) Effect {
 	return Effect(fmt.Sprintf("snapshot %q", getSnapshotPrefix(data)))
 }
 
 func getSnapshotPrefix(data []byte) []byte { return data[:min(len(data), snapshotPrefixBytes)] }
 
-// reportEffects omits a snapshot that repeats the stored one, because that changes nothing.
+// reportEffects omits what changes nothing: a command after the deletion, and a snapshot that repeats the stored one.
 func (g *Group) reportEffects(index uint64, command *wire.DocumentCommand) {
+	if g.Configuration().Deleted {
+		return
+	}
 	for _, edit := range command.Edits {
-		g.OnEffect(NewEditEffect(edit.ClientId, edit.ClientSeq))
+		g.OnEffect(newEditEffect(edit.ClientId, edit.ClientSeq))
 	}
 	if len(command.SnapshotPart) > 0 {
 		g.partPrefixes[index] = bytes.Clone(getSnapshotPrefix(command.SnapshotPart))
@@ -43,7 +57,7 @@ func (g *Group) reportEffects(index uint64, command *wire.DocumentCommand) {
 	if len(command.PartIndexes) > 0 {
 		data = g.partPrefixes[command.PartIndexes[0]]
 	}
-	if effect := NewSnapshotEffect(data); effect != g.snapshot {
+	if effect := newSnapshotEffect(data); effect != g.snapshot {
 		g.snapshot = effect
 		g.OnEffect(effect)
 	}

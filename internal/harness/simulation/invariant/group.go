@@ -190,7 +190,7 @@ func (m *Monitor) addConfiguration(group *Group, next *wire.Configuration) {
 		}
 	}
 	if next.Deleted {
-		group.OnEffect(DeletionEffect)
+		group.OnEffect(deletionEffect)
 	}
 	m.addMembers(group, next)
 }

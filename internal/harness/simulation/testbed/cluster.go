@@ -73,7 +73,8 @@ func (c *Cluster) AddSite(name string, siteIndex int) {
 
 // StartNode adds a node to site and starts it. Its name is also its address.
 func (c *Cluster) StartNode(name, site string) *world.Node {
-	return c.AddNode(&wire.Node{Name: name, Site: site, FailureDomain: c.FailureDomains[site]}, func(env *host.Environment) world.Program {
+	self := &wire.Node{Name: name, Site: site, FailureDomain: c.config.Sites[c.siteIndexes[site]].FailureDomain}
+	return c.AddNode(self, func(env *host.Environment) world.Program {
 		return c.config.NewProgram(c.FindNode(env.Self.Address), env)
 	})
 }

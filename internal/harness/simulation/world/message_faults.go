@@ -43,6 +43,9 @@ func (e *endpoint) applyMessageFaults(frame *wire.Frame) {
 	for _, message := range frame.Messages {
 		if w.DrawBool(faults.DuplicateProbability) {
 			e.stale = append(e.stale, message.CloneVT())
+			if w.OnDuplicate != nil {
+				w.OnDuplicate(message)
+			}
 		}
 		if w.DrawBool(faults.ReorderProbability) {
 			moved = append(moved, message)

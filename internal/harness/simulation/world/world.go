@@ -39,6 +39,8 @@ type World struct {
 	OnSend func(from, to *Node, frame *wire.Frame) bool
 	// OnReceive sees each frame before its receiver does, and may inject any fault.
 	OnReceive func(from, to *Node, frame *wire.Frame)
+	// OnDuplicate sees each message that MessageFaults duplicates.
+	OnDuplicate func(*wire.Message)
 	// IsUnusedAddressSilent makes a dial to an address without a node time out. Otherwise it is refused.
 	IsUnusedAddressSilent bool
 
