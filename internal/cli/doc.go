@@ -54,6 +54,7 @@ func newDocCommand() *cobra.Command {
 		newDocMoveCommand(flags),
 		flags.newCommand("delete ID", "Erase a document; its ID can never be used again", cobra.ExactArgs(1), (*docCall).deleteDocument),
 	)
+	refuseConflictingFlags(command)
 	return command
 }
 

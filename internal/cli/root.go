@@ -12,7 +12,7 @@ import (
 
 // NewRootCommand returns the bivane command. Its context ends on SIGINT or SIGTERM.
 func NewRootCommand() *cobra.Command {
-	root := usage.NewRootCommand("bivane", "A serving fabric whose documents follow their editors",
+	return usage.NewRootCommand("bivane", "A serving fabric whose documents follow their editors",
 		newCertCommand(),
 		newDocCommand(),
 		newTokenCommand(),
@@ -26,13 +26,6 @@ func NewRootCommand() *cobra.Command {
 		newCommandGroup("site", "Drain or remove a site", newDrainCommand(siteTarget), newRemoveCommand(siteTarget)),
 		newVersionCommand(),
 	)
-	for _, command := range root.Commands() {
-		// A node's settings are layers, of which the last one wins.
-		if command.Name() != "node" {
-			refuseConflictingFlags(command)
-		}
-	}
-	return root
 }
 
 // newCommandGroup returns a command that only has subcommands. Without RunE, cobra would accept an unknown one.

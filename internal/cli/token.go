@@ -50,6 +50,7 @@ func newTokenCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("document", "prefix", "all")
 	refuseEmptyFlags(flags, "subject", "issuer", "audience")
 	command.AddCommand(newTokenKeygenCommand())
+	refuseConflictingFlags(command)
 	return command
 }
 
