@@ -55,6 +55,7 @@ const (
 	CodeTooManySessions     = "too_many_sessions"
 	CodeInvalidRequest      = "invalid_request"
 	CodeInvalidDocumentID   = "invalid_document_id"
+	CodeInvalidYjsUpdate    = "invalid_yjs_update"
 	CodeInvalidClientID     = "invalid_client_id"
 	CodeProtocolViolation   = "protocol_violation"
 	CodeUnknownEndpoint     = "unknown_endpoint"

@@ -21,5 +21,5 @@ func NewLocateRequest() *Request { return &Request{Operation: &Request_Locate{Lo
 
 // CopyHeader returns a page of the same document state that holds only edits.
 func (p *Page) CopyHeader(edits []*Edit) *Page {
-	return &Page{Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, Generation: p.Generation, Edits: edits}
+	return &Page{Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, Generation: p.Generation, Flags: p.Flags, Edits: edits}
 }

@@ -15,10 +15,10 @@ import (
 func describeFields(message protoreflect.MessageDescriptor) (description []any) {
 	for index := range message.Fields().Len() {
 		field := message.Fields().Get(index)
-		if field.FullName() == "bivane.wire.v1.Snapshot.is_opaque" {
+		if name := field.FullName(); name == "bivane.wire.v1.Snapshot.is_opaque" || name == "bivane.wire.v1.Snapshot.source" {
 			continue // It is never set in a page.
 		}
-		if field.FullName() == "bivane.wire.v1.Page.generation" &&
+		if message.FullName() == "bivane.wire.v1.Page" &&
 			(&protocol.Page{}).ProtoReflect().Descriptor().ReservedRanges().Has(field.Number()) {
 			continue
 		}
