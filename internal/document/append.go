@@ -15,7 +15,9 @@ func (s *Split) Append(request *wire.Append, reply func(*wire.Response)) {
 		return
 	}
 	arrival := arrivedAppend{request: request, reply: reply, arrivedAt: s.clock.Now()}
-	if contention := s.getPipeline().contention; contention != nil {
+	if len(request.Edits) == 1 && isLargeEdit(request.Edits[0]) {
+		s.appendLargeEdit(arrival)
+	} else if contention := s.getPipeline().contention; contention != nil {
 		contention.admitAppend(arrival)
 	} else {
 		s.orderAppend(arrival)
@@ -36,7 +38,7 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 	pending := &pendingReply{split: s, reply: reply}
 	response := &pending.response
 	for offset, data := range request.Edits {
-		seq, failure := s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, request)
+		seq, failure := s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, arrival)
 		if failure != nil {
 			failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, author.getNextClientSeq()
 			response.Error = failure
@@ -62,24 +64,19 @@ func (p *pendingReply) addAck(seq uint64) {
 }
 
 // orderEdit returns the seq of an edit: its first one if it is a retry, or else the next one.
-func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, request *wire.Append) (uint64, *wire.Error) {
+func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival arrivedAppend) (uint64, *wire.Error) {
+	request := arrival.request
 	nextClientSeq, state := author.getNextClientSeq(), s.pipeline.state
 	switch {
 	case clientSeq < nextClientSeq:
-		return findRetriedSeq(author, clientSeq, data)
+		return findRetriedSeq(author, clientSeq, getLoggedData(data))
 	case clientSeq > nextClientSeq:
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
-	case len(data) > service.MaxEditBytes:
-		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_EDIT_TOO_LARGE,
-			"the edit has %d bytes, and the limit is %d (4 MiB)", len(data), service.MaxEditBytes)
-	case request.ExpectedSeq != nil && *request.ExpectedSeq != state.Seq:
-		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH,
-			"expected_seq is %d, and the last seq is %d", *request.ExpectedSeq, state.Seq)
 	}
-	if failure := checkDocumentSize(getContentBytes(state) + uint64(len(data))); failure != nil {
+	if failure := s.checkEdit(data, request); failure != nil {
 		return 0, failure
 	}
-	command := s.reserveBatch(len(data) + editOverheadBytes)
+	command := s.reserveBatch(min(len(data), service.MaxEditBytes) + editOverheadBytes)
 	state.Seq++
 	state.EditBytes += uint64(len(data))
 	if state.Seq == s.pipeline.firstSeq {
@@ -87,6 +84,11 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, request
 	}
 	edit := &wire.Edit{Seq: state.Seq, ClientId: author.id, ClientSeq: clientSeq, Data: data, Subject: request.Subject}
 	command.Edits = append(command.Edits, edit)
+	s.pipeline.addFlags(command, getAddedFlags(request, edit.Seq))
+	if isLargeEdit(data) {
+		s.pipeline.getLastBatch().detachLargeEdit(arrival.partIndexes)
+		edit = command.Edits[0]
+	}
 	s.clients.recordAccepted(author, edit)
 	return edit.Seq, nil
 }
@@ -101,14 +103,6 @@ func findRetriedSeq(author *client, clientSeq uint64, data []byte) (uint64, *wir
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, "client_seq %d was applied with other bytes", clientSeq)
 	}
 	return first.seq, nil
-}
-
-func checkDocumentSize(contentBytes uint64) *wire.Error {
-	if contentBytes <= service.MaxDocumentBytes {
-		return nil
-	}
-	return wire.NewError(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE,
-		"the document would have %d bytes, and the limit is %d (128 MiB)", contentBytes, service.MaxDocumentBytes)
 }
 
 // completeAcks names the epoch and owner of runs of applied edits. It splits a run that spans epochs.

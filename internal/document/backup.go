@@ -7,7 +7,7 @@ import (
 
 // Backup replies with the next client windows, and after the last ones with the first page.
 func (s *Split) Backup(request *wire.Backup, reply func(*wire.Response)) {
-	s.confirmRead(&wire.Read{}, reply, func(assembled *snapshotReader) *wire.Response {
+	s.confirmRead(&wire.Read{}, reply, func(assembled *assembly) *wire.Response {
 		clients, hasMore := s.clients.listHistories(request.AfterClientId)
 		read := &wire.Read{}
 		if hasMore {

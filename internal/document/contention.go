@@ -58,6 +58,8 @@ type arrivedAppend struct {
 	request   *wire.Append
 	reply     func(*wire.Response)
 	arrivedAt time.Duration
+	// partIndexes locates the staged data of a large edit.
+	partIndexes []uint64
 }
 
 func (a arrivedAppend) getSizeBytes() int {

@@ -25,5 +25,6 @@ func (s *Split) newPage(epoch uint64, edits []*wire.Edit) *wire.Page {
 	return &wire.Page{
 		Seq: s.state.Seq, Epoch: epoch, Owner: s.site, Edits: edits,
 		HistoryId: s.getHistoryID(), Generation: s.log.Configuration().Generation,
+		Flags: s.state.Flags & wire.FlagKeepDeleted, // Subscribers need no other.
 	}
 }

@@ -31,10 +31,10 @@ type pipeline struct {
 	inlineBatches [2]*batch
 	// contention is nil until a conditional append fails.
 	contention *contention
-	// staging is nil unless a large snapshot is being written.
+	// staging is nil unless a large snapshot or edit is being written.
 	staging *staging
-	// snapshotWaiters are the reads that wait while a large snapshot is assembled.
-	snapshotWaiters []snapshotWaiter
+	// assemblyWaiters are the reads that wait while a large snapshot or edit is assembled.
+	assemblyWaiters []assemblyWaiter
 }
 
 // batch is one log entry: the commands that arrived in one turn.
@@ -43,6 +43,8 @@ type batch struct {
 	index     uint64
 	sizeBytes int
 	waiters   []waiter
+	// largeEdit is the edit with its data, if command has only its digest.
+	largeEdit *wire.Edit
 	// Most batches have one edit and one waiter, which need no allocation of their own.
 	firstEdit   [1]*wire.Edit
 	firstWaiter [1]waiter
@@ -93,6 +95,8 @@ func (s *Split) reserveBatch(sizeBytes int) *wire.DocumentCommand {
 	p.sizeBytes += sizeBytes
 	return &p.batches[last].command
 }
+
+func (p *pipeline) getLastBatch() *batch { return p.batches[len(p.batches)-1] }
 
 func (p *pipeline) checkCapacity() *wire.Error {
 	if p.sizeBytes < maxPipelineBytes {

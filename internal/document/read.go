@@ -15,19 +15,23 @@ const (
 
 // Read replies with a linearizable page.
 func (s *Split) Read(request *wire.Read, reply func(*wire.Response)) {
-	if s.state.SnapshotSeq <= request.After && request.After < request.KnownSeq && request.KnownSeq <= s.state.Seq {
+	if request.KeepDeleted && s.state.Flags&wire.FlagKeepDeleted == 0 {
+		s.readAfterKeepingDeleted(request, reply)
+		return
+	}
+	if s.state.SnapshotSeq <= request.After && request.After < request.KnownSeq && request.KnownSeq <= s.state.Seq && !s.needsParts(request) {
 		// Committed edits never change, so even a deposed owner may return them without a quorum.
 		reply(&wire.Response{Page: s.readPage(request, nil)})
 		return
 	}
-	s.confirmRead(request, reply, func(assembled *snapshotReader) *wire.Response {
+	s.confirmRead(request, reply, func(assembled *assembly) *wire.Response {
 		return &wire.Response{Page: s.readPage(request, assembled), SnapshotIndex: s.state.SnapshotIndex, FenceCount: s.state.FenceCounts.GetAppends()}
 	})
 }
 
 // confirmRead replies with the result of build, which may read the page of request linearizably.
-func (s *Split) confirmRead(request *wire.Read, reply func(*wire.Response), build func(*snapshotReader) *wire.Response) {
-	s.prepareRead(request, snapshotWaiter{reply: reply, resume: func(assembled *snapshotReader) {
+func (s *Split) confirmRead(request *wire.Read, reply func(*wire.Response), build func(*assembly) *wire.Response) {
+	s.prepareRead(assemblyWaiter{request: request, reply: reply, resume: func(assembled *assembly) {
 		s.log.ReplyWhenConfirmed(reply, func() *wire.Response {
 			if failure := s.checkRestored(); failure != nil {
 				return &wire.Response{Error: failure}
@@ -52,12 +56,30 @@ func (s *Split) getEditLimit(request *wire.Read) int {
 	}
 }
 
-func (s *Split) readPage(request *wire.Read, assembled *snapshotReader) *wire.Page {
+func (s *Split) readPage(request *wire.Read, assembled *assembly) *wire.Page {
 	page := s.newPage(s.log.Term(), nil)
 	after, limit := request.After, s.getEditLimit(request)
-	if s.needsSnapshot(request) {
-		page.Snapshot, after = s.readSnapshot(assembled), s.state.SnapshotSeq
+	page.Flags, page.SnapshotIndex = s.state.Flags, s.state.SnapshotIndex
+	id := s.getAssemblyID(request)
+	if id.snapshotIndex != 0 {
+		after = s.state.SnapshotSeq
+		page.Snapshot = s.finishAssembly(assembled, id)
 	}
+	if id.editSeq != 0 {
+		s.addEdits(page, after, 1)
+		page.Edits[0].Data = s.finishAssembly(assembled, id).Data
+		return page
+	}
+	for _, large := range s.state.LargeEdits {
+		if large.Seq > after {
+			limit = int(min(uint64(limit), large.Seq-after-1))
+		}
+	}
+	s.addEdits(page, after, limit)
+	return page
+}
+
+func (s *Split) addEdits(page *wire.Page, after uint64, limit int) {
 	sizeBytes := 0
 	hasCapacity := func() bool { return after < s.state.Seq && len(page.Edits) < limit && sizeBytes < maxPageBytes }
 	for isAtPart := true; isAtPart && hasCapacity(); {
@@ -78,7 +100,6 @@ func (s *Split) readPage(request *wire.Read, assembled *snapshotReader) *wire.Pa
 			return !isAtPart && hasCapacity()
 		})
 	}
-	return page
 }
 
 // pageEnd is the last edit of a page and the log index of its entry.

@@ -21,16 +21,24 @@ func (s *Split) checkRestored() *wire.Error {
 
 // Restore writes the next part of a backed-up document, and replies when it is committed.
 func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
-	s.stageSnapshot(stagingRequest{
-		snapshot: request.Part.GetSnapshot(), reply: reply,
-		isCurrent: func() bool { return s.pipeline.state.Seq == 0 },
+	data, previousSeq := request.Part.GetSnapshot().GetData(), uint64(0)
+	if hasLargeEdit(request.Part) {
+		data, previousSeq = request.Part.Edits[0].Data, request.Part.Edits[0].Seq-1
+	}
+	s.stageData(stagingRequest{
+		data: data, reply: reply,
+		isCurrent: func() bool { return s.pipeline.state.Seq == previousSeq },
 		finish: func(partIndexes []uint64) {
 			s.replyWhenApplied(reply, s.acceptPart(request, partIndexes))
 		},
 	})
 }
 
-func (s *Split) acceptPart(request *wire.Restore, snapshotPartIndexes []uint64) *wire.Error {
+func hasLargeEdit(part *wire.DocumentPart) bool {
+	return len(part.GetEdits()) == 1 && part.Snapshot == nil && isLargeEdit(part.Edits[0].Data)
+}
+
+func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Error {
 	pipeline, part := s.getPipeline(), cmp.Or(request.Part, &wire.DocumentPart{})
 	state, nextIndex := pipeline.state, uint32(0)
 	if state.Restore != nil {
@@ -55,7 +63,12 @@ func (s *Split) acceptPart(request *wire.Restore, snapshotPartIndexes []uint64) 
 	state.Restore = &wire.Restore{RestoreId: request.RestoreId, PartIndex: request.PartIndex, PartCount: request.PartCount}
 	command := s.reserveBatch(maxBatchBytes + part.SizeVT())
 	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
-	setSnapshot(command, part.Snapshot, snapshotPartIndexes)
+	pipeline.addFlags(command, part.Flags)
+	if part.Snapshot != nil {
+		setSnapshot(command, part.Snapshot, partIndexes)
+	} else if hasLargeEdit(part) {
+		pipeline.getLastBatch().detachLargeEdit(partIndexes)
+	}
 	command.Restore.Part, command.OwnerSite = &wire.DocumentPart{Clients: part.Clients}, s.site
 	for _, edit := range part.Edits {
 		state.Seq++

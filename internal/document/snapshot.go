@@ -1,12 +1,16 @@
 package document
 
-import "github.com/bivane/fabric/internal/format/wire"
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
 
 // WriteSnapshot replaces the edits up to the snapshot's seq. A snapshot that is older than the
 // stored one succeeds and changes nothing, so racing writers are safe.
 func (s *Split) WriteSnapshot(snapshot *wire.Snapshot, reply func(*wire.Response)) {
-	s.stageSnapshot(stagingRequest{
-		snapshot: snapshot, reply: reply,
+	s.stageData(stagingRequest{
+		data: snapshot.Data, reply: reply,
 		isCurrent: func() bool {
 			next, _ := s.validateSnapshot(snapshot)
 			return next != nil
@@ -14,12 +18,33 @@ func (s *Split) WriteSnapshot(snapshot *wire.Snapshot, reply func(*wire.Response
 		finish: func(partIndexes []uint64) {
 			next, failure := s.validateSnapshot(snapshot)
 			if next != nil {
-				setSnapshot(s.reserveBatch(min(len(snapshot.Data), snapshotPartBytes)+editOverheadBytes), snapshot, partIndexes)
-				s.pipeline.state = next
+				s.acceptSnapshot(snapshot, partIndexes, next)
 			}
 			s.replyWhenApplied(reply, failure)
 		},
 	})
+}
+
+func (s *Split) acceptSnapshot(snapshot *wire.Snapshot, partIndexes []uint64, next *wire.DocumentState) {
+	command := s.reserveBatch(min(len(snapshot.Data), partBytes) + editOverheadBytes)
+	setSnapshot(command, snapshot, partIndexes)
+	s.pipeline.state = next
+	if snapshot.Source != nil {
+		s.pipeline.addFlags(command, wire.FlagYjs)
+	}
+}
+
+// checkSource refuses a compaction that may lack content: that of a snapshot which it has not read, or
+// deleted content that the document now keeps.
+func (s *Split) checkSource(source *wire.CompactionSource) *wire.Error {
+	if source == nil {
+		return nil
+	}
+	hasPendingSnapshot := slices.ContainsFunc(s.pipeline.batches, func(b *batch) bool { return b.command.Snapshot != nil })
+	if source.SnapshotIndex == s.state.SnapshotIndex && !hasPendingSnapshot && source.Flags == s.pipeline.state.Flags {
+		return nil
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "the document's snapshot or flags have changed since the compaction read them")
 }
 
 // validateSnapshot returns the pipeline's state after snapshot, or nil if it is refused or obsolete.
@@ -35,6 +60,9 @@ func (s *Split) validateSnapshot(snapshot *wire.Snapshot) (*wire.DocumentState, 
 		return nil, failure
 	}
 	pipeline := s.getPipeline()
+	if failure := s.checkSource(snapshot.Source); failure != nil {
+		return nil, failure
+	}
 	if snapshot.Seq == 0 || snapshot.Seq < pipeline.state.SnapshotSeq {
 		return nil, nil
 	}
@@ -43,7 +71,7 @@ func (s *Split) validateSnapshot(snapshot *wire.Snapshot) (*wire.DocumentState, 
 	}
 	next := pipeline.state.CloneVT()
 	s.compactState(next, snapshot)
-	if failure := checkDocumentSize(getContentBytes(next)); failure != nil {
+	if failure := s.checkSnapshotSize(snapshot, getContentBytes(next)); failure != nil {
 		return nil, failure
 	}
 	return next, nil
@@ -56,7 +84,7 @@ func (s *Split) compactState(state *wire.DocumentState, snapshot *wire.Snapshot)
 	state.SnapshotBytes = uint64(len(snapshot.Data))
 	state.CompactedBytes = command.PreviousBytes
 	for _, edit := range command.Edits[:snapshot.Seq-command.PreviousSeq] {
-		state.CompactedBytes += uint64(len(edit.Data))
+		state.CompactedBytes += getEditBytes(command, edit)
 	}
 	return index
 }
@@ -67,6 +95,10 @@ func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
 	if len(command.PartIndexes) > 0 {
 		s.state.SnapshotBytes = command.PartBytes
 		firstNeededIndex = min(firstNeededIndex, command.PartIndexes[0])
+	}
+	s.state.LargeEdits = slices.DeleteFunc(s.state.LargeEdits, func(large *wire.LargeEdit) bool { return large.Seq <= s.state.SnapshotSeq })
+	for _, large := range s.state.LargeEdits {
+		firstNeededIndex = min(firstNeededIndex, large.PartIndexes[0])
 	}
 	s.log.TruncateLog(firstNeededIndex - 1)
 }

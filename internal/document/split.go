@@ -92,7 +92,7 @@ func (s *Split) Apply(entry *wire.Entry) {
 	s.applyCommand(entry, &own.command)
 	own.finishWaiters(true)
 	if len(own.command.Edits) > 0 {
-		s.publish(s.newPage(entry.Term, own.command.Edits))
+		s.publish(s.newPage(entry.Term, own.listPushedEdits()))
 	}
 }
 
@@ -110,9 +110,13 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if command.OwnerSite != "" {
 		s.recordEpochStart(entry.Term, command.OwnerSite)
 	}
+	s.state.Flags |= command.Flags
+	if command.LargeEdit != nil {
+		s.state.LargeEdits = append(s.state.LargeEdits, command.LargeEdit.CloneVT())
+	}
 	for _, edit := range command.Edits {
 		s.state.Seq++
-		s.state.EditBytes += uint64(len(edit.Data))
+		s.state.EditBytes += getEditBytes(command, edit)
 		// A restored window may already include the edit.
 		if command.Restore == nil || s.clients.isNextEdit(edit) {
 			s.clients.recordApplied(edit)

@@ -95,14 +95,15 @@ func New(config Config) (*Gateway, error) {
 	g.yjs = yjsocket.New(yjsocket.Config{
 		Service: config.Service, Verifier: config.Verifier, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
+		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections),
 	})
 	g.documents = httpapi.New(httpapi.Config{
-		CheckSnapshot: g.yjs.CheckSnapshot,
-		Service:       config.Service, Verifier: config.Verifier, Turn: config.Turn, CountError: countError,
+		Yjs: g.yjs, Service: config.Service, Verifier: config.Verifier, Turn: config.Turn, CountError: countError,
 	})
 	g.native = native.New(native.Config{
 		Service: config.Service, Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Turn: config.Turn, ListSites: g.listSites, CheckHealth: g.checkHealth, CountError: countError,
+		OpenYjsSession: g.yjs.OpenSession,
 	})
 	if config.HealthChanges != nil {
 		go g.watchIsolation()
@@ -156,12 +157,11 @@ func (g *Gateway) serveSites(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *Gateway) serveYjsDocument(w http.ResponseWriter, r *http.Request, escapedID string) {
-	documentID, failure := httpapi.ParseDocumentID(escapedID)
-	if failure != nil {
-		problem.Write(w, failure)
-		return
+	if r.Method == http.MethodGet && strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+		g.yjs.ServeSocket(w, r, escapedID)
+	} else {
+		g.documents.ServeYjsDocument(w, r, escapedID)
 	}
-	g.yjs.ServeDocument(w, r, documentID)
 }
 
 // watchIsolation sends idle clients to another site, who would learn of the isolation only from their

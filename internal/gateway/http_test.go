@@ -127,7 +127,7 @@ func TestEveryFabricErrorHasItsStatus(t *testing.T) {
 		outcome, header := f.sendRaw("GET /v1/docs/notes", "")
 		require.Equal(t, failure.IsRetryable(), outcome[:3] == "503" || outcome[:3] == "429", outcome)
 		require.Equal(t, failure.IsRetryable(), header.Get("Retry-After") == "1", outcome)
-		require.Equal(t, outcome[4:] == "invalid_request" || number == 0, outcome[:3] == "400", outcome)
+		require.Equal(t, strings.HasPrefix(outcome[4:], "invalid_") || number == 0, outcome[:3] == "400", outcome)
 	}
 }
 

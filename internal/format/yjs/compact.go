@@ -5,19 +5,19 @@ import (
 	"slices"
 )
 
-// Compact discards deleted content, joins adjacent blocks, and returns the whole document as one
-// update, which the caller must not modify. The result is parsed again and compared with the
-// document's inserted and deleted IDs. An error reports a bug, and the document keeps its content.
+// Compact discards deleted content unless KeepsDeleted is set, joins adjacent blocks, and returns the
+// whole document as one update, which the caller must not modify. The result is parsed again and compared
+// with the document's inserted and deleted IDs. An error reports a bug, and the document keeps its content.
 func (d *Document) Compact() ([]byte, error) {
 	if d.compacted != nil {
 		return d.compacted, nil
 	}
-	encoded := d.encodeCompacted()
+	encoded := d.EncodeDifference(nil)
 	update, err := ParseUpdate(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("verify compacted document: %w", err)
 	}
-	var result Document
+	result := Document{KeepsDeleted: d.KeepsDeleted, hasDiscarded: d.hasDiscarded}
 	result.Apply(update)
 	for client, state := range d.clients {
 		compacted := result.getClient(client)
@@ -30,11 +30,15 @@ func (d *Document) Compact() ([]byte, error) {
 	return encoded, nil
 }
 
-func (d *Document) encodeCompacted() []byte {
+// HasDiscardedContent reports whether an encoding of the document has omitted deleted content.
+func (d *Document) HasDiscardedContent() bool { return d.hasDiscarded }
+
+// EncodeDifference returns a compact update with the elements above vector and with all deletions.
+func (d *Document) EncodeDifference(vector StateVector) []byte {
 	clients, sectionCount := sortClients(d.clients), uint64(0)
-	for _, state := range d.clients {
+	for client, state := range d.clients {
 		state.sortBlocks()
-		if len(state.blocks) > 0 {
+		if state.searchBlock(vector[client]) < len(state.blocks) {
 			sectionCount++
 		}
 	}
@@ -42,29 +46,50 @@ func (d *Document) encodeCompacted() []byte {
 	buffer := appendUints(nil, sectionCount)
 	var joiner itemJoiner
 	for _, client := range clients {
-		state := d.clients[client]
-		if len(state.blocks) == 0 {
-			continue
-		}
 		joiner.client = client
-		// Yjs lists every tombstone in its delete set, so a peer's delete set would otherwise be new.
-		var tombstones rangeSet
-		for index, next := range state.blocks {
-			isOrphan := orphans.isOrphan(client, index)
-			if isOrphan || next.getKind().isTombstone() {
-				tombstones = tombstones.appendRange(next.clockRange)
-			}
-			if isOrphan {
-				joiner.addItem(item{clockRange: next.clockRange, kind: kindGC})
-			} else {
-				joiner.addBlock(next, state.deleted)
-			}
+		d.joinBlocks(&joiner, vector[client], orphans)
+		if joiner.section.structCount > 0 {
+			buffer = joiner.section.flushSection(buffer, client)
 		}
-		state.deleted = state.deleted.addSet(tombstones)
-		joiner.flushItem()
-		buffer = joiner.section.flushSection(buffer, client)
 	}
 	return appendDeletions(buffer, d.listDeletions(clients))
+}
+
+// joinBlocks gives joiner its client's elements from clock on. Deleted ones become tombstones, which
+// keep their origins because an offline client may have inserted next to them.
+func (d *Document) joinBlocks(joiner *itemJoiner, clock uint64, orphans *orphanFinder) {
+	state := d.clients[joiner.client]
+	discarded := state.deleted
+	if d.KeepsDeleted {
+		discarded = nil
+	}
+	// Yjs lists every tombstone in its delete set, so a peer's delete set would otherwise be new.
+	var tombstones rangeSet
+	for index := state.searchBlock(clock); index < len(state.blocks); index++ {
+		source := state.blocks[index]
+		missing := clockRange{max(source.start, clock), source.end}
+		hasContent := !source.getKind().isTombstone()
+		isOrphan := !d.KeepsDeleted && orphans.isOrphan(joiner.client, index)
+		if isOrphan || !hasContent {
+			tombstones = tombstones.appendRange(missing)
+		}
+		if isOrphan {
+			joiner.addItem(item{clockRange: missing, kind: kindGC})
+			d.hasDiscarded = d.hasDiscarded || hasContent
+			continue
+		}
+		slicer := newBlockSlicer(joiner.client, source)
+		for part, isDiscarded := range discarded.partitionRange(missing) {
+			sliced := slicer.sliceItem(part)
+			if isDiscarded {
+				sliced.kind, sliced.payload = kindDeleted, nil
+				d.hasDiscarded = d.hasDiscarded || hasContent
+			}
+			joiner.addItem(sliced)
+		}
+	}
+	joiner.flushItem()
+	state.deleted = state.deleted.addSet(tombstones)
 }
 
 // itemJoiner encodes one client's ascending items and joins each run into one struct.
@@ -73,19 +98,6 @@ type itemJoiner struct {
 	section sectionEncoder
 	// pending is the run so far, or has length 0. The joiner owns its payload.
 	pending item
-}
-
-// addBlock adds source with its deleted parts reduced to tombstones. A tombstone keeps its origins,
-// because an offline client may have inserted next to it.
-func (j *itemJoiner) addBlock(source block, deleted rangeSet) {
-	slicer := newBlockSlicer(j.client, source)
-	for part, isDeleted := range deleted.partitionRange(source.clockRange) {
-		sliced := slicer.sliceItem(part)
-		if isDeleted {
-			sliced.kind, sliced.payload = kindDeleted, nil
-		}
-		j.addItem(sliced)
-	}
 }
 
 func (j *itemJoiner) addItem(next item) {
@@ -127,18 +139,44 @@ func (j *itemJoiner) flushItem() {
 	}
 }
 
-// MergeValidUpdates returns one update with the effect of all, which ParseUpdate has accepted.
+// PlanMerge returns what updates would add to the document once it is compacted, and the size that it
+// would then have. The document does not change.
+func (d *Document) PlanMerge(updates []*Update) (added *Update, sizeBytes int) {
+	merged := d.Clone()
+	for _, update := range updates {
+		merged.Apply(update)
+	}
+	encoded := merged.EncodeDifference(nil)
+	return d.Subtract(ParseValidUpdate(encoded)), len(encoded)
+}
+
+// HasContentDiscardedBy reports whether update has only a tombstone for an element whose content the document has.
+func (d *Document) HasContentDiscardedBy(update *Update) bool {
+	for _, insertion := range update.insertions {
+		var tombstones rangeSet
+		for _, next := range insertion.blocks {
+			if next.getKind().isTombstone() {
+				tombstones = tombstones.appendRange(next.clockRange)
+			}
+		}
+		for _, stored := range d.getClient(insertion.client).blocks {
+			if !stored.getKind().isTombstone() && tombstones.overlapsRange(stored.clockRange) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// MergeValidUpdates returns one update with the effect of all, which ParseUpdate has accepted. It
+// keeps deleted content.
 func MergeValidUpdates(updates [][]byte) []byte {
 	if len(updates) == 1 {
 		return updates[0]
 	}
-	var merged Document
+	merged := Document{KeepsDeleted: true}
 	for _, data := range updates {
-		update, err := ParseUpdate(data)
-		if err != nil {
-			panic(err)
-		}
-		merged.Apply(update)
+		merged.Apply(ParseValidUpdate(data))
 	}
-	return merged.encodeCompacted()
+	return merged.EncodeDifference(nil)
 }

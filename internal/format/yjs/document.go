@@ -19,12 +19,16 @@ const minGrowthBytes = 128 << 10
 // Document is the union of updates. Of two elements with one ID it keeps the first, as Yjs does.
 // The zero value is an empty document. It is not safe for concurrent use.
 type Document struct {
+	// KeepsDeleted makes every encoding include deleted content, as gc: false does in Yjs. Once set, it stays set.
+	KeepsDeleted bool
+
 	clients map[uint64]*clientState
 	// compacted is the result of the last Compact, or nil if the document has changed since.
 	compacted   []byte
 	memoryBytes int
 	// baselineBytes is memoryBytes after the last compaction.
 	baselineBytes int
+	hasDiscarded  bool
 }
 
 type clientState struct {
@@ -153,21 +157,14 @@ func (d *Document) StateVector() StateVector {
 	return vector
 }
 
-// EncodeDifference returns an update with the elements above vector and with all deletions.
-func (d *Document) EncodeDifference(vector StateVector) []byte {
-	clients := sortClients(d.clients)
-	difference := Update{deletions: d.listDeletions(clients)}
-	for _, client := range clients {
-		state, clock := d.clients[client], vector[client]
-		state.sortBlocks()
-		if blocks := state.blocks[state.searchBlock(clock):]; len(blocks) > 0 {
-			if blocks[0].start < clock {
-				blocks, _ = subtractBlocks(clientBlocks{client, blocks}, rangeSet{{0, clock}})
-			}
-			difference.insertions = append(difference.insertions, clientBlocks{client, blocks})
-		}
+// Clone returns an independent copy, which shares the bytes of the updates.
+func (d *Document) Clone() *Document {
+	clone := *d
+	clone.clients = make(map[uint64]*clientState, len(d.clients))
+	for client, state := range d.clients {
+		clone.clients[client] = &clientState{slices.Clone(state.blocks), state.isUnsorted, slices.Clone(state.inserted), slices.Clone(state.deleted)}
 	}
-	return difference.Encode()
+	return &clone
 }
 
 // MemoryBytes estimates the heap memory that the document retains.

@@ -25,7 +25,7 @@ func FuzzDocument(f *testing.F) {
 		expectedVector := document.StateVector()
 		uncompacted := document.EncodeDifference(nil)
 		compacted := compactDocument(t, document)
-		for _, encoding := range [][][]byte{added, {uncompacted}, {compacted}, parseUpdate(t, compacted).Split(60)} {
+		for _, encoding := range [][][]byte{added, {uncompacted}, {compacted}, splitUpdate(t, compacted, 60)} {
 			reloaded := loadDocument(t, encoding...)
 			require.Equal(t, expectedVector, reloaded.StateVector())
 			for _, data := range accepted {

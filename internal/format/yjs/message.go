@@ -1,6 +1,9 @@
 package yjs
 
-import "fmt"
+import (
+	"encoding/binary"
+	"fmt"
+)
 
 // MessageType identifies a message of the y-websocket protocol.
 type MessageType int
@@ -17,17 +20,23 @@ const (
 	MessageAwareness
 	// MessageQueryAwareness requests all awareness states. It has no payload.
 	MessageQueryAwareness
+	// MessageDenied carries a text for the client, which y-websocket logs as a warning.
+	MessageDenied
 )
 
 // MaxMessageHeaderBytes bounds the size of a message without its payload.
-const MaxMessageHeaderBytes = 2 + maxVarintBytes
+const MaxMessageHeaderBytes = 2 + binary.MaxVarintLen64
 
 // The first integer of a message.
 const (
 	protocolSync           = 0
 	protocolAwareness      = 1
+	protocolAuth           = 2
 	protocolQueryAwareness = 3
 )
+
+// authDenied is the only subtype of protocolAuth.
+const authDenied = 0
 
 // ParseMessage returns the type and the unvalidated payload of a message.
 func ParseMessage(data []byte) (messageType MessageType, payload []byte, err error) {
@@ -41,6 +50,11 @@ func ParseMessage(data []byte) (messageType MessageType, payload []byte, err err
 		messageType, payload = MessageType(subtype), d.readBytes()
 	case protocolAwareness:
 		messageType, payload = MessageAwareness, d.readBytes()
+	case protocolAuth:
+		if subtype := d.readUint(); subtype != authDenied {
+			d.fail("unknown auth message type %d", subtype)
+		}
+		messageType, payload = MessageDenied, d.readString()
 	case protocolQueryAwareness:
 		messageType = MessageQueryAwareness
 	default:
@@ -57,6 +71,8 @@ func EncodeMessageHeader(messageType MessageType, payloadBytes int) []byte {
 	switch messageType {
 	case MessageQueryAwareness:
 		return []byte{protocolQueryAwareness}
+	case MessageDenied:
+		return appendUints(nil, protocolAuth, authDenied, uint64(payloadBytes))
 	case MessageAwareness:
 		return appendUints(nil, protocolAwareness, uint64(payloadBytes))
 	default:

@@ -1,52 +1,146 @@
 package yjs
 
-// Upper bounds on the encoded size of an update's framing.
-const (
-	maxVarintBytes        = 8
-	maxUpdateHeaderBytes  = 2 * maxVarintBytes
-	maxSectionHeaderBytes = 3 * maxVarintBytes
-	maxSkipBytes          = 1 + maxVarintBytes
-	maxRangeBytes         = 2 * maxVarintBytes
+import (
+	"slices"
+	"unicode/utf8"
 )
 
-// Split encodes the update as several whose union it is, with the deletions last. Only a part that
-// consists of a single struct can exceed maxBytes.
-func (u *Update) Split(maxBytes int) (parts [][]byte) {
-	if encoded := u.Encode(); len(encoded) <= maxBytes {
-		return [][]byte{encoded}
-	}
-	part, partBytes := &Update{}, maxUpdateHeaderBytes
-	// reserveBytes starts a new part if necessary, and reports whether the entry needs a new section.
-	reserveBytes := func(byteCount int, startsSection bool) bool {
-		if !part.IsEmpty() && partBytes+maxSectionHeaderBytes+byteCount > maxBytes {
-			parts = append(parts, part.Encode())
-			part = &Update{}
-			partBytes = maxUpdateHeaderBytes
-			startsSection = true
+const (
+	// pieceBytes is the size into which a long run of text or values is cut.
+	pieceBytes = 16 << 10
+	// deletionBytes is the usual size of a deleted range.
+	deletionBytes = 4
+)
+
+// Pieces is an update, cut so that it can be sent in parts of any size. It is immutable.
+//
+// An editor must not see a part by itself: y-prosemirror deletes a node whose required children have
+// not arrived. So the pieces are in an order in which Yjs can apply none before the last part. It keeps
+// a client's elements pending until it has all earlier ones, so each client's pieces descend, and the
+// first elements of all clients come last, after the deletions.
+type Pieces struct {
+	// body holds the elements that depend on those in tail.
+	body, tail []piece
+	sizeBytes  int
+}
+
+// piece is a block, or a deleted range if its encoding is nil.
+type piece struct {
+	client uint64
+	block
+}
+
+func (p piece) getSizeBytes() int { return max(len(p.encoded), deletionBytes) }
+
+// Divide cuts the update into pieces. Only a single value, such as a Uint8Array, cannot be cut.
+func (u *Update) Divide() (pieces Pieces) {
+	for _, deletion := range u.deletions {
+		for _, deleted := range deletion.ranges {
+			pieces.tail = append(pieces.tail, piece{deletion.client, block{clockRange: deleted}})
 		}
-		partBytes += byteCount
-		if startsSection {
-			partBytes += maxSectionHeaderBytes
-		}
-		return startsSection
 	}
 	for _, insertion := range u.insertions {
-		for index, next := range insertion.blocks {
-			if reserveBytes(maxSkipBytes+len(next.encoded), index == 0) {
-				part.insertions = append(part.insertions, clientBlocks{client: insertion.client})
-			}
-			section := &part.insertions[len(part.insertions)-1]
-			section.blocks = append(section.blocks, next)
+		start := len(pieces.body)
+		for index, source := range insertion.blocks {
+			pieces.body = appendPieces(pieces.body, insertion.client, source, index == 0)
+		}
+		slices.Reverse(pieces.body[start:])
+		last := len(pieces.body) - 1
+		pieces.tail = append(pieces.tail, pieces.body[last])
+		pieces.body = pieces.body[:last]
+	}
+	pieces.sizeBytes = measurePieces(pieces.body) + measurePieces(pieces.tail)
+	return pieces
+}
+
+// appendPieces cuts source in ascending order. With isFirst, its first element is a piece of its own.
+func appendPieces(pieces []piece, client uint64, source block, isFirst bool) []piece {
+	if kind := source.getKind(); !kind.isSequence() || kind.isTombstone() || !isFirst && len(source.encoded) <= pieceBytes {
+		return append(pieces, piece{client, source})
+	}
+	for slicer := newBlockSlicer(client, source); slicer.clock < source.end; isFirst = false {
+		minBytes := pieceBytes
+		if isFirst {
+			minBytes = 1
+		}
+		sliced := slicer.sliceItem(clockRange{slicer.clock, slicer.clock + slicer.cursor.countClocks(minBytes)})
+		pieces = append(pieces, piece{client, block{sliced.clockRange, appendItem(nil, &sliced)}})
+		if sliced.end == source.end {
+			break
 		}
 	}
-	for _, deletion := range u.deletions {
-		for index, next := range deletion.ranges {
-			if reserveBytes(maxRangeBytes, index == 0) {
-				part.deletions = append(part.deletions, clientRanges{client: deletion.client})
-			}
-			section := &part.deletions[len(part.deletions)-1]
-			section.ranges = append(section.ranges, next)
+	return pieces
+}
+
+// countClocks returns the length of the fewest whole characters or values that have minBytes, or of all.
+func (c *contentCursor) countClocks(minBytes int) (length uint64) {
+	end := min(minBytes, len(c.remainder))
+	if c.kind == kindString {
+		for end < len(c.remainder) && !utf8.RuneStart(c.remainder[end]) {
+			end++
+		}
+		return countUTF16Units(c.remainder[:end])
+	}
+	for elements := (decoder{data: c.remainder}); elements.offset < end; length++ {
+		elements.skipElement(c.kind)
+	}
+	return length
+}
+
+// IsEmpty reports whether no piece is left.
+func (p Pieces) IsEmpty() bool { return p.sizeBytes == 0 }
+
+// MemoryBytes estimates the heap memory that the pieces retain.
+func (p Pieces) MemoryBytes() int { return p.sizeBytes + (len(p.body)+len(p.tail))*blockMemoryBytes }
+
+// CutPart returns the next update, of at least one piece and otherwise about maxBytes at most.
+func (p Pieces) CutPart(maxBytes int) (part []byte, remainder Pieces) {
+	var taken []piece
+	switch {
+	case p.sizeBytes <= maxBytes:
+		return encodePieces(slices.Concat(p.body, p.tail)), Pieces{}
+	case len(p.body) > 0:
+		taken, p.body = cutPieces(p.body, maxBytes)
+	default:
+		taken, p.tail = cutPieces(p.tail, maxBytes)
+	}
+	p.sizeBytes -= measurePieces(taken)
+	return encodePieces(taken), p
+}
+
+func cutPieces(pieces []piece, maxBytes int) (taken, remainder []piece) {
+	sizeBytes := 0
+	for index, next := range pieces {
+		if sizeBytes += next.getSizeBytes(); sizeBytes > maxBytes && index > 0 {
+			return pieces[:index], pieces[index:]
 		}
 	}
-	return append(parts, part.Encode())
+	return pieces, nil
+}
+
+func measurePieces(pieces []piece) (sizeBytes int) {
+	for _, next := range pieces {
+		sizeBytes += next.getSizeBytes()
+	}
+	return sizeBytes
+}
+
+func encodePieces(pieces []piece) []byte {
+	blocks, deleted := map[uint64][]block{}, map[uint64]rangeSet{}
+	for _, next := range pieces {
+		if next.encoded == nil {
+			deleted[next.client] = append(deleted[next.client], next.clockRange)
+		} else {
+			blocks[next.client] = append(blocks[next.client], next.block)
+		}
+	}
+	var update Update
+	for _, client := range sortClients(blocks) {
+		slices.Reverse(blocks[client])
+		update.insertions = append(update.insertions, clientBlocks{client, blocks[client]})
+	}
+	for _, client := range sortClients(deleted) {
+		update.deletions = append(update.deletions, clientRanges{client, deleted[client]})
+	}
+	return update.Encode()
 }

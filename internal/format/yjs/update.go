@@ -40,6 +40,24 @@ func ParseUpdate(data []byte) (*Update, error) {
 	return ParseLimitedUpdate(data, math.MaxInt)
 }
 
+// ParseValidUpdate parses data that ParseUpdate has accepted or that this package has encoded.
+func ParseValidUpdate(data []byte) *Update {
+	update, err := ParseUpdate(data)
+	if err != nil {
+		panic(err)
+	}
+	return update
+}
+
+// IsDeletion reports whether data is an update that deletes something and inserts nothing.
+func IsDeletion(data []byte) bool {
+	if len(data) == 0 || data[0] != 0 {
+		return false
+	}
+	update, err := ParseUpdate(data)
+	return err == nil && !update.IsEmpty()
+}
+
 // ParseLimitedUpdate also refuses an update with more than maxEntries clients, structs and deleted
 // ranges. An entry takes as little as 2 bytes to encode and about 50 to hold.
 func ParseLimitedUpdate(data []byte, maxEntries int) (*Update, error) {
@@ -124,6 +142,18 @@ func (u *Update) IsEmpty() bool {
 // HasInsertions reports whether the update holds at least one element.
 func (u *Update) HasInsertions() bool {
 	return len(u.insertions) > 0
+}
+
+// MemoryBytes estimates the heap memory that a parsed update retains.
+func (u *Update) MemoryBytes() int {
+	sizeBytes := len(u.encoded)
+	for _, insertion := range u.insertions {
+		sizeBytes += clientMemoryBytes + len(insertion.blocks)*blockMemoryBytes
+	}
+	for _, deletion := range u.deletions {
+		sizeBytes += clientMemoryBytes + len(deletion.ranges)*rangeMemoryBytes
+	}
+	return sizeBytes
 }
 
 // CountDeletions returns the number of elements that the update deletes, or limit if that is lower.

@@ -84,15 +84,28 @@ func TestEveryTruncationIsRefused(t *testing.T) {
 	}
 }
 
-func TestSplitRespectsTheLimit(t *testing.T) {
+func splitUpdate(t *testing.T, data []byte, maxBytes int) (parts [][]byte) {
+	for pieces := parseUpdate(t, data).Divide(); !pieces.IsEmpty(); {
+		var part []byte
+		part, pieces = pieces.CutPart(maxBytes)
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+func TestPartsRespectTheLimitAndDivideNoCharacter(t *testing.T) {
+	const maxBytes = 40_000
 	var updates [][]byte
-	for client := range 100 {
-		updates = append(updates, encodeInsertion(client, 0, "some text"), encodeDeletion(client, 2, 1))
+	for client := range 4 {
+		text := strings.Repeat("😀é語", 20_000) + strings.Repeat("a", client)
+		updates = append(updates, encodeInsertion(client, 0, strings.Repeat("a", client)+text), encodeDeletion(client, client+2, 1))
 	}
+	updates = append(updates, encodeInsertion(5, 0, "😀b"))
 	whole := compactDocument(t, loadDocument(t, updates...))
-	parts := parseUpdate(t, whole).Split(300)
+	parts := splitUpdate(t, whole, maxBytes)
 	for _, part := range parts {
-		require.LessOrEqual(t, len(part), 300)
+		require.LessOrEqual(t, len(part), maxBytes)
 	}
+	require.Empty(t, loadDocument(t, parts[:len(parts)-1]...).StateVector())
 	require.Equal(t, whole, compactDocument(t, loadDocument(t, parts...)))
 }

@@ -128,14 +128,14 @@ func (c *call) writeSnapshot() *protocol.Error {
 	}
 	snapshot := &wire.Snapshot{Seq: *seq, Data: data}
 	checkStartedAt := time.Now()
-	if failure = c.config.CheckSnapshot(c.request.Context(), c.documentID, snapshot); failure != nil {
+	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), c.getTarget(), snapshot); failure != nil {
 		return failure
 	}
 	// The check and the write share one timeout, but a long check leaves the write a second.
 	c.deadline = time.After(routing.GetTimeout(len(data)) - min(time.Since(checkStartedAt), service.RequestTimeout-time.Second) + replyMargin)
 	_, failure = c.submitRequest(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}})
 	if failure == nil {
-		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: *seq})
+		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: snapshot.Seq})
 	}
 	return failure
 }

@@ -3,7 +3,6 @@ package httpapi
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"net/http"
 	"net/url"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/upload"
@@ -34,8 +32,7 @@ type Config struct {
 	Verifier   *auth.Verifier
 	Turn       *socket.Turn
 	CountError func(*protocol.Error)
-	// CheckSnapshot refuses a snapshot that is known to lose edits.
-	CheckSnapshot func(ctx context.Context, documentID string, snapshot *wire.Snapshot) *protocol.Error
+	Yjs        Yjs
 }
 
 // Handler serves the paths under /v1/docs/.
@@ -88,21 +85,29 @@ func New(config Config) *Handler {
 
 // ServeDocument serves a request whose escaped path is /v1/docs/ followed by path.
 func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, path string) {
+	h.serveCall(w, r, func(c *call) *protocol.Error { return c.dispatchRequest(path) })
+}
+
+func (h *Handler) serveCall(w http.ResponseWriter, r *http.Request, dispatch func(*call) *protocol.Error) {
+	limitBodyWait(w, r)
 	c := &call{Handler: h, response: w, request: r, controller: http.NewResponseController(w)}
-	if failure := c.dispatchRequest(path); failure != nil {
+	if failure := dispatch(c); failure != nil {
 		h.config.CountError(failure)
 		c.writeError(failure)
 	}
 }
 
-func (c *call) dispatchRequest(path string) (failure *protocol.Error) {
-	limitBodyWait(c.response, c.request)
+func (c *call) dispatchRequest(path string) *protocol.Error {
 	escapedID, _, _ := strings.Cut(path, "/")
 	methods, found := endpoints[path[len(escapedID):]]
 	if !found {
 		return protocol.NewError(protocol.CodeUnknownEndpoint,
 			"a document has no endpoint %.100q; write a slash in its ID as %%2F", path[len(escapedID):])
 	}
+	return c.dispatchMethod(escapedID, methods)
+}
+
+func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (failure *protocol.Error) {
 	selected, found := methods[c.request.Method]
 	if !found {
 		return problem.RefuseMethod(c.response, c.request, slices.Sorted(maps.Keys(methods))...)

@@ -44,6 +44,8 @@ type Config struct {
 	CheckHealth func() *protocol.Error
 	// CountError counts an error that is sent to a client, and ignores nil.
 	CountError func(*protocol.Error)
+	// OpenYjsSession replaces Service.Open for a Yjs client.
+	OpenYjsSession func(service.OpenOptions, service.Listener) service.Session
 }
 
 // Handler serves /v1/ws.

@@ -37,6 +37,9 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	if len(c.sessions) >= maxSessions {
 		failure = protocol.NewError(protocol.CodeTooManySessions, "the connection has reached its limit of %d sessions", maxSessions)
 	}
+	if open.GetKeepDeleted() && (!open.Editor || !open.GetYjs()) {
+		failure = protocol.NewError(protocol.CodeInvalidRequest, "keep_deleted requires editor and yjs")
+	}
 	if failure == nil {
 		failure = s.authorizeToken(open.Token)
 	}
@@ -47,7 +50,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	s.subject = s.grant.Subject()
 	options := service.OpenOptions{
 		DocumentID: open.DocumentId, ClientID: open.ClientId, Editor: open.Editor, After: open.After, SkipHistory: open.SkipHistory,
-		Subject: s.subject, HistoryID: open.HistoryId,
+		Subject: s.subject, HistoryID: open.HistoryId, KeepsDeleted: open.GetKeepDeleted(),
 	}
 	// Both are hints, so unusable values are dropped.
 	if len(open.RouteToken) <= maxRouteTokenBytes {
@@ -58,7 +61,11 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	}
 	c.sessions[id] = s
 	c.socket.SetSessionCount(len(c.sessions))
-	s.handle = c.config.Service.Open(options, s)
+	if open.GetYjs() {
+		s.handle = c.config.OpenYjsSession(options, s)
+	} else {
+		s.handle = c.config.Service.Open(options, s)
+	}
 }
 
 // authorizeToken makes token the session's token, and ends the session when the token ends.

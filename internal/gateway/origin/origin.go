@@ -61,7 +61,7 @@ func (p *Policy) Wrap(next http.Handler) http.Handler {
 			header.Set("Access-Control-Expose-Headers", "Retry-After")
 		}
 		if origin != "" && r.Method == http.MethodOptions {
-			header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, DELETE")
+			header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, PATCH, DELETE")
 			header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
 			header.Set("Access-Control-Max-Age", "7200")
 			w.WriteHeader(http.StatusNoContent)

@@ -33,7 +33,7 @@ const (
 )
 
 // Conn is one WebSocket connection. One goroutine at a time calls its Read methods, Acquire and
-// WaitForDrain. The other methods never block and are safe on any goroutine.
+// WaitForDrain. The other methods are safe on any goroutine, and only WaitUntilReceived blocks.
 type Conn struct {
 	hub    *Hub
 	stream net.Conn
@@ -65,6 +65,8 @@ type Conn struct {
 	// drained is not nil from a Send that returned false until the queue has drained.
 	drained          chan struct{}
 	writing, closing bool
+	// receipt is closed by the pong that WaitUntilReceived waits for.
+	receipt chan struct{}
 	// isScheduled is set while the Turn or its flusher holds the connection for that priority.
 	isScheduled [priorityCount]bool
 }

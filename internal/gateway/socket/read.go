@@ -116,6 +116,17 @@ func (c *Conn) DiscardPart(size int64) (err error) {
 	return err
 }
 
+// DiscardMessage skips the rest of the current message without using the upload budget.
+func (c *Conn) DiscardMessage() (err error) {
+	for !c.message.ended && err == nil {
+		err = c.DiscardPart(upload.ChunkBytes)
+	}
+	if c.message.ended {
+		return nil // The last part is incomplete. If the message is too, the next read fails.
+	}
+	return err
+}
+
 func (c *Conn) releaseMessage() { c.hub.uploads.Release(c.reservedBytes.Swap(0)) }
 
 // readDataHeader handles control frames up to the start of the next message.
@@ -140,17 +151,28 @@ func (c *Conn) readDataHeader() (header ws.Header, err error) {
 }
 
 func (c *Conn) waitForInput() error {
-	for pinged := false; c.input.Buffered() == 0; pinged = true {
+	for isPinged := false; c.input.Buffered() == 0; {
 		c.extendReadDeadline()
-		if _, err := c.input.Peek(1); err == nil {
+		switch _, err := c.input.Peek(1); {
+		case err == nil:
 			c.extendReadDeadline()
-		} else if pinged || !errors.Is(err, os.ErrDeadlineExceeded) {
+		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return err
-		} else {
+		case c.isWriting(): // A ping would wait behind a download, which has its own timeout.
+		case isPinged:
+			return err
+		default:
 			c.sendControlFrame(ws.OpPing, nil)
+			isPinged = true
 		}
 	}
 	return nil
+}
+
+func (c *Conn) isWriting() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writing
 }
 
 func (c *Conn) extendReadDeadline() {
@@ -166,6 +188,8 @@ func (c *Conn) handleControlFrame(header ws.Header, frame io.Reader) error {
 	switch header.OpCode {
 	case ws.OpPing:
 		c.sendControlFrame(ws.OpPong, payload)
+	case ws.OpPong:
+		c.handlePong(payload)
 	case ws.OpClose:
 		c.Close(CloseNormal, "")
 		return net.ErrClosed

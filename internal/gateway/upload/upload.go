@@ -10,15 +10,15 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // ChunkBytes is the size up to which an input needs no budget, and so never waits for another client.
 const ChunkBytes = 64 << 10
 
-// progressBytes must arrive in each service.RequestTimeout, so that a stalled sender cannot hold
-// its share of the budget.
-const progressBytes = 16 << 10
+// firstReservationBytes holds any edit, so only a snapshot or a Yjs change reserves in several steps.
+const firstReservationBytes = protocol.MaxMessageBytes
 
 // Errors of Budget.ReadAll, beside those of its source.
 var (
@@ -47,8 +47,9 @@ func NewBudget(capacity int64) *Budget {
 // ReadAll reads source, which may have up to limit bytes. The caller passes reserved to Release
 // when it no longer needs data, also after an error.
 //
-// An input reserves its whole size in one step, after its first chunk. So no input waits while it
-// holds a part of the budget, and a declared size alone reserves nothing.
+// Any byte that arrives within service.RequestTimeout is progress. An input reserves nothing before
+// its first chunk has arrived, and then firstReservationBytes or twice what it has sent. So a slow
+// sender holds little of the budget, and an edit never waits while it holds a part of it.
 func (b *Budget) ReadAll(ctx context.Context, source Source, limit int) (data []byte, reserved int64, err error) {
 	if source.Size > int64(limit) {
 		return nil, 0, ErrTooLarge
@@ -57,37 +58,38 @@ func (b *Budget) ReadAll(ctx context.Context, source Source, limit int) (data []
 	if source.Size < 0 {
 		end = limit + 1
 	}
-	for len(data) < end {
-		if len(data) == ChunkBytes {
-			if reserved, err = b.reserveBytes(ctx, int64(min(end, limit))); err != nil {
-				return nil, 0, err
-			}
-			data = slices.Grow(data, max(0, int(source.Size)-len(data)))
-		}
-		// Test recorders and closed connections have no deadlines; the read reports the latter.
-		_ = source.SetReadDeadline(time.Now().Add(service.RequestTimeout))
-		data, err = appendFrom(source.Reader, data, min(progressBytes, end-len(data)))
-		if errors.Is(err, io.EOF) && source.Size < 0 {
-			break
-		} else if errors.Is(err, io.EOF) {
-			return nil, reserved, io.ErrUnexpectedEOF
-		} else if err != nil {
-			return nil, reserved, err
+	data, err = source.readUpTo(nil, min(end, ChunkBytes))
+	for err == nil && len(data) < end {
+		nextEnd := min(end, max(2*len(data), firstReservationBytes))
+		added := int64(min(nextEnd, limit)) - reserved
+		if err = b.reserveBytes(ctx, added); err == nil {
+			reserved += added
+			data, err = source.readUpTo(data, nextEnd)
 		}
 	}
-	if len(data) > limit {
+	switch {
+	case len(data) > limit:
 		return nil, reserved, ErrTooLarge
+	case err == nil, errors.Is(err, io.EOF) && source.Size < 0:
+		return data, reserved, nil
+	case errors.Is(err, io.EOF):
+		return nil, reserved, io.ErrUnexpectedEOF
 	}
-	return data, reserved, nil
+	return nil, reserved, err
 }
 
-// appendFrom appends count bytes. Unlike io.ReadFull, it keeps the end of a complete input (io.EOF)
-// distinct from a truncated one (io.ErrUnexpectedEOF from reader).
-func appendFrom(reader io.Reader, data []byte, count int) ([]byte, error) {
-	end := len(data) + count
-	data = slices.Grow(data, count)
+// readUpTo extends data to end bytes. Unlike io.ReadFull, it keeps the end of a complete input (io.EOF)
+// distinct from a truncated one (io.ErrUnexpectedEOF from the reader).
+func (s Source) readUpTo(data []byte, end int) ([]byte, error) {
+	const minReadBytes = 4 << 10
+	if s.Size >= 0 {
+		data = slices.Grow(data, end-len(data))
+	}
 	for len(data) < end {
-		readCount, err := reader.Read(data[len(data):end])
+		data = slices.Grow(data, min(minReadBytes, end-len(data)))
+		// Test recorders and closed connections have no deadlines; the read reports the latter.
+		_ = s.SetReadDeadline(time.Now().Add(service.RequestTimeout))
+		readCount, err := s.Reader.Read(data[len(data):min(cap(data), end)])
 		data = data[:len(data)+readCount]
 		if err != nil && (len(data) < end || !errors.Is(err, io.EOF)) {
 			return data, err
@@ -96,13 +98,13 @@ func appendFrom(reader io.Reader, data []byte, count int) ([]byte, error) {
 	return data, nil
 }
 
-func (b *Budget) reserveBytes(ctx context.Context, size int64) (int64, error) {
+func (b *Budget) reserveBytes(ctx context.Context, size int64) error {
 	ctx, cancel := context.WithTimeout(ctx, service.RequestTimeout)
 	defer cancel()
 	if b.available.Acquire(ctx, size) != nil {
-		return 0, ErrOverloaded
+		return ErrOverloaded
 	}
-	return size, nil
+	return nil
 }
 
 // Release returns the bytes that ReadAll reserved.

@@ -3,8 +3,10 @@ package yjsocket
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/problem"
@@ -31,10 +33,12 @@ type pendingEdit struct {
 // appender stores one connection's updates, in order and exactly once.
 type appender struct {
 	connection *connection
-	clientID   string
-	signal     chan struct{}
-	start      sync.Once
-	worker     sync.WaitGroup
+	// clientID changes after a refusal.
+	clientID atomic.Pointer[string]
+	flags    uint32
+	signal   chan struct{}
+	start    sync.Once
+	worker   sync.WaitGroup
 
 	// The goroutine of runWorker owns these fields. sent[0] has firstClientSeq.
 	firstClientSeq uint64
@@ -47,9 +51,14 @@ type appender struct {
 	isFinishing, hasFailed bool
 }
 
-func newAppender(c *connection, identity author) *appender {
-	return &appender{connection: c, clientID: identity.clientID, firstClientSeq: identity.nextClientSeq, signal: make(chan struct{}, 1)}
+func newAppender(c *connection, flags uint32) *appender {
+	identity := c.handler.acquireAuthor(c.getAuthorKey())
+	a := &appender{connection: c, flags: flags, firstClientSeq: identity.nextClientSeq, signal: make(chan struct{}, 1)}
+	a.clientID.Store(&identity.clientID)
+	return a
 }
+
+func (c *connection) getAuthorKey() authorKey { return authorKey{c.room.documentID, c.subject} }
 
 // enqueueEdit waits while the connection has too many unacknowledged bytes. It discards data only
 // if the connection is closed.
@@ -76,7 +85,7 @@ func (a *appender) waitUntilFinished() {
 	notifyReceiver(a.signal)
 	a.worker.Wait()
 	if !a.hasFailed {
-		a.connection.handler.releaseAuthor(a.connection.room.documentID, author{a.clientID, a.firstClientSeq})
+		a.connection.handler.releaseAuthor(a.connection.getAuthorKey(), author{*a.clientID.Load(), a.firstClientSeq})
 	}
 }
 
@@ -92,8 +101,8 @@ func (a *appender) runWorker() {
 		select {
 		case <-a.signal:
 		case result := <-response:
-			if !a.handleResult(result.Error) {
-				a.connection.closeWithError(problem.FromWire(result.Error))
+			if failure := a.handleResult(problem.FromWire(result.Error)); failure != nil {
+				a.connection.closeWithError(failure)
 				a.discardEdits()
 				return
 			}
@@ -142,32 +151,45 @@ func (a *appender) takeUpdates(freeCount int) (updates [][]byte, isFinishing boo
 }
 
 func (a *appender) sendEdit(index int) {
-	response := make(chan *wire.Response, 1)
-	a.sent[index].response = response
-	request := &wire.Append{ClientId: a.clientID, FirstClientSeq: a.firstClientSeq + uint64(index), Edits: [][]byte{a.sent[index].data}}
-	a.connection.session.Append(request, func(result *wire.Response) { response <- result })
+	edit := a.sent[index]
+	edit.response = a.sendAppend(&wire.Append{Edits: [][]byte{edit.data}}, a.firstClientSeq+uint64(index))
 }
 
-// handleResult processes the result of the first sent edit, and reports whether to continue.
-func (a *appender) handleResult(failure *wire.Error) bool {
+func (a *appender) sendAppend(request *wire.Append, clientSeq uint64) chan *wire.Response {
+	response := make(chan *wire.Response, 1)
+	if size := len(request.Edits[0]); size > service.MaxDocumentBytes {
+		// No frame between nodes holds this edit, but it may fit once it is compacted.
+		response <- wire.NewFailure(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE, "the edit has %d bytes", size)
+		return response
+	}
+	request.ClientId, request.FirstClientSeq, request.Flags = *a.clientID.Load(), clientSeq, a.flags
+	a.connection.session.Append(request, func(result *wire.Response) { response <- result })
+	return response
+}
+
+// handleResult processes the result of the first sent edit. It returns an error if the appender must stop.
+func (a *appender) handleResult(failure *protocol.Error) *protocol.Error {
 	if failure == nil {
 		a.releaseEdit(a.sent[0])
 		a.sent[0] = nil
 		a.sent = a.sent[1:]
 		a.firstClientSeq++
 		a.failingSince = time.Time{}
-		return true
+		return nil
+	}
+	if failure.Code == protocol.CodeDocumentTooLarge {
+		return a.storeOverflow()
 	}
 	if a.failingSince.IsZero() {
 		a.failingSince = time.Now()
 	}
-	if !failure.IsRetryable() || time.Since(a.failingSince) > retryTimeout {
-		return false
+	if failure.Code == protocol.CodeSiteIsolated {
+		a.connection.closeWithError(failure)
 	}
-	if failure.Code == wire.ErrorCode_ERROR_CODE_SITE_ISOLATED {
-		a.connection.closeWithError(problem.FromWire(failure))
+	if !failure.Retryable || time.Since(a.failingSince) > retryTimeout || !a.resendEdits() {
+		return failure
 	}
-	return a.resendEdits()
+	return nil
 }
 
 // resendEdits waits for the results of the later edits, and then sends all edits again.
@@ -192,14 +214,25 @@ func (a *appender) releaseEdit(edit *pendingEdit) {
 	}
 }
 
-func (a *appender) discardEdits() {
+// takeAllEdits removes the sent and the queued edits, which lets the connection's reader continue.
+func (a *appender) takeAllEdits() (edits [][]byte, isFinishing bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, edit := range a.sent {
 		a.releaseEdit(edit)
+		edits = append(edits, edit.data)
 	}
 	for _, data := range a.queue {
 		a.connection.socket.Release(len(data))
 	}
-	a.sent, a.queue, a.hasFailed = nil, nil, true
+	edits = append(edits, a.queue...)
+	a.sent, a.queue = nil, nil
+	return edits, a.isFinishing
+}
+
+func (a *appender) discardEdits() {
+	a.mutex.Lock()
+	a.hasFailed = true
+	a.mutex.Unlock()
+	a.takeAllEdits()
 }

@@ -2,8 +2,7 @@ package yjsocket
 
 import (
 	"bytes"
-	"maps"
-	"slices"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -17,93 +16,169 @@ const (
 	maxSessionEntries = 32
 	// maxMessageEntries bounds a client's message, which may echo every state of the document.
 	maxMessageEntries = 1 << 16
+	// renewalDelay lets clients that reconnect together share one renewal of the others' states.
+	renewalDelay = time.Second
 )
 
 var errAwarenessTooLarge = protocol.NewError(protocol.CodePresenceTooLarge,
-	"an awareness state exceeds the limit of %d bytes", service.MaxPresenceBytes)
+	"the awareness state exceeds the limit of %d bytes, so it is not shared", service.MaxPresenceBytes)
+
+// announcement is a state that a connection publishes.
+type announcement struct {
+	yjs.AwarenessEntry
+	lease lease
+}
 
 // handleAwareness publishes the client's own states as the presence of its session. They reach all
 // clients, those of this gateway too, through the rooms' subscriptions.
-func (c *connection) handleAwareness(payload []byte) *protocol.Error {
+func (c *connection) handleAwareness(payload []byte) {
 	defer c.handler.admitInput(len(payload))()
 	entries, err := yjs.ParseAwareness(payload, maxMessageEntries)
-	if err != nil {
-		return newViolation(err)
+	if len(entries) > 0 {
+		c.identity.setYjsClient(entries[0].Client)
 	}
-	for _, entry := range entries {
-		if len(yjs.EncodeAwareness([]yjs.AwarenessEntry{entry})) > service.MaxPresenceBytes {
-			return errAwarenessTooLarge
-		}
+	switch {
+	case c.isRefused.Load():
+	case err != nil:
+		c.sendWarning(newViolation(err))
+	default:
+		c.room.announceEntries(c, entries)
 	}
-	entries = c.room.removeEchoes(c, entries)
-	if len(entries) == 0 {
-		return nil
-	}
-	for _, entry := range entries {
-		delete(c.awareness, entry.Client)
-		if entry.State != nil && len(c.awareness) < maxSessionEntries {
-			entry.State = bytes.Clone(entry.State)
-			// A relayed state that does not fit still arrives through its own tab's connection.
-			c.awareness[entry.Client] = entry
-			if len(c.encodePresence()) > service.MaxPresenceBytes {
-				delete(c.awareness, entry.Client)
-			}
-		}
-	}
-	c.session.SetPresence(c.encodePresence())
-	return nil
 }
 
-func (c *connection) encodePresence() []byte {
-	if len(c.awareness) == 0 {
-		return nil
-	}
-	return yjs.EncodeAwareness(slices.Collect(maps.Values(c.awareness)))
-}
-
-// removeEchoes returns the entries that change what the connection announces. The client also sends
-// back every entry that it receives.
-func (r *room) removeEchoes(c *connection, entries []yjs.AwarenessEntry) []yjs.AwarenessEntry {
+func (r *room) announceEntries(c *connection, entries []yjs.AwarenessEntry) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var removals []yjs.AwarenessEntry
-	entries = slices.DeleteFunc(entries, func(entry yjs.AwarenessEntry) bool {
-		if own, found := c.awareness[entry.Client]; found || entry.State == nil {
-			return !found || entry.Clock < own.Clock || entry.Clock == own.Clock && entry.State != nil
+	hasChanged := false
+	for _, entry := range entries {
+		if r.admitEntry(c, entry) {
+			r.replaceAnnouncement(c, entry)
+			hasChanged = true
 		}
-		if state, found := r.awareness.states[entry.Client]; found {
-			return entry.Clock <= state.Clock
-		}
-		// Peers that saw a client leave ignore its state until its clock rises, and it reconnects with
-		// the same clock. A client that receives its own removal increments its clock and announces
-		// again; any other client ignores the removal. A first announcement without a tombstone may be
-		// a reconnect too, because a room can be younger than the clients of other gateways.
-		removed, found := r.awareness.tombstones[entry.Client]
-		isStale := found && entry.Clock <= removed.clock
-		if isStale || !found && len(c.awareness) == 0 {
-			removals = append(removals, yjs.AwarenessEntry{Client: entry.Client, Clock: max(entry.Clock, removed.clock)})
-		}
-		return isStale
-	})
-	if len(removals) > 0 && !c.socket.IsCongested() {
-		c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness(removals))
 	}
-	return entries
+	if hasChanged {
+		c.session.SetPresence(c.member.encodePresence())
+	}
+}
+
+// admitEntry reports whether entry changes what the connection announces. The client also sends back
+// every entry that it receives.
+func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
+	if own, found := c.member.announcements[entry.Client]; found || entry.State == nil {
+		return found && (entry.Clock > own.Clock || entry.Clock == own.Clock && entry.State == nil)
+	}
+	if r.awareness.hasOtherOwner(entry.Client, c.subject) {
+		return false
+	}
+	if state, found := r.awareness.states[entry.Client]; found {
+		return entry.Clock > state.Clock
+	}
+	// Peers that saw a client leave ignore its state until its clock rises, and it reconnects with the
+	// same clock. A first announcement without a tombstone may be a reconnect too, because a room can be
+	// younger than the clients of other gateways.
+	removed, found := r.awareness.tombstones[entry.Client]
+	isStale := found && entry.Clock <= removed.clock
+	if isStale || !found && len(c.member.announcements) == 0 {
+		c.sendOwnRemoval(entry.Client, max(entry.Clock, removed.clock))
+	}
+	return !isStale
+}
+
+func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
+	m := &c.member
+	announced := m.announcements[entry.Client]
+	if entry.State == nil || announced == nil && len(m.announcements) >= maxSessionEntries {
+		m.withdrawAnnouncement(entry.Client)
+		return
+	}
+	if announced == nil {
+		announced = r.newAnnouncement(c, entry.Client)
+		m.announcements[entry.Client] = announced
+	}
+	entry.State = bytes.Clone(entry.State)
+	announced.AwarenessEntry = entry
+	announced.lease.renew()
+	// A relayed state that does not fit still arrives through its own tab's connection.
+	for client := range m.announcements {
+		if client != c.identity.yjsClient && len(m.encodePresence()) > service.MaxPresenceBytes {
+			m.withdrawAnnouncement(client)
+		}
+	}
+	if len(m.encodePresence()) > service.MaxPresenceBytes {
+		m.withdrawAnnouncement(entry.Client)
+		c.sendWarning(errAwarenessTooLarge)
+	}
+}
+
+func (r *room) newAnnouncement(c *connection, client uint64) *announcement {
+	return &announcement{lease: lease{
+		timeout: r.handler.config.Limits.AwarenessTimeout, mutex: &r.mutex, requestRenewal: c.requestRenewal,
+		expire: func() {
+			c.member.withdrawAnnouncement(client)
+			c.session.SetPresence(c.member.encodePresence())
+		},
+	}}
+}
+
+func (m *member) withdrawAnnouncement(client uint64) {
+	if announced := m.announcements[client]; announced != nil {
+		announced.lease.stop()
+		delete(m.announcements, client)
+	}
+}
+
+func (m *member) encodePresence() []byte {
+	if len(m.announcements) == 0 {
+		return nil
+	}
+	entries := make([]yjs.AwarenessEntry, 0, len(m.announcements))
+	for _, announced := range m.announcements {
+		entries = append(entries, announced.AwarenessEntry)
+	}
+	return yjs.EncodeAwareness(entries)
+}
+
+// requestRenewal requires room.mutex.
+func (c *connection) requestRenewal() {
+	if len(c.member.announcements) == 0 {
+		return
+	}
+	if own := c.member.announcements[c.identity.yjsClient]; own != nil {
+		c.sendOwnRemoval(own.Client, own.Clock)
+	}
+}
+
+// sendOwnRemoval makes the Yjs client increment its clock and announce its state again.
+func (c *connection) sendOwnRemoval(client, clock uint64) {
+	if !c.socket.IsCongested() {
+		c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness([]yjs.AwarenessEntry{{Client: client, Clock: clock}}))
+	}
 }
 
 func (r *room) applyPresence(presence map[string]*wire.Presence) {
-	for sessionID, change := range presence {
-		// Presence that is not an awareness update belongs to another application, and has no entries.
-		entries, _ := yjs.ParseAwareness(change.Data, maxSessionEntries)
-		changes := r.awareness.replaceSession(sessionID, entries)
-		if len(changes) == 0 {
-			continue
-		}
-		encoded := yjs.EncodeAwareness(changes)
+	changes, hasReconnect := r.awareness.applyPresence(presence)
+	for sessionID, entries := range changes {
+		encoded := yjs.EncodeAwareness(entries)
 		for c := range r.members {
 			if c.member.acceptsBroadcasts() && c.sessionID != sessionID {
 				r.sendToMember(c, yjs.MessageAwareness, encoded)
 			}
+		}
+	}
+	// A client that reconnects has removed the others' states, and ignores them until their clocks rise.
+	if hasReconnect && !r.isRenewalDue {
+		r.isRenewalDue = true
+		time.AfterFunc(renewalDelay, r.requestRenewals)
+	}
+}
+
+func (r *room) requestRenewals() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRenewalDue = false
+	for c := range r.members {
+		if c.member.acceptsBroadcasts() {
+			c.requestRenewal()
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 )
 
@@ -15,60 +16,126 @@ const (
 )
 
 // awarenessTable is the awareness of a document, derived from the presence of its sessions.
+//
+// A Yjs client belongs to the subject that announced it first, until its tombstone expires. If the
+// table learns of two subjects at once, it cannot tell which was first, and shows neither.
 type awarenessTable struct {
+	// timeout is the age from which a state is not listed. Only clients that predate Open.yjs reach it.
+	timeout time.Duration
 	// states and tombstones are indexed by Yjs client, and are disjoint.
 	states     map[uint64]awarenessState
 	tombstones map[uint64]tombstone
-	// announced holds the entries in the presence of each session.
-	announced map[string][]yjs.AwarenessEntry
+	// sessions is indexed by session ID.
+	sessions map[string]sessionAwareness
+}
+
+// sessionAwareness is the presence of one session.
+type sessionAwareness struct {
+	subject string
+	entries []yjs.AwarenessEntry
+}
+
+func (s sessionAwareness) hasClient(client uint64) bool {
+	return slices.ContainsFunc(s.entries, func(entry yjs.AwarenessEntry) bool { return entry.Client == client })
 }
 
 // awarenessState belongs to the session that first announced its clock.
 type awarenessState struct {
 	yjs.AwarenessEntry
-	sessionID string
+	sessionID, subject string
+	changedAt          time.Time
 }
 
 type tombstone struct {
 	clock     uint64
+	subject   string
 	removedAt time.Time
 }
 
-func newAwarenessTable() awarenessTable {
-	return awarenessTable{map[uint64]awarenessState{}, map[uint64]tombstone{}, map[string][]yjs.AwarenessEntry{}}
+func newAwarenessTable(timeout time.Duration) awarenessTable {
+	return awarenessTable{timeout, map[uint64]awarenessState{}, map[uint64]tombstone{}, map[string]sessionAwareness{}}
 }
 
-// replaceSession sets the entries of one session and returns the changes for clients.
-func (t *awarenessTable) replaceSession(sessionID string, entries []yjs.AwarenessEntry) (changes []yjs.AwarenessEntry) {
-	entries = slices.DeleteFunc(entries, func(entry yjs.AwarenessEntry) bool { return entry.State == nil })
-	for _, previous := range t.announced[sessionID] {
-		isRetained := slices.ContainsFunc(entries, func(entry yjs.AwarenessEntry) bool { return entry.Client == previous.Client })
-		if state := t.states[previous.Client]; !isRetained && state.sessionID == sessionID {
+// applyPresence returns the changes for clients by session ID, and whether a new session has announced a known client.
+func (t *awarenessTable) applyPresence(presence map[string]*wire.Presence) (changes map[string][]yjs.AwarenessEntry, hasReconnect bool) {
+	if len(presence) == 0 {
+		return nil, false
+	}
+	changes = map[string][]yjs.AwarenessEntry{}
+	for sessionID, change := range presence {
+		// Presence that is not an awareness update belongs to another application, and has no entries.
+		entries, _ := yjs.ParseAwareness(change.Data, maxSessionEntries)
+		entries = slices.DeleteFunc(entries, func(entry yjs.AwarenessEntry) bool { return entry.State == nil })
+		if _, isKnown := t.sessions[sessionID]; !isKnown && len(entries) > 0 {
+			subject, found := t.findOwner(entries[0].Client)
+			hasReconnect = hasReconnect || found && subject == change.Subject
+		}
+		changes[sessionID] = t.replaceSession(sessionID, sessionAwareness{change.Subject, entries})
+	}
+	for sessionID := range presence {
+		if changes[sessionID] = append(changes[sessionID], t.acceptEntries(sessionID)...); len(changes[sessionID]) == 0 {
+			delete(changes, sessionID)
+		}
+	}
+	return changes, hasReconnect
+}
+
+// replaceSession removes the states that a session no longer announces.
+func (t *awarenessTable) replaceSession(sessionID string, next sessionAwareness) (removals []yjs.AwarenessEntry) {
+	for _, previous := range t.sessions[sessionID].entries {
+		if state := t.states[previous.Client]; state.sessionID == sessionID && (!next.hasClient(state.Client) || next.subject != state.subject) {
 			delete(t.states, state.Client)
 			if len(t.tombstones) < maxTombstones {
-				t.tombstones[state.Client] = tombstone{state.Clock, time.Now()}
+				t.tombstones[state.Client] = tombstone{state.Clock, state.subject, time.Now()}
 			}
-			changes = append(changes, yjs.AwarenessEntry{Client: state.Client, Clock: state.Clock})
+			removals = append(removals, yjs.AwarenessEntry{Client: state.Client, Clock: state.Clock})
 		}
 	}
-	for _, entry := range entries {
-		if state, found := t.states[entry.Client]; !found || entry.Clock > state.Clock {
-			t.states[entry.Client] = awarenessState{entry, sessionID}
+	t.sessions[sessionID] = next
+	if len(next.entries) == 0 {
+		delete(t.sessions, sessionID)
+	}
+	return removals
+}
+
+func (t *awarenessTable) acceptEntries(sessionID string) (accepted []yjs.AwarenessEntry) {
+	session := t.sessions[sessionID]
+	for _, entry := range session.entries {
+		if state, found := t.states[entry.Client]; (!found || entry.Clock > state.Clock) && !t.hasOtherOwner(entry.Client, session.subject) {
+			t.states[entry.Client] = awarenessState{entry, sessionID, session.subject, time.Now()}
 			delete(t.tombstones, entry.Client)
-			changes = append(changes, entry)
+			accepted = append(accepted, entry)
 		}
 	}
-	t.announced[sessionID] = entries
-	if len(entries) == 0 {
-		delete(t.announced, sessionID)
+	return accepted
+}
+
+func (t *awarenessTable) findOwner(client uint64) (subject string, found bool) {
+	if state, found := t.states[client]; found {
+		return state.subject, true
 	}
-	return changes
+	removed, found := t.tombstones[client]
+	return removed.subject, found
+}
+
+// hasOtherOwner reports whether client belongs to another subject or, without an owner, is announced by one.
+func (t *awarenessTable) hasOtherOwner(client uint64, subject string) bool {
+	if owner, found := t.findOwner(client); found {
+		return owner != subject
+	}
+	for _, session := range t.sessions {
+		if session.subject != subject && session.hasClient(client) {
+			return true
+		}
+	}
+	return false
 }
 
 // listStates returns the states of all sessions but excludedSessionID.
 func (t *awarenessTable) listStates(excludedSessionID string) (entries []yjs.AwarenessEntry) {
+	now := time.Now()
 	for _, state := range t.states {
-		if state.sessionID != excludedSessionID {
+		if state.sessionID != excludedSessionID && now.Sub(state.changedAt) < t.timeout {
 			entries = append(entries, state.AwarenessEntry)
 		}
 	}

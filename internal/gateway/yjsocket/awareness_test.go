@@ -1,11 +1,18 @@
 package yjsocket_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/auth/authtest"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 func encodeState(client, clock int, state string) []byte {
@@ -68,4 +75,68 @@ func TestOldConnectionDoesNotRemoveTheStateOfItsSuccessor(t *testing.T) {
 	observer.expectMessage(yjs.MessageAwareness, encodeState(3, 1, "{}"))
 	announcer.closeSocket()
 	observer.expectMessage(yjs.MessageAwareness, encodeState(3, 1, "null"))
+}
+
+func TestBadAwarenessEndsNoSession(t *testing.T) {
+	f, announcer, observer := announceState(t)
+	announcer.sendMessage(yjs.MessageAwareness, encodeState(1, 6, "{"))
+	announcer.expectWarning("protocol_violation")
+	announcer.sendMessage(yjs.MessageAwareness, encodeState(1, 7, strings.Repeat("1", 20_000)))
+	announcer.expectWarning("presence_too_large")
+	observer.expectMessage(yjs.MessageAwareness, encodeState(1, 5, "null"))
+	announcer.sendMessage(yjs.MessageAwareness, encodeState(1, 8, "{}"))
+	observer.expectMessage(yjs.MessageAwareness, encodeState(1, 8, "{}"))
+	announcer.sendMessage(yjs.MessageUpdate, encodeInsertion(1, 0, "a"))
+	f.waitForSeq(1)
+}
+
+func TestSilentClientIsAskedForARenewalAndThenRemoved(t *testing.T) {
+	f := startFixture(t, gateway.Config{YjsLimits: yjsocket.Limits{AwarenessTimeout: 3 * time.Second}})
+	announcer, observer := f.connectClient(), f.startGateway(gateway.Config{}).connectClient()
+	announcer.sendMessage(yjs.MessageAwareness, encodeState(1, 5, "{}"))
+	for clock := 5; clock < 7; clock++ {
+		observer.expectMessage(yjs.MessageAwareness, encodeState(1, clock, "{}"))
+		announcer.expectMessage(yjs.MessageAwareness, encodeState(1, clock, "null"))
+		announcer.sendMessage(yjs.MessageAwareness, encodeState(1, clock+1, "{}"))
+	}
+	observer.expectMessage(yjs.MessageAwareness, encodeState(1, 7, "{}"))
+	observer.expectMessage(yjs.MessageAwareness, encodeState(1, 7, "null"))
+	f.startGateway(gateway.Config{}).connectClient().expectAwarenessStates()
+}
+
+// discardingListener ignores the events of a session.
+type discardingListener struct{}
+
+func (discardingListener) HandleOpened(*wire.Page, service.RouteStatistics) {}
+func (discardingListener) HandlePage(*wire.Page) bool                       { return true }
+func (discardingListener) HandleRouteToken([]byte)                          {}
+func (discardingListener) HandlePresence([]*wire.Presence)                  {}
+func (discardingListener) HandleError(*wire.Error)                          {}
+
+func TestStateBelongsToItsSubject(t *testing.T) {
+	issuer := authtest.NewIssuer(t)
+	f := startFixture(t, gateway.Config{Verifier: issuer.Verifier})
+	connectSubject := func(subject string) *client {
+		claims := auth.Claims{Document: new(documentID), Permissions: []auth.Permission{auth.Write}}
+		claims.Subject = subject
+		f.token = issuer.SignClaims(claims, time.Hour)
+		return f.connectClient()
+	}
+	victim, impostor, observer := connectSubject("victim"), connectSubject("impostor"), f.startGateway(gateway.Config{}).connectClient()
+	victim.sendMessage(yjs.MessageAwareness, encodeState(1, 5, "{}"))
+	impostor.expectMessage(yjs.MessageAwareness, encodeState(1, 5, "{}"))
+	observer.expectMessage(yjs.MessageAwareness, encodeState(1, 5, "{}"))
+
+	impostor.sendMessage(yjs.MessageAwareness, encodeState(1, 100, `"forged"`))
+	impostor.sendMessage(yjs.MessageAwareness, encodeState(1, 101, "null"))
+	impostor.expectAwarenessStates(yjs.AwarenessEntry{Client: 1, Clock: 5, State: []byte("{}")})
+	native := f.service.Open(service.OpenOptions{DocumentID: documentID, ClientID: "native", Subject: "impostor"}, discardingListener{})
+	native.SetPresence(yjstest.Encode(2, 1, 102, `"forged"`, 2, 1, "[]"))
+	observer.expectMessage(yjs.MessageAwareness, encodeState(2, 1, "[]"))
+	victim.sendMessage(yjs.MessageAwareness, encodeState(1, 6, "{}"))
+	observer.expectMessage(yjs.MessageAwareness, encodeState(1, 6, "{}"))
+
+	newcomer := f.startGateway(gateway.Config{}).dialClient()
+	newcomer.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+	newcomer.expectMessage(yjs.MessageAwareness, encodeState(2, 1, "[]"))
 }

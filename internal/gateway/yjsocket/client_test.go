@@ -31,6 +31,15 @@ var (
 	encodeDeletion  = yjstest.EncodeDeletion
 )
 
+// compactUpdates merges updates and discards deleted content.
+func compactUpdates(updates [][]byte) []byte {
+	var merged yjs.Document
+	for _, data := range updates {
+		merged.Apply(yjs.ParseValidUpdate(data))
+	}
+	return merged.EncodeDifference(nil)
+}
+
 // fixture is one gateway.
 type fixture struct {
 	*gatewaytest.Server
@@ -38,6 +47,8 @@ type fixture struct {
 	service  *servicetest.Service
 	registry *prometheus.Registry
 	token    string
+	// query follows the token in the URL of each new client.
+	query string
 }
 
 func startFixture(t *testing.T, config gateway.Config) *fixture {
@@ -49,6 +60,7 @@ func startFixture(t *testing.T, config gateway.Config) *fixture {
 func (f *fixture) startGateway(config gateway.Config) *fixture {
 	registry := prometheus.NewRegistry()
 	config.YjsLimits.KeepaliveInterval = cmp.Or(config.YjsLimits.KeepaliveInterval, time.Hour)
+	config.YjsLimits.RefusalDelay = cmp.Or(config.YjsLimits.RefusalDelay, 100*time.Millisecond)
 	config.Service = cmp.Or[service.Service](config.Service, f.service)
 	config.Registerer = registry
 	return &fixture{Server: gatewaytest.Start(f.t, config), t: f.t, service: f.service, registry: registry}
@@ -65,7 +77,8 @@ func (f *fixture) waitForSeq(seq uint64) {
 // waitForRelease returns when every room has ended, after its final compaction.
 func (f *fixture) waitForRelease() {
 	f.waitUntil("the rooms are released", func() bool {
-		return f.getMetric("bivane_yjs_documents") == 0 && f.getMetric("bivane_yjs_memory_bytes") == 0
+		return f.getMetric("bivane_yjs_documents") == 0 && f.getMetric("bivane_yjs_memory_bytes") == 0 &&
+			f.getMetric("bivane_yjs_pending_compactions") == 0
 	})
 }
 
@@ -110,7 +123,7 @@ func (f *fixture) mergeStored() []byte {
 	for _, edit := range page.GetEdits() {
 		updates = append(updates, edit.Data)
 	}
-	return yjs.MergeValidUpdates(updates)
+	return compactUpdates(updates)
 }
 
 // client sends and expects single messages of the y-websocket protocol.
@@ -123,7 +136,7 @@ type client struct {
 func (f *fixture) dialClient() *client {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
 	f.t.Cleanup(cancel)
-	socket, _, err := websocket.Dial(ctx, f.URL+"/yjs/notes?token="+f.token, nil)
+	socket, _, err := websocket.Dial(ctx, f.URL+"/yjs/notes?token="+f.token+f.query, nil)
 	require.NoError(f.t, err)
 	socket.SetReadLimit(-1)
 	dialed := &client{f.t, ctx, socket}
@@ -164,6 +177,20 @@ func (c *client) expectMessage(expectedType yjs.MessageType, expectedPayload []b
 	messageType, payload := c.readMessage()
 	require.Equal(c.t, expectedType, messageType)
 	require.Equal(c.t, expectedPayload, payload)
+}
+
+func (c *client) expectWarning(expectedCode string) {
+	messageType, payload := c.readMessage()
+	require.Equal(c.t, yjs.MessageDenied, messageType)
+	require.Contains(c.t, string(payload), expectedCode)
+}
+
+// receiveUpdates applies sync messages to document until it has the elements of client 1 below clock.
+func (c *client) receiveUpdates(document *yjs.Document, clock int) {
+	for document.StateVector()[1] < uint64(clock) {
+		_, payload := c.readMessage()
+		document.Apply(yjs.ParseValidUpdate(payload))
+	}
 }
 
 func (c *client) expectClose(expectedCode websocket.StatusCode, expectedReason string) {

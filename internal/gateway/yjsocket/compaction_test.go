@@ -33,7 +33,7 @@ func TestOpenDocumentIsCompactedRepeatedly(t *testing.T) {
 		all = append(all, edits...)
 		f.waitForSnapshot(uint64(len(all)))
 	}
-	require.Equal(t, yjs.MergeValidUpdates(all), f.service.ReadAll(documentID).Snapshot.Data)
+	require.Equal(t, compactUpdates(all), f.service.ReadAll(documentID).Snapshot.Data)
 }
 
 func TestDeletionAloneCausesACompaction(t *testing.T) {
@@ -82,7 +82,7 @@ func TestInvalidEditIsWithheldAndNeverCompacted(t *testing.T) {
 	require.Contains(t, f.sendRequest(http.MethodPost, "/yjs/notes", nil, http.StatusConflict), "seq 1 is not a Yjs v1 update")
 
 	_, update := f.syncClient()
-	require.Equal(t, yjs.MergeValidUpdates(compactableEdits), update)
+	require.Equal(t, compactUpdates(compactableEdits), update)
 	stored := f.service.ReadAll(documentID)
 	require.Nil(t, stored.Snapshot)
 	require.Equal(t, invalid, stored.Edits[0].Data)
@@ -108,12 +108,12 @@ func TestApplicationSnapshotMustContainTheUpdatesThatItReplaces(t *testing.T) {
 		return f.sendRequest(http.MethodPut, "/v1/docs/notes/snapshot?seq="+seq, data, expectedStatus)
 	}
 	require.Contains(t, putSnapshot("2", edits[0], http.StatusConflict), "lacks the Yjs update at seq 2")
-	require.Contains(t, putSnapshot("3", yjs.MergeValidUpdates(edits[:2]), http.StatusConflict), "lacks the Yjs update at seq 3")
+	require.Contains(t, putSnapshot("3", compactUpdates(edits[:2]), http.StatusConflict), "lacks the Yjs update at seq 3")
 	require.Contains(t, putSnapshot("3", []byte("abc"), http.StatusConflict), "invalid Yjs v1 update")
-	require.Contains(t, putSnapshot("4", yjs.MergeValidUpdates(edits), http.StatusConflict), "snapshot_beyond_end")
+	require.Contains(t, putSnapshot("4", compactUpdates(edits), http.StatusConflict), "snapshot_beyond_end")
 	require.Nil(t, f.service.ReadAll(documentID).Snapshot)
 
-	putSnapshot("2", yjs.MergeValidUpdates(edits[:2]), http.StatusOK)
+	putSnapshot("2", compactUpdates(edits[:2]), http.StatusOK)
 	require.Contains(t, putSnapshot("3", edits[2], http.StatusConflict), "lacks the Yjs update at seq 2")
-	require.Equal(t, yjs.MergeValidUpdates(edits), f.mergeStored())
+	require.Equal(t, compactUpdates(edits), f.mergeStored())
 }

@@ -3,137 +3,170 @@ package yjsocket
 import (
 	"cmp"
 	"errors"
+	"hash/maphash"
 	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/gobwas/ws"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
-	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/upload"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (
-	// maxOfflineBytes limits the client's sync step 2, which holds everything it wrote while offline.
-	maxOfflineBytes = 16 << 20
-	// maxUpdateEntries bounds the memory that decoding one update takes to about 100 MB.
-	maxUpdateEntries = 1 << 20
+	// maxViewerMessageBytes holds every message but an update, which a viewer cannot store.
+	maxViewerMessageBytes = service.MaxEditBytes
 	// maxStateVectorBytes holds about 150,000 clients. A larger state vector counts as empty.
 	maxStateVectorBytes = 1 << 20
-	// terminalCloseBase plus a 4xx HTTP status is a close code after which y-websocket stops.
-	terminalCloseBase = 4000
 )
 
-var (
-	errReadOnly       = protocol.NewError(protocol.CodePermissionDenied, "the token does not grant write")
-	errUpdateTooLarge = protocol.NewError(protocol.CodeEditTooLarge,
-		"the limit is %d bytes (4 MiB) per update and 16 MiB for all offline updates", service.MaxEditBytes)
-)
+var errReadOnly = protocol.NewError(protocol.CodePermissionDenied, "the token does not grant write, so local changes are not stored")
 
 // connection is one y-websocket client.
 type connection struct {
-	handler *Handler
-	socket  *socket.Conn
-	room    *room
+	handler  *Handler
+	socket   *socket.Conn
+	openedAt time.Time
+	identity clientIdentity
+	// isRefused is set from a terminal error until the socket closes. Messages have no effect meanwhile.
+	isRefused   atomic.Bool
+	warnedCodes sync.Map
+
+	// The remaining fields are zero if the handshake was refused.
+	room *room
 	// session provides the linearizable read, the presence and the placement weight.
-	session   service.Session
-	sessionID string
+	session            service.Session
+	sessionID, subject string
 	// appender is nil for a read-only client.
 	appender *appender
-
-	// The reader goroutine owns these fields.
-	awareness    map[uint64]yjs.AwarenessEntry
-	expectsStep2 bool
 
 	// room.mutex guards member.
 	member member
 }
 
-func (h *Handler) acceptConnection(w http.ResponseWriter, r *http.Request, documentID string) {
-	c := &connection{handler: h, sessionID: generateClientID(), awareness: map[uint64]yjs.AwarenessEntry{}}
+// ServeSocket serves the WebSocket handshake for a percent-encoded document ID.
+func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID string) {
+	c := &connection{handler: h, openedAt: time.Now(), identity: clientIdentity{
+		requestHash: maphash.String(h.refusals.seed, escapedID), isKnown: make(chan struct{}),
+	}}
 	// A browser cannot read the status of a refused handshake, so refusals are close codes.
 	var err error
-	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: func() { c.room.resumeMember(c) }}); err != nil {
+	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain}); err != nil {
 		return
 	}
-	token := cmp.Or(auth.GetBearerToken(r), r.URL.Query().Get("token"))
-	grant, failure := h.config.Verifier.Authorize(token, documentID, auth.Read)
-	if failure = cmp.Or(failure, h.config.CheckHealth()); failure != nil {
-		c.closeWithError(failure)
-		return
-	}
+	documentID, idFailure := httpapi.ParseDocumentID(escapedID)
+	query, queryFailure := parseParameters(r.URL.RawQuery)
+	grant, tokenFailure := h.config.Verifier.Authorize(cmp.Or(auth.GetBearerToken(r), query.token), documentID, auth.Read)
 	// Returning frees the request and the HTTP server's stack.
-	go c.serveDocument(documentID, grant)
+	if failure := cmp.Or(idFailure, queryFailure, tokenFailure, h.config.CheckHealth()); failure != nil {
+		c.closeWithError(failure)
+		if c.isRefused.Load() {
+			go c.readMessages()
+		}
+		return
+	}
+	go c.serveDocument(documentID, grant, query.keepsDeleted)
 }
 
-func (c *connection) serveDocument(documentID string, grant *auth.Grant) {
+func (c *connection) handleDrain() {
+	if !c.isRefused.Load() {
+		c.room.resumeMember(c)
+	}
+}
+
+func (c *connection) serveDocument(documentID string, grant *auth.Grant, keepsDeleted bool) {
 	h := c.handler
 	// The client reconnects with provider.params, which the application may have refreshed.
 	defer h.config.Verifier.Watch(grant, nil, func(failure *protocol.Error) { c.closeWithCode(socket.CloseTryAgainLater, failure) })()
-	c.room = h.acquireRoom(documentID)
+	c.room, c.sessionID, c.subject = h.acquireRoom(documentID), generateClientID(), grant.Subject()
 	defer h.releaseRoom(c.room)
 
+	options := service.OpenOptions{DocumentID: documentID, ClientID: c.sessionID, Subject: c.subject, SkipHistory: true}
 	if grant.Allows(documentID, auth.Write) {
+		options.Editor, options.KeepsDeleted = true, keepsDeleted
+		h.compactor.addWriter(documentID)
+		defer h.compactor.removeWriter(documentID)
 		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.
-		c.appender, c.expectsStep2 = newAppender(c, h.acquireAuthor(documentID)), true
+		c.appender = newAppender(c, getAppendFlags(keepsDeleted))
 		defer c.appender.waitUntilFinished()
 	}
 	c.room.addMember(c)
-	defer c.room.removeMember(c)
-	options := service.OpenOptions{DocumentID: documentID, ClientID: c.sessionID, Editor: c.appender != nil, SkipHistory: true}
 	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
 	defer c.session.Close()
-
-	c.closeWithError(c.readMessages())
+	defer c.room.removeMember(c)
+	c.readMessages()
 }
 
-// readMessages returns why the connection ends, or nil if the socket has ended.
-func (c *connection) readMessages() *protocol.Error {
-	for {
-		limit := service.MaxEditBytes
-		if c.expectsStep2 {
-			limit = maxOfflineBytes
+// readMessages returns when the socket is closing.
+func (c *connection) readMessages() {
+	var err error
+	for err == nil {
+		err = c.readMessage()
+	}
+	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
+		c.closeWithCode(terminalCloseBase+http.StatusBadRequest, newViolation(err))
+	} else if errors.Is(err, upload.ErrOverloaded) {
+		c.closeWithError(protocol.NewError(protocol.CodeOverloaded, "%v", err))
+	} else {
+		c.closeWithError(nil)
+	}
+}
+
+func (c *connection) readMessage() error {
+	data, err := c.socket.ReadMessage(c.getMessageLimit())
+	switch {
+	case errors.Is(err, socket.ErrMessageTooLarge):
+		if c.appender != nil {
+			c.closeWithError(httpapi.ErrYjsUpdateTooLarge)
+		} else if !c.isRefused.Load() {
+			c.sendWarning(errReadOnly)
 		}
-		data, err := c.socket.ReadMessage(limit + yjs.MaxMessageHeaderBytes)
-		switch _, isViolation := errors.AsType[ws.ProtocolError](err); {
-		case isViolation:
-			return newViolation(err)
-		case errors.Is(err, socket.ErrMessageTooLarge):
-			return errUpdateTooLarge
-		case err != nil:
-			return nil
-		}
-		if failure := c.handleMessage(data); failure != nil {
-			return failure
-		}
+		return c.socket.DiscardMessage()
+	case err != nil:
+		return err
+	}
+	if failure := c.handleMessage(data); failure != nil {
+		c.closeWithError(failure)
+	}
+	return nil
+}
+
+func (c *connection) getMessageLimit() int {
+	switch {
+	case c.isRefused.Load():
+		return upload.ChunkBytes - 1 // A refused client cannot use the upload budget.
+	case c.appender == nil:
+		return maxViewerMessageBytes
+	default:
+		return httpapi.MaxYjsUpdateBytes
 	}
 }
 
 func (c *connection) handleMessage(data []byte) *protocol.Error {
-	messageType, payload, err := yjs.ParseMessage(data)
-	if err != nil {
+	switch messageType, payload, err := yjs.ParseMessage(data); {
+	case err != nil:
 		return newViolation(err)
-	}
-	switch messageType {
-	case yjs.MessageSyncStep1:
+	case messageType == yjs.MessageAwareness:
+		c.handleAwareness(payload)
+	case c.isRefused.Load():
+	case messageType == yjs.MessageSyncStep1:
 		return c.handleStep1(payload)
-	case yjs.MessageSyncStep2:
-		c.expectsStep2 = false
+	case messageType == yjs.MessageSyncStep2, messageType == yjs.MessageUpdate:
 		return c.handleUpdate(payload)
-	case yjs.MessageUpdate:
-		if len(payload) > service.MaxEditBytes {
-			return errUpdateTooLarge
-		}
-		return c.handleUpdate(payload)
-	case yjs.MessageAwareness:
-		return c.handleAwareness(payload)
-	default:
+	case messageType == yjs.MessageQueryAwareness:
 		c.socket.WaitForDrain()
 		c.room.answerAwarenessQuery(c)
-		return nil
+	default:
+		return newViolation(errors.New("only a server sends auth messages"))
 	}
+	return nil
 }
 
 func (c *connection) handleStep1(payload []byte) *protocol.Error {
@@ -151,60 +184,38 @@ func (c *connection) handleStep1(payload []byte) *protocol.Error {
 }
 
 func (c *connection) handleUpdate(payload []byte) *protocol.Error {
-	edits, failure := c.convertUpdate(payload)
-	for _, edit := range edits {
-		c.appender.enqueueEdit(edit)
+	switch update, err := c.subtractStored(payload); {
+	case err != nil:
+		return newViolation(err)
+	case c.appender != nil && !update.IsEmpty():
+		c.appender.enqueueEdit(update.Encode())
+	case update.HasInsertions():
+		// Editors change a viewer's document by themselves, so this is no reason to stop serving it. Yjs
+		// itself deletes redundant formatting, which deserves no warning either.
+		c.sendWarning(errReadOnly)
 	}
-	return failure
+	return nil
 }
 
-// convertUpdate returns the edits that hold the part of an update that is not stored yet.
-func (c *connection) convertUpdate(payload []byte) ([][]byte, *protocol.Error) {
-	defer c.handler.admitInput(len(payload))()
-	update, err := yjs.ParseLimitedUpdate(payload, maxUpdateEntries)
-	if err != nil {
-		return nil, newViolation(err)
-	}
-	update = c.room.subtractStored(update)
-	if c.appender == nil && update.HasInsertions() {
-		return nil, errReadOnly
-	}
-	// Yjs deletes redundant formatting by itself, in a viewer too. No later update depends on a
-	// deletion, so ignoring one hides nothing else.
-	if c.appender == nil || update.IsEmpty() {
-		return nil, nil
-	}
-	edits := update.Split(service.MaxEditBytes)
-	for _, edit := range edits {
-		if len(edit) > service.MaxEditBytes {
-			return nil, errUpdateTooLarge
+// subtractStored returns the part of an update that is not stored yet.
+func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
+	if len(payload) > largeInputBytes {
+		// A local cache that loads before the room does would otherwise store the whole document again.
+		select {
+		case <-c.member.becameCurrent:
+		case <-c.socket.Context().Done():
 		}
 	}
-	return edits, nil
+	defer c.handler.admitInput(len(payload))()
+	update, err := parseClientUpdate(payload)
+	if err != nil {
+		return nil, err
+	}
+	return c.room.subtractStored(update), nil
 }
 
 func (c *connection) sendMessage(messageType yjs.MessageType, payload []byte) (isWritable bool) {
 	return c.socket.SendDelivery(yjs.EncodeMessageHeader(messageType, len(payload)), payload)
-}
-
-// closeWithError closes the socket so that the client reconnects only if failure is nil or retryable.
-// It does not block.
-func (c *connection) closeWithError(failure *protocol.Error) {
-	switch {
-	case failure == nil:
-		c.socket.Close(socket.CloseNormal, "")
-	case failure.Retryable:
-		c.closeWithCode(socket.CloseTryAgainLater, failure)
-	default:
-		c.closeWithCode(terminalCloseBase+problem.GetStatus(failure), failure)
-	}
-}
-
-func (c *connection) closeWithCode(code int, failure *protocol.Error) {
-	if c.socket.Context().Err() == nil {
-		c.handler.config.CountError(failure)
-	}
-	c.socket.Close(code, failure.Code+": "+failure.Message)
 }
 
 func newViolation(err error) *protocol.Error {

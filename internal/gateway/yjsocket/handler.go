@@ -1,8 +1,8 @@
 // Package yjsocket serves the y-websocket protocol and compacts Yjs documents.
 //
 // Each edit and the snapshot of such a document is one Yjs v1 update. A gateway holds one room per
-// open document: the merge of its committed edits, and nothing else. State vectors, deliveries and
-// snapshots all come from that state, so none of them is ever ahead of what is stored.
+// open document: the merge of its committed edits, and nothing else. State vectors and deliveries
+// come from that state, so neither is ever ahead of what is stored.
 //
 // The protocol has no acks. An update is therefore stored or its connection is closed, and the
 // client then sends it again in answer to the next state vector.
@@ -14,7 +14,6 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,6 +50,8 @@ type Config struct {
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
 	Limits      Limits
+	// MaxConnections is the limit of Hub.
+	MaxConnections int
 }
 
 // Limits bounds the Yjs state of a gateway. A zero field takes its default.
@@ -59,6 +60,10 @@ type Limits struct {
 	MemoryBytes int64
 	// KeepaliveInterval must be below the client's timeout of 30 s. The default is 10 s.
 	KeepaliveInterval time.Duration
+	// AwarenessTimeout is how long a state lasts without a renewal. The default is that of Yjs, 30 s.
+	AwarenessTimeout time.Duration
+	// RefusalDelay is the least time between the connections of a client that keeps being refused. The default is 10 s.
+	RefusalDelay time.Duration
 }
 
 // Handler serves the paths under /yjs/.
@@ -71,12 +76,16 @@ type Handler struct {
 	largeInputs  chan struct{}
 	historyReads chan struct{}
 	memoryBytes  atomic.Int64
+	compactor    *compactor
+	refusals     *refusals
 
-	mutex sync.Mutex
-	rooms map[string]*room
-	// idleAuthors is indexed by document ID.
-	idleAuthors *simplelru.LRU[string, author]
+	mutex       sync.Mutex
+	rooms       map[string]*room
+	idleAuthors *simplelru.LRU[authorKey, author]
 }
+
+// authorKey has the subject because a client ID belongs to one.
+type authorKey struct{ documentID, subject string }
 
 // author is the identity under which a connection appends. A split keeps a window for each client
 // ID permanently, so a connection continues the identity of an earlier one where it can.
@@ -89,36 +98,25 @@ type author struct {
 func New(config Config) *Handler {
 	config.Limits.MemoryBytes = cmp.Or(config.Limits.MemoryBytes, 1<<30)
 	config.Limits.KeepaliveInterval = cmp.Or(config.Limits.KeepaliveInterval, 10*time.Second)
+	config.Limits.AwarenessTimeout = cmp.Or(config.Limits.AwarenessTimeout, 30*time.Second)
+	config.Limits.RefusalDelay = cmp.Or(config.Limits.RefusalDelay, 10*time.Second)
 	h := &Handler{
-		config: config, rooms: map[string]*room{},
+		config: config, rooms: map[string]*room{}, refusals: newRefusals(),
 		largeInputs: make(chan struct{}, maxLargeInputs), historyReads: make(chan struct{}, maxHistoryReads),
 	}
-	h.idleAuthors, _ = simplelru.NewLRU[string, author](maxIdleAuthors, nil) // Only a size of 0 fails.
+	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.compactor = newCompactor(h)
 	h.metrics = registerMetrics(h)
 	return h
 }
 
-// ServeDocument serves a WebSocket for GET, and compacts the document for POST.
-func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, documentID string) {
-	var failure *protocol.Error
-	switch r.Method {
-	case http.MethodGet:
-		h.acceptConnection(w, r, documentID)
-	case http.MethodPost:
-		failure = h.serveCompaction(w, r, documentID)
-	default:
-		failure = problem.RefuseMethod(w, r, http.MethodGet, http.MethodPost)
-	}
-	if failure != nil {
-		h.config.CountError(failure)
-		problem.Write(w, failure)
-	}
-}
-
-// Shutdown waits until the updates of the closed connections are stored, or until ctx ends.
+// Shutdown waits until the updates of the closed connections are stored and the pending compactions
+// have ended, or until ctx ends.
 func (h *Handler) Shutdown(ctx context.Context) {
 	defer h.cancel()
+	defer context.AfterFunc(ctx, h.cancel)()
+	defer h.compactor.workers.Wait()
 	h.mutex.Lock()
 	rooms := slices.Collect(maps.Values(h.rooms))
 	h.mutex.Unlock()
@@ -157,22 +155,22 @@ func (h *Handler) releaseRoom(released *room) {
 	close(released.released)
 }
 
-func (h *Handler) acquireAuthor(documentID string) author {
+func (h *Handler) acquireAuthor(key authorKey) author {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if idle, found := h.idleAuthors.Peek(documentID); found {
-		h.idleAuthors.Remove(documentID)
+	if idle, found := h.idleAuthors.Peek(key); found {
+		h.idleAuthors.Remove(key)
 		return idle
 	}
 	return author{clientID: generateClientID(), nextClientSeq: 1}
 }
 
 // releaseAuthor requires that every edit of released is acknowledged.
-func (h *Handler) releaseAuthor(documentID string, released author) {
+func (h *Handler) releaseAuthor(key authorKey, released author) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if released.nextClientSeq > 1 {
-		h.idleAuthors.Add(documentID, released)
+		h.idleAuthors.Add(key, released)
 	}
 }
 
@@ -188,6 +186,15 @@ func (h *Handler) admitInput(byteCount int) (release func()) {
 	}
 	h.largeInputs <- struct{}{}
 	return func() { <-h.largeInputs }
+}
+
+// reserveMemory adds byteCount to h.memoryBytes, unless that would exceed the budget.
+func (h *Handler) reserveMemory(byteCount int) *protocol.Error {
+	if limit := h.config.Limits.MemoryBytes; h.memoryBytes.Add(int64(byteCount)) > limit {
+		h.memoryBytes.Add(-int64(byteCount))
+		return newMemoryError(limit)
+	}
+	return nil
 }
 
 func (h *Handler) submitRequest(ctx context.Context, documentID string, request *wire.Request) (*wire.Response, *protocol.Error) {

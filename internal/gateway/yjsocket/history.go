@@ -4,25 +4,42 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // editOverheadBytes approximates what a split stores for an edit beside its data.
 const editOverheadBytes = 64
 
+// format says whose document a history is. Without wire.FlagYjs, the first conclusive entry decides.
+type format int
+
+const (
+	// formatUnknown has only empty entries, v1 updates that insert nothing, and v2 updates.
+	formatUnknown format = iota
+	formatYjs
+	// formatOpaque belongs to another kind of application, and is never compacted.
+	formatOpaque
+)
+
 // history is the merge of a document's snapshot and edits up to seq.
 type history struct {
 	document yjs.Document
 	seq      uint64
-	// invalidCount counts the entries that are not Yjs updates. The first has firstInvalidSeq.
+	format   format
+	// invalidCount counts the entries that are neither empty nor Yjs v1 updates. The first has firstInvalidSeq.
 	invalidCount    int
 	firstInvalidSeq uint64
-	// storedBytes is the document's size in the split, unless another node has compacted it since.
+	// storedBytes is the document's size in the split, unless it has been compacted since.
 	storedBytes int
 }
+
+// entryVisitor receives an entry, its update and the new part of that. Both are nil if it is invalid.
+type entryVisitor func(entry *wire.Edit, update, added *yjs.Update)
 
 // listEntries yields the snapshot of page, as an edit without a client, and then its edits.
 func listEntries(page *wire.Page) iter.Seq[*wire.Edit] {
@@ -38,26 +55,107 @@ func listEntries(page *wire.Page) iter.Seq[*wire.Edit] {
 	}
 }
 
-// applyPage merges the next page and calls visit with what each entry added.
-func (h *history) applyPage(page *wire.Page, visit func(clientID string, added *yjs.Update)) {
+// applyPage merges the next page and visits each entry that is not empty.
+func (h *history) applyPage(page *wire.Page, visit entryVisitor) {
 	if page.Snapshot != nil {
-		h.storedBytes, h.firstInvalidSeq = 0, 0
+		h.storedBytes, h.format = 0, formatUnknown
 	} else if len(page.Edits) > 0 && page.Edits[0].Seq != h.seq+1 {
 		panic("a page does not continue the Yjs document, so a snapshot would lose edits")
 	}
+	h.applyFlags(page.Flags)
 	for entry := range listEntries(page) {
 		h.seq = entry.Seq
 		h.storedBytes += len(entry.Data) + editOverheadBytes
-		if update, err := yjs.ParseUpdate(entry.Data); err != nil {
-			h.invalidCount++
-			h.firstInvalidSeq = cmp.Or(h.firstInvalidSeq, entry.Seq)
-		} else if added := h.document.Apply(update); !added.IsEmpty() {
-			visit(entry.ClientId, added)
+		if len(entry.Data) > 0 {
+			h.applyEntry(entry, visit)
 		}
 	}
 }
 
-func (h *Handler) readPage(ctx context.Context, documentID string, read *wire.Read) (*wire.Page, *protocol.Error) {
-	response, failure := h.submitRequest(ctx, documentID, &wire.Request{Operation: &wire.Request_Read{Read: read}})
-	return response.GetPage(), failure
+func (h *history) applyFlags(flags uint32) {
+	if flags&wire.FlagYjs != 0 {
+		h.format = formatYjs
+	}
+	if flags&wire.FlagKeepDeleted != 0 {
+		h.document.KeepsDeleted = true
+	}
+}
+
+func (h *history) applyEntry(entry *wire.Edit, visit entryVisitor) {
+	update, err := yjs.ParseUpdate(entry.Data)
+	if err != nil {
+		h.invalidCount++
+		h.firstInvalidSeq = cmp.Or(h.firstInvalidSeq, entry.Seq)
+		if !yjs.IsV2Update(entry.Data) {
+			h.format = cmp.Or(h.format, formatOpaque)
+		}
+		visit(entry, nil, nil)
+		return
+	}
+	if update.HasInsertions() {
+		h.format = cmp.Or(h.format, formatYjs)
+	}
+	visit(entry, update, h.document.Apply(update))
+}
+
+func (h *history) isCompactable() bool { return h.format == formatYjs || h.invalidCount == 0 }
+
+// storedHistory is a history that was read for one request.
+type storedHistory struct {
+	history
+	historyID, snapshotSeq uint64
+	source                 wire.CompactionSource
+}
+
+// historyRead describes a call of loadHistory.
+type historyRead struct {
+	documentID string
+	// historyID is 0 or the history that the document must have.
+	historyID uint64
+	first     *wire.Read
+	// visit may be nil.
+	visit entryVisitor
+}
+
+// loadHistory reads at least the edits that exist now, unless the document turns out to be opaque.
+func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*storedHistory, *protocol.Error) {
+	if options.visit == nil {
+		options.visit = func(*wire.Edit, *yjs.Update, *yjs.Update) {}
+	}
+	loaded := &storedHistory{historyID: options.historyID}
+	var lastSeq uint64
+	for read := options.first; ; read = (&wire.Read{After: loaded.seq}) {
+		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read}}
+		response, failure := h.submitRequest(ctx, options.documentID, request)
+		if failure != nil {
+			return nil, failure
+		}
+		page := response.Page
+		if read == options.first {
+			lastSeq, loaded.historyID, loaded.source.Flags = page.Seq, page.HistoryId, page.Flags
+		}
+		if page.Snapshot != nil {
+			loaded.snapshotSeq, loaded.source.SnapshotIndex = page.Snapshot.Seq, page.SnapshotIndex
+		}
+		loaded.applyPage(page, options.visit)
+		if read.SkipOpaque && loaded.seq == 0 && lastSeq > 0 {
+			loaded.format = formatOpaque
+		}
+		if limit := h.config.Limits.MemoryBytes; h.memoryBytes.Load()+int64(loaded.document.MemoryBytes()) > limit {
+			return nil, newMemoryError(limit)
+		}
+		if loaded.seq >= lastSeq || loaded.format == formatOpaque {
+			return loaded, nil
+		}
+	}
+}
+
+// admitHistoryRead takes a slot of Handler.historyReads.
+func (h *Handler) admitHistoryRead() (release func(), failure *protocol.Error) {
+	select {
+	case h.historyReads <- struct{}{}:
+		return func() { <-h.historyReads }, nil
+	case <-time.After(service.RequestTimeout):
+		return nil, protocol.NewError(protocol.CodeOverloaded, "the node is already processing %d whole Yjs documents", maxHistoryReads)
+	}
 }

@@ -17,9 +17,10 @@ type events struct {
 	pageBytes int
 	// presence holds the last change of each session.
 	presence map[string]*wire.Presence
-	// openedSeqs holds the result of each connection's linearizable read.
-	openedSeqs map[*connection]uint64
-	failure    *wire.Error
+	// head is the result of the subscription's linearizable read, and memberHeads of each connection's.
+	head        *wire.Page
+	memberHeads map[*connection]*wire.Page
+	failure     *wire.Error
 }
 
 func (e *events) isPaused() bool {
@@ -75,8 +76,12 @@ func (i *inbox) HandleError(failure *wire.Error) {
 	}
 }
 
-func (i *inbox) HandleOpened(*wire.Page, service.RouteStatistics) {}
-func (i *inbox) HandleRouteToken([]byte)                          {}
+func (i *inbox) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
+	header := &wire.Page{HistoryId: head.HistoryId, SnapshotIndex: head.SnapshotIndex}
+	i.updateEvents(func(pending *events) { pending.head = header })
+}
+
+func (i *inbox) HandleRouteToken([]byte) {}
 
 // connectionListener is the service.Listener of a connection's session. Edits and presence reach the
 // connection through its room instead.
@@ -88,10 +93,10 @@ type connectionListener struct {
 func (l *connectionListener) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
 	l.isOpened = true
 	l.room.inbox.updateEvents(func(pending *events) {
-		if pending.openedSeqs == nil {
-			pending.openedSeqs = map[*connection]uint64{}
+		if pending.memberHeads == nil {
+			pending.memberHeads = map[*connection]*wire.Page{}
 		}
-		pending.openedSeqs[l.connection] = head.Seq
+		pending.memberHeads[l.connection] = head
 	})
 }
 

@@ -3,6 +3,8 @@ package yjsocket
 import (
 	"bytes"
 
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 )
 
@@ -13,33 +15,50 @@ var emptyUpdate = new(yjs.Update).Encode()
 
 // member is what a room knows about one connection's copy of the document.
 type member struct {
-	// openedSeq is the result of the connection's linearizable read, once isOpened is set.
-	openedSeq uint64
-	isOpened  bool
+	// head is the result of the connection's linearizable read, or nil until then.
+	head *wire.Page
 	// requested is the state vector of an unanswered sync step 1.
 	requested yjs.StateVector
-	// isCurrent is set once the room has reached openedSeq. The member then receives awareness.
-	isCurrent bool
+	// isCurrent is set once the room has reached head, which closes becameCurrent. The member then receives awareness.
+	isCurrent     bool
+	becameCurrent chan struct{}
 	// isSynchronized is set by the first sync step 2. An earlier update could lack its predecessors.
 	isSynchronized bool
-	// suspended is the state vector at which the socket became congested, or nil. Broadcasts skip the
-	// member until the socket drains, and one difference then replaces them.
-	suspended yjs.StateVector
+	// suspended is the state vector at which the socket became congested or a transfer started, or nil.
+	// Broadcasts skip the member until that has ended, and one difference then replaces them.
+	suspended      yjs.StateVector
+	isTransferring bool
+	// missed holds the skipped updates while they have at most maxUndividedBytes.
+	missed      [][]byte
+	missedBytes int
+	// announcements is indexed by Yjs client.
+	announcements map[uint64]*announcement
 }
 
 func (m *member) acceptsBroadcasts() bool {
 	return m.isCurrent && m.suspended == nil
 }
 
+func (m *member) recordMissed(update []byte) {
+	m.missedBytes += len(update)
+	if m.missedBytes <= maxUndividedBytes {
+		m.missed = append(m.missed, update)
+	}
+}
+
 func (r *room) addMember(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	c.member = member{becameCurrent: make(chan struct{}), announcements: map[uint64]*announcement{}}
 	if failure := r.failure.Load(); failure != nil {
 		c.closeWithError(failure)
 		return
 	}
 	r.members[c] = struct{}{}
-	r.hadWriter = r.hadWriter || c.appender != nil
+	if c.appender != nil {
+		r.hadWriter = true
+		r.history.applyFlags(c.appender.flags & wire.FlagKeepDeleted)
+	}
 	r.scheduleCompaction()
 }
 
@@ -47,6 +66,9 @@ func (r *room) removeMember(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.members, c)
+	for client := range c.member.announcements {
+		c.member.withdrawAnnouncement(client)
+	}
 }
 
 func (r *room) requestSync(c *connection, vector yjs.StateVector) {
@@ -60,17 +82,25 @@ func (r *room) requestSync(c *connection, vector yjs.StateVector) {
 // it waits for every edit that was acknowledged before the client connected.
 func (r *room) synchronizeMember(c *connection) {
 	m := &c.member
-	if !m.isOpened || r.history.seq < m.openedSeq {
-		return
-	}
 	isNew := !m.isCurrent
-	m.isCurrent = true
+	switch {
+	case m.head == nil || r.head == nil || m.isTransferring || r.failure.Load() != nil:
+		return
+	case isNew && r.isOutdated(m.head):
+		r.closeMembers(protocol.NewError(protocol.CodeHistoryChanged, "the document's content was replaced"))
+		return
+	case r.history.seq < m.head.Seq:
+		return
+	case isNew:
+		m.isCurrent = true
+		close(m.becameCurrent)
+	}
 	// Step 1 comes first, so that a client has sent its offline edits before it reports "synced".
 	if isNew && c.appender != nil {
 		c.sendMessage(yjs.MessageSyncStep1, r.history.document.StateVector().Encode())
 	}
 	if m.requested != nil {
-		r.sendToMember(c, yjs.MessageSyncStep2, r.encodeDifference(m.requested))
+		r.sendUpdate(c, yjs.MessageSyncStep2, r.encodeDifference(m.requested))
 		m.requested, m.isSynchronized = nil, true
 	}
 	if isNew {
@@ -105,13 +135,23 @@ func (r *room) sendToMember(c *connection, messageType yjs.MessageType, payload 
 func (r *room) resumeMember(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	vector := c.member.suspended
-	if vector == nil {
-		return
+	if c.member.suspended != nil && !c.member.isTransferring {
+		r.sendMissed(c, yjs.MessageUpdate)
 	}
-	c.member.suspended = nil
-	if difference := r.encodeDifference(vector); c.member.isSynchronized && !bytes.Equal(difference, emptyUpdate) {
-		r.sendToMember(c, yjs.MessageUpdate, difference)
+}
+
+// sendMissed ends a member's suspension. It omits an empty difference unless that is a sync step 2.
+func (r *room) sendMissed(c *connection, messageType yjs.MessageType) {
+	// A difference repeats every deletion, so it could start one transfer after another.
+	difference := emptyUpdate
+	if missed := c.member.missed; c.member.missedBytes > maxUndividedBytes {
+		difference = r.encodeDifference(c.member.suspended)
+	} else if len(missed) > 0 {
+		difference = yjs.MergeValidUpdates(missed)
+	}
+	c.member.suspended, c.member.missed, c.member.missedBytes = nil, nil, 0
+	if messageType == yjs.MessageSyncStep2 || c.member.isSynchronized && !bytes.Equal(difference, emptyUpdate) {
+		r.sendUpdate(c, messageType, difference)
 	}
 	r.sendAwareness(c, append(r.awareness.listStates(c.sessionID), r.awareness.listRemovals()...))
 }
@@ -119,13 +159,17 @@ func (r *room) resumeMember(c *connection) {
 func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
 	var encoded []byte
 	for c := range r.members {
-		isAuthor := c.appender != nil && c.appender.clientID == authorID
-		if isAuthor || !c.member.isSynchronized || !c.member.acceptsBroadcasts() {
+		isAuthor := c.appender != nil && *c.appender.clientID.Load() == authorID
+		if isAuthor || !c.member.isSynchronized {
 			continue
 		}
 		if encoded == nil {
 			encoded = update.Encode()
 		}
-		r.sendToMember(c, yjs.MessageUpdate, encoded)
+		if c.member.acceptsBroadcasts() {
+			r.sendUpdate(c, yjs.MessageUpdate, encoded)
+		} else {
+			c.member.recordMissed(encoded)
+		}
 	}
 }

@@ -21,6 +21,12 @@ func registerMetrics(h *Handler) metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bivane_yjs_memory_bytes", Help: "Estimated memory of the documents that y-websocket clients have open.",
 	}, func() float64 { return float64(h.memoryBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bivane_yjs_pending_compactions", Help: "Documents whose last writer has left and whose deleted content may still be stored.",
+	}, func() float64 { return float64(h.compactor.countPending()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bivane_yjs_delayed_refusals", Help: "Connections of y-websocket clients that wait for a repeated refusal.",
+	}, func() float64 { return float64(h.refusals.delayedCount.Load()) })
 	return metrics{
 		compactions: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bivane_yjs_compactions_total", Help: "Snapshots that this node wrote for Yjs documents.",

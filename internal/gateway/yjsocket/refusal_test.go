@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
@@ -31,11 +32,7 @@ func TestBadMessagesAreTerminalAndAffectNobodyElse(t *testing.T) {
 		{yjs.MessageUpdate, []byte("not an update"), 4400, "invalid Yjs v1 update"},
 		{yjs.MessageUpdate, yjstest.Encode(1, 1<<20, 1, 0, bytes.Repeat([]byte{0, 1}, 1<<20), 0), 4400, "more than 1048576 structs"},
 		{yjs.MessageSyncStep1, []byte{5}, 4400, "invalid Yjs state vector"},
-		{yjs.MessageAwareness, encodeState(1, 1, "{"), 4400, "invalid awareness update"},
 		{yjs.MessageType(9), nil, 4400, "unknown sync message type 9"},
-		{yjs.MessageAwareness, encodeState(1, 1, strings.Repeat("1", service.MaxPresenceBytes)), 4413, "presence_too_large"},
-		{yjs.MessageUpdate, encodeInsertion(1, 0, strings.Repeat("x", service.MaxEditBytes)), 4413, "4 MiB"},
-		{yjs.MessageSyncStep2, encodeInsertion(1, 0, strings.Repeat("x", service.MaxEditBytes)), 4413, "4 MiB"},
 	} {
 		sender := f.connectClient()
 		sender.sendMessage(test.messageType, test.payload)
@@ -46,13 +43,21 @@ func TestBadMessagesAreTerminalAndAffectNobodyElse(t *testing.T) {
 	observer.expectMessage(yjs.MessageUpdate, encodeInsertion(1, 0, "a"))
 }
 
-func TestOfflineEditsAboveTheEditLimitAreSplit(t *testing.T) {
+func TestChangeAboveTheEditLimitIsOneEditAndIsStoredOnce(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
-	text := strings.Repeat("x", 3<<20)
-	offline := yjs.MergeValidUpdates([][]byte{encodeInsertion(1, 0, text), encodeInsertion(2, 0, text)})
-	f.connectClient().sendMessage(yjs.MessageSyncStep2, offline)
-	f.waitForSeq(2)
-	require.Equal(t, offline, f.mergeStored())
+	text := strings.Repeat("x", service.MaxEditBytes)
+	offline := compactUpdates([][]byte{encodeInsertion(1, 0, text), encodeInsertion(2, 0, text)})
+	for clock, messageType := range []yjs.MessageType{yjs.MessageSyncStep2, yjs.MessageUpdate, yjs.MessageSyncStep2} {
+		author := f.dialClient()
+		author.sendMessage(messageType, offline)
+		author.sendMessage(yjs.MessageUpdate, encodeInsertion(3, clock, "y"))
+		f.waitForSeq(uint64(clock + 2))
+		author.closeSocket()
+		f.waitForRelease()
+	}
+	stored := f.service.ReadAll(documentID).Edits
+	require.Len(t, stored, 4)
+	require.Equal(t, offline, stored[0].Data)
 }
 
 func TestMemoryBudgetRefusesALargeDocument(t *testing.T) {
@@ -102,7 +107,10 @@ func TestReadOnlyTokenCausesNoWrite(t *testing.T) {
 	viewer.sendMessage(yjs.MessageUpdate, encodeDeletion(1, 0, 1))
 	viewer.expectAwarenessStates()
 	viewer.sendMessage(yjs.MessageUpdate, encodeInsertion(2, 0, "x"))
-	viewer.expectClose(4403, "permission_denied")
+	viewer.expectWarning("permission_denied")
+	viewer.sendMessage(yjs.MessageUpdate, encodeInsertion(2, 1, strings.Repeat("x", 5<<20)))
+	viewer.expectAwarenessStates()
+	viewer.closeSocket()
 	f.waitForRelease()
 	require.Equal(t, expected, f.service.ReadAll(documentID))
 }
@@ -112,4 +120,35 @@ func TestTokenExpiryClosesForAReconnect(t *testing.T) {
 	f := startFixture(t, gateway.Config{Verifier: issuer.Verifier})
 	f.token = issuer.IssueToken(documentID, 4*time.Second, auth.Write)
 	f.connectClient().expectClose(1013, "token_expired")
+}
+
+func TestMisleadingParametersAreRefused(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	for _, f.query = range []string{"&gc=0", "&GC=false", "&gc=false&gc=true", "&readOnly=true", "&at_seq=3", "&%zz"} {
+		f.dialClient().expectClose(4400, "invalid_request")
+	}
+	f.query = "&gc=true&application=notes"
+	f.connectClient()
+}
+
+func TestOnlyAClientThatReturnsAtOnceWaitsForItsRefusal(t *testing.T) {
+	// One of 15 connections may wait.
+	f := startFixture(t, gateway.Config{
+		Verifier: authtest.NewIssuer(t).Verifier, Limits: socket.Limits{MaxConnections: 15}, YjsLimits: yjsocket.Limits{RefusalDelay: time.Hour},
+	})
+	dialClient := func(yjsClient int) *client {
+		dialed := f.dialClient()
+		dialed.sendMessage(yjs.MessageAwareness, encodeState(yjsClient, 0, "{}"))
+		return dialed
+	}
+	waitForDelayed := func(count float64) {
+		f.waitUntil("the refusal is delayed", func() bool { return f.getMetric("bivane_yjs_delayed_refusals") == count })
+	}
+	dialClient(1).expectClose(4401, "token_missing")
+	dialClient(2).expectClose(4401, "token_missing")
+	delayed := dialClient(2)
+	waitForDelayed(1)
+	dialClient(1).expectClose(4401, "token_missing")
+	delayed.closeSocket()
+	waitForDelayed(0)
 }

@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,10 +37,15 @@ type room struct {
 	isCreated    bool
 	chargedBytes int64
 
-	mutex     sync.Mutex
-	history   history
+	mutex   sync.Mutex
+	history history
+	// head is the document's state when the subscription opened, or nil until then.
+	head      *wire.Page
 	awareness awarenessTable
 	members   map[*connection]struct{}
+	// transfers is indexed by the address of the update.
+	transfers    map[*byte]*transfer
+	isRenewalDue bool
 	// hadWriter permits compaction: a read-only token must cause no write.
 	hadWriter bool
 	// bytesUntilCheck must be appended or deleted before the saving of a compaction is computed again.
@@ -50,7 +56,8 @@ func newRoom(h *Handler, documentID string) *room {
 	return &room{
 		handler: h, documentID: documentID, inbox: inbox{signal: make(chan struct{}, 1)},
 		released: make(chan struct{}), compactionSignal: make(chan struct{}, 1),
-		awareness: newAwarenessTable(), members: map[*connection]struct{}{}, bytesUntilCheck: minSavingBytes,
+		awareness: newAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
+		transfers: map[*byte]*transfer{}, bytesUntilCheck: minSavingBytes,
 	}
 }
 
@@ -101,7 +108,7 @@ func (r *room) processEvents(batch events) {
 		r.closeSubscription()
 		batch.failure = nil
 	}
-	r.isCreated = r.isCreated || len(batch.openedSeqs) > 0
+	r.isCreated = r.isCreated || len(batch.memberHeads) > 0
 	if r.isCreated && r.subscription == nil {
 		r.openSubscription()
 	}
@@ -114,8 +121,9 @@ func (r *room) processEvents(batch events) {
 	for _, page := range batch.pages {
 		r.applyPage(page)
 	}
-	for opened, seq := range batch.openedSeqs {
-		opened.member.openedSeq, opened.member.isOpened = seq, true
+	r.head = cmp.Or(batch.head, r.head)
+	for opened, head := range batch.memberHeads {
+		opened.member.head = head
 	}
 	r.applyPresence(batch.presence)
 	if failure := problem.FromWire(batch.failure); failure != nil {
@@ -130,8 +138,11 @@ func (r *room) processEvents(batch events) {
 
 func (r *room) applyPage(page *wire.Page) {
 	previousCount := r.history.invalidCount
-	r.history.applyPage(page, func(authorID string, added *yjs.Update) {
-		r.broadcastUpdate(authorID, added)
+	r.history.applyPage(page, func(entry *wire.Edit, _, added *yjs.Update) {
+		if added == nil || added.IsEmpty() {
+			return
+		}
+		r.broadcastUpdate(entry.ClientId, added)
 		// Each deleted element is at least one byte that a compaction saves.
 		r.bytesUntilCheck -= added.CountDeletions(r.bytesUntilCheck)
 	})
@@ -139,11 +150,17 @@ func (r *room) applyPage(page *wire.Page) {
 	if addedCount := r.history.invalidCount - previousCount; addedCount > 0 {
 		r.handler.metrics.invalidEdits.Add(float64(addedCount))
 		if previousCount == 0 {
-			r.handler.config.Logger.Warn("an edit is not a Yjs update, so the document is not compacted",
+			r.handler.config.Logger.Warn("an edit is not a Yjs update, so y-websocket clients do not receive it",
 				"document_id", r.documentID, "seq", r.history.firstInvalidSeq)
 		}
 	}
 	r.scheduleCompaction()
+}
+
+// isOutdated reports whether head, which a member has read, has content that the room's subscription
+// will not deliver: that of another history, or of an application's snapshot that was not appended.
+func (r *room) isOutdated(head *wire.Page) bool {
+	return head.HistoryId != r.head.HistoryId || head.SnapshotIndex > r.head.SnapshotIndex && r.history.invalidCount > 0
 }
 
 // chargeMemory updates the room's share of the budget, and fails if it has grown beyond the budget.

@@ -2,126 +2,63 @@ package yjsocket
 
 import (
 	"context"
-	"encoding/json"
-	"net/http"
-	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
-	"github.com/bivane/fabric/internal/security/auth"
-	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
 )
 
-type compactionBody struct {
-	Seq           uint64 `json:"seq"`
-	SnapshotBytes int    `json:"snapshot_bytes"`
-	Compacted     bool   `json:"compacted"`
-}
-
-// serveCompaction compacts a document on request, for clients of the other protocols.
-func (h *Handler) serveCompaction(w http.ResponseWriter, r *http.Request, documentID string) *protocol.Error {
-	if _, failure := h.config.Verifier.Authorize(auth.GetBearerToken(r), documentID, auth.Write); failure != nil {
-		return failure
-	}
-	if failure := h.admitHistoryRead(); failure != nil {
-		return failure
-	}
-	defer func() { <-h.historyReads }()
-	loaded, failure := h.loadHistory(r.Context(), documentID)
-	if failure != nil {
-		return failure
-	}
-	snapshot, failure := loaded.createSnapshot()
-	if failure != nil {
-		return failure
-	}
-	body := compactionBody{Seq: snapshot.Seq, SnapshotBytes: len(snapshot.Data)}
-	body.Compacted = loaded.storedBytes-body.SnapshotBytes >= getRequiredSaving(body.SnapshotBytes)
-	if body.Compacted {
-		if failure := h.writeSnapshot(r.Context(), documentID, snapshot); failure != nil {
-			return failure
-		}
-	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(body) // It fails only if the client has disconnected.
-	return nil
-}
-
-// loadHistory reads at least the edits that exist now, or up to one that is not a Yjs update.
-func (h *Handler) loadHistory(ctx context.Context, documentID string) (*history, *protocol.Error) {
-	loaded := &history{}
-	for lastSeq := uint64(1); loaded.seq < lastSeq && loaded.invalidCount == 0; {
-		page, failure := h.readPage(ctx, documentID, &wire.Read{After: loaded.seq})
-		if failure != nil {
-			return nil, failure
-		}
-		if loaded.seq == 0 {
-			lastSeq = page.Seq
-		}
-		loaded.applyPage(page, func(string, *yjs.Update) {})
-		if limit := h.config.Limits.MemoryBytes; h.memoryBytes.Load()+int64(loaded.document.MemoryBytes()) > limit {
-			return nil, newMemoryError(limit)
-		}
-	}
-	return loaded, nil
-}
-
-// CheckSnapshot refuses an application's snapshot that lacks part of a Yjs document up to seq. A
-// Yjs document is one that starts with a Yjs v1 update that inserts something; any other is opaque.
-// Committed edits never change, so the result stays true until the snapshot is written.
+// PrepareSnapshot implements httpapi.Yjs. It refuses an application's snapshot that lacks part of a
+// Yjs document up to its seq. Committed edits never change, so that stays true until it is written.
 //
-// It sets snapshot.IsOpaque if the document will be opaque, so that the next check does not read the snapshot.
-func (h *Handler) CheckSnapshot(ctx context.Context, documentID string, snapshot *wire.Snapshot) *protocol.Error {
-	page, failure := h.readPage(ctx, documentID, &wire.Read{Limit: new(uint32(1)), SkipOpaque: true})
-	// The owner refuses a snapshot beyond the last seq, and ignores one before its own.
-	if failure != nil || snapshot.Seq > page.Seq || snapshot.Seq < page.Snapshot.GetSeq() {
+// A subscriber that has passed that seq never receives the snapshot. So whatever the snapshot adds to
+// the document is first appended as an edit.
+func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, snapshot *wire.Snapshot) *protocol.Error {
+	release, failure := h.admitHistoryRead()
+	if failure != nil {
 		return failure
 	}
-	if failure := h.admitHistoryRead(); failure != nil {
-		return failure
-	}
-	defer func() { <-h.historyReads }()
-	update, err := yjs.ParseUpdate(snapshot.Data)
-	snapshot.IsOpaque = err != nil || !update.HasInsertions()
-	if !startsWithInsertion(page) {
-		return nil
-	}
-	if err != nil {
-		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the document holds Yjs updates, and the snapshot is an %v", err)
-	}
+	defer release()
 	var candidate yjs.Document
-	candidate.Apply(update)
-	for checkedSeq := uint64(0); failure == nil; page, failure = h.readPage(ctx, documentID, &wire.Read{After: checkedSeq}) {
-		for entry := range listEntries(page) {
-			stored, err := yjs.ParseUpdate(entry.Data)
-			if entry.Seq <= snapshot.Seq && err == nil && !candidate.Subtract(stored).IsEmpty() {
-				return protocol.NewError(protocol.CodeSnapshotIncomplete,
-					"the snapshot at seq %d lacks the Yjs update at seq %d", snapshot.Seq, entry.Seq)
+	update, err := yjs.ParseUpdate(snapshot.Data)
+	if err == nil {
+		candidate.Apply(update)
+	}
+	// The next check of an opaque document does not read the snapshot.
+	snapshot.IsOpaque = err != nil && len(snapshot.Data) > 0
+	var missingSeq uint64
+	loaded, failure := h.loadHistory(ctx, historyRead{
+		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{Limit: new(uint32(1)), SkipOpaque: true},
+		visit: func(entry *wire.Edit, stored, _ *yjs.Update) {
+			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !candidate.Subtract(stored).IsEmpty() {
+				missingSeq = entry.Seq
 			}
-			checkedSeq = entry.Seq
-			if checkedSeq >= snapshot.Seq {
-				return nil
-			}
-		}
+		},
+	})
+	switch {
+	case failure != nil || snapshot.Seq > loaded.seq || loaded.format == formatOpaque:
+		return failure // The owner refuses a snapshot beyond the last seq.
+	case loaded.format == formatYjs && err != nil:
+		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the document holds Yjs updates, and the snapshot is an %v", err)
+	case loaded.format == formatYjs && missingSeq != 0:
+		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the snapshot at seq %d lacks the Yjs update at seq %d", snapshot.Seq, missingSeq)
+	case err != nil:
+		return nil
+	case loaded.document.KeepsDeleted && loaded.document.HasContentDiscardedBy(update):
+		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the document keeps deleted content, and the snapshot lacks some; use gc: false")
+	case loaded.invalidCount > 0 && loaded.source.Flags&wire.FlagYjs == 0, !update.HasInsertions():
+		return nil // The application may encode its edits differently from its snapshots.
+	}
+	return h.appendAddedContent(ctx, target, loaded, snapshot, update)
+}
+
+func (h *Handler) appendAddedContent(
+	ctx context.Context, target httpapi.Target, loaded *storedHistory, snapshot *wire.Snapshot, update *yjs.Update,
+) *protocol.Error {
+	edit, failure := h.appendUpdate(ctx, target, loaded, update)
+	if len(edit.GetData()) > largeInputBytes && edit.Seq == snapshot.Seq+1 {
+		snapshot.Seq++ // Otherwise an imported document would be stored and read twice.
 	}
 	return failure
-}
-
-func startsWithInsertion(page *wire.Page) bool {
-	for entry := range listEntries(page) {
-		update, err := yjs.ParseUpdate(entry.Data)
-		return err == nil && update.HasInsertions()
-	}
-	return false
-}
-
-// admitHistoryRead takes a slot of Handler.historyReads.
-func (h *Handler) admitHistoryRead() *protocol.Error {
-	select {
-	case h.historyReads <- struct{}{}:
-		return nil
-	case <-time.After(service.RequestTimeout):
-		return protocol.NewError(protocol.CodeOverloaded, "the node is already processing %d Yjs snapshots", maxHistoryReads)
-	}
 }

@@ -37,7 +37,7 @@ func TestServerRequestsOfflineEditsAndStoresOnlyWhatIsNew(t *testing.T) {
 	returning := f.dialClient()
 	returning.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 2}.Encode())
 	returning.sendMessage(yjs.MessageSyncStep2, f.mergeStored())
-	returning.sendMessage(yjs.MessageSyncStep2, yjs.MergeValidUpdates([][]byte{encodeInsertion(1, 0, "abcde"), encodeDeletion(1, 0, 1)}))
+	returning.sendMessage(yjs.MessageSyncStep2, compactUpdates([][]byte{encodeInsertion(1, 0, "abcde"), encodeDeletion(1, 0, 1)}))
 	f.waitForSeq(4)
 	require.Equal(t, encodeInsertion(1, 2, "cd"), f.service.ReadAll(documentID).Edits[3].Data)
 }
@@ -155,23 +155,23 @@ func TestIdleClientReceivesEmptyAwarenessMessages(t *testing.T) {
 }
 
 func TestSlowReaderUsesBoundedMemoryAndMissesNothing(t *testing.T) {
-	const editCount, editBytes = 32, 1 << 20
+	t.Run("whole updates", func(t *testing.T) { testSlowReader(t, 512, 64<<10) })
+	t.Run("updates in parts", func(t *testing.T) { testSlowReader(t, 32, 1<<20) })
+}
+
+func testSlowReader(t *testing.T, editCount, editBytes int) {
 	f := startFixture(t, gateway.Config{Limits: socket.Limits{WriteTimeout: testTimeout}})
 	slow, fast := f.connectClient(), f.connectClient()
+	var fastDocument, slowDocument yjs.Document
 	for index := range editCount {
-		update := encodeInsertion(1, index*editBytes, strings.Repeat("x", editBytes))
-		f.postEdits(update)
-		fast.expectMessage(yjs.MessageUpdate, update)
+		f.postEdits(encodeInsertion(1, index*editBytes, strings.Repeat("x", editBytes)))
+		fast.receiveUpdates(&fastDocument, (index+1)*editBytes)
 	}
-	require.Less(t, f.getMetric("bivane_gateway_queued_bytes"), 6.0*editBytes)
+	require.Less(t, f.getMetric("bivane_gateway_queued_bytes"), 6.0*(1<<20))
 
-	var received yjs.Document
-	for received.StateVector()[1] < editCount*editBytes {
-		_, payload := slow.readMessage()
-		update, err := yjs.ParseUpdate(payload)
-		require.NoError(t, err)
-		received.Apply(update)
-	}
+	slow.receiveUpdates(&slowDocument, editCount*editBytes)
+	require.Equal(t, f.mergeStored(), fastDocument.EncodeDifference(nil))
+	require.Equal(t, f.mergeStored(), slowDocument.EncodeDifference(nil))
 }
 
 func TestReconnectsReuseOneClientIDAndReleaseEverything(t *testing.T) {
@@ -202,4 +202,35 @@ func TestIsolatedSiteClosesClientsForAReconnect(t *testing.T) {
 	open.expectClose(1013, "site_isolated")
 	_, update := f.syncClient()
 	require.Equal(t, encodeInsertion(1, 0, "a"), update)
+}
+
+func TestLargeDocumentArrivesInPartsThatAResyncDoesNotRestart(t *testing.T) {
+	const textBytes = 1 << 20
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(encodeInsertion(1, 0, strings.Repeat("x", textBytes)))
+	observer, reader := f.connectClient(), f.dialClient()
+	reader.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+	reader.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: textBytes}.Encode())
+	var received yjs.Document
+	receivedBytes := 0
+	for step2Count := 0; step2Count < 2; {
+		messageType, payload := reader.readMessage()
+		if receivedBytes == 0 {
+			require.Less(t, len(payload), 100_000)
+			reader.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+			f.postEdits(encodeInsertion(2, 0, "meanwhile"))
+			observer.expectMessage(yjs.MessageUpdate, encodeInsertion(2, 0, "meanwhile"))
+		}
+		receivedBytes += len(payload)
+		received.Apply(yjs.ParseValidUpdate(payload))
+		if messageType == yjs.MessageSyncStep2 {
+			step2Count++
+		}
+		require.Equal(t, min(step2Count, 1)*textBytes, int(received.StateVector()[1]))
+	}
+	require.Less(t, receivedBytes, textBytes+10_000)
+	require.Equal(t, f.mergeStored(), received.EncodeDifference(nil))
+	reader.closeSocket()
+	observer.closeSocket()
+	f.waitForRelease()
 }

@@ -122,7 +122,7 @@ func (d *documentCopy) submitRequest(ctx context.Context, request *wire.Request)
 
 func (d *documentCopy) addPart(response *wire.Response) {
 	page := response.Page
-	part := disk.Encode(&wire.DocumentPart{Clients: response.Clients, Snapshot: page.Snapshot, Edits: page.Edits})
+	part := disk.Encode(&wire.DocumentPart{Clients: response.Clients, Snapshot: page.Snapshot, Edits: page.Edits, Flags: page.Flags})
 	d.document.Parts, d.document.OwnerSite = append(d.document.Parts, part), page.Owner
 	d.document.Seq += page.Snapshot.GetSeq() + uint64(len(page.Edits))
 	d.cluster.Progress.ByteCount.Add(uint64(len(part)))

@@ -44,6 +44,8 @@ type OpenOptions struct {
 	HistoryID uint64
 	// Editor creates the document if needed and pulls it toward this site.
 	Editor bool
+	// KeepsDeleted makes the document keep deleted Yjs content, from before HandleOpened on.
+	KeepsDeleted bool
 	// After is the last seq that the client has.
 	After uint64
 	// SkipHistory starts the subscription at the document's last seq and ignores After.

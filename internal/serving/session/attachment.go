@@ -52,7 +52,7 @@ func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire
 	interest := f.newInterest()
 	interest.SuspectedSite = read.Subscribe.GetSuspectedSite()
 	request := &wire.Request{RouteToken: routeToken, Operation: &wire.Request_Read{
-		Read: &wire.Read{After: read.After, Limit: read.Limit, Create: read.Create, Subscribe: interest},
+		Read: &wire.Read{After: read.After, Limit: read.Limit, Create: read.Create, KeepDeleted: read.KeepDeleted, Subscribe: interest},
 	}}
 	submit := f.manager.router.Submit
 	if f.tier == wire.Tier_TIER_GATEWAY {

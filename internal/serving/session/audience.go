@@ -71,7 +71,7 @@ func (a *audience) addPage(page *wire.Page) {
 }
 
 func isContinuation(previous, next *wire.Page) bool {
-	return next.HistoryId == previous.HistoryId && next.Epoch == previous.Epoch && next.Snapshot == nil &&
+	return next.HistoryId == previous.HistoryId && next.Epoch == previous.Epoch && next.Flags == previous.Flags && next.Snapshot == nil &&
 		len(previous.Edits) > 0 && len(next.Edits) > 0 && next.Edits[0].Seq == previous.Edits[len(previous.Edits)-1].Seq+1
 }
 

@@ -66,6 +66,7 @@ func (s *session) catchUp() {
 		return
 	}
 	read.Create = s.options.Editor && s.options.HistoryID == 0
+	read.KeepDeleted = s.options.KeepsDeleted
 	read.Subscribe = &wire.Interest{SuspectedSite: s.options.SuspectedSite}
 	if s.options.SkipHistory {
 		read.Limit = new(uint32(0))

@@ -68,10 +68,10 @@ test("awareness follows joins, reconnects and departures", async () => {
   await expectState().toEqual({ cursor: 1 });
 });
 
-test("an oversized paste ends the connection without a reconnect", async () => {
+test("a paste that no document can hold ends the connection without a reconnect", async () => {
   const editor = await openEditor(0, "paste");
   const closed = new Promise((resolve) => editor.provider.on("closed", resolve));
-  editor.text.insert(0, "x".repeat(20 << 20));
+  editor.text.insert(0, "x".repeat(193 << 20));
   expect(await closed).toMatchObject({ code: 4413 });
   expect(editor.provider.shouldConnect).toBe(false);
 });

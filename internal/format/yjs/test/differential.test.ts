@@ -1,4 +1,5 @@
 /** Compares the Go implementation with the yjs package. YJS_SEED_COUNT runs more seeds. */
+import { inspect } from "node:util";
 import * as prng from "lib0/prng";
 import { describe, expect, test } from "vitest";
 import * as Y from "yjs";
@@ -11,8 +12,8 @@ const EMPTY_UPDATE = Uint8Array.of(0, 0);
 const EMPTY_STATE_VECTOR = Uint8Array.of(0);
 
 /** Applies `updates` as a local transaction, in which Yjs does not delete redundant formatting. */
-function loadDocument(updates: Uint8Array[]): Y.Doc {
-  const doc = new Y.Doc();
+function loadDocument(updates: Uint8Array[], gc = true): Y.Doc {
+  const doc = new Y.Doc({ gc });
   doc.transact((transaction) => {
     for (const update of updates) Y.applyUpdate(doc, update);
     transaction.local = true;
@@ -99,6 +100,13 @@ describe.each(["causal", "shuffled", "incomplete"])("updates in %s order", (orde
     for (const { result, expectComplete } of cases) expectComplete(selectUpdates(result));
   });
 
+  test("no element of the split document is visible before its last part", () => {
+    expect(cases.some(({ result }) => result.parts.length > 2)).toBe(true);
+    for (const { seed, result } of cases) {
+      expect(loadDocument(result.parts.slice(0, -1)).store.clients.size, `seed ${seed}`).toBe(0);
+    }
+  });
+
   test("the difference completes a peer", () => {
     for (const { result, peerUpdates, expectComplete } of cases) {
       expectComplete([...peerUpdates, result.difference]);
@@ -127,6 +135,35 @@ describe.each(["causal", "shuffled", "incomplete"])("updates in %s order", (orde
       expect(compacted.length).toBeLessThanOrEqual(reconnects[index]!.updates[stateIndex]!.length);
     }
   });
+});
+
+test("a document that keeps deleted content restores each earlier version", () => {
+  const histories = SEEDS.map((seed) => generateUpdates(prng.create(seed), 100));
+  const results = runDriver(
+    histories.map((updates) => ({
+      updates,
+      stateVector: EMPTY_STATE_VECTOR,
+      batchSize: 7,
+      keepsDeleted: true,
+    })),
+  );
+  for (const [index, updates] of histories.entries()) {
+    for (let count = 1; count < updates.length; count += 20) {
+      const version = Y.snapshot(loadDocument(updates.slice(0, count), false));
+      const describeVersion = (stored: Uint8Array[]) => {
+        const restored = Y.createDocFromSnapshot(loadDocument(stored, false), version);
+        // Yjs divides a surrogate pair whose halves are deleted by two updates, and not by one.
+        return inspect(describeDocument([Y.encodeStateAsUpdate(restored)], []), {
+          depth: null,
+          maxArrayLength: null,
+          compact: false,
+          sorted: true,
+        }).replace(/\\ud[89a-f]../gi, "\uFFFD");
+      };
+      const actual = describeVersion([results[index]!.compacted]);
+      expect(actual, `seed ${SEEDS[index]}`).toEqual(describeVersion(updates));
+    }
+  }
 });
 
 test("Yjs loads every corrupted update that passes validation", () => {

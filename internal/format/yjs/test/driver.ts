@@ -5,6 +5,7 @@ export interface Scenario {
   updates: Uint8Array[];
   stateVector: Uint8Array;
   batchSize: number;
+  keepsDeleted?: boolean;
 }
 
 /** See driver/main.go. Only `isValid` is set if an update was refused. */

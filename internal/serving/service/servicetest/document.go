@@ -26,6 +26,8 @@ type document struct {
 	clients               map[string]*clientWindow
 	sessions              []*session
 	deleted               bool
+	flags                 uint32
+	snapshotIndex         uint64
 }
 
 type clientWindow struct {
@@ -34,7 +36,7 @@ type clientWindow struct {
 }
 
 func (d *document) newPage() *wire.Page {
-	return &wire.Page{Seq: d.seq, Epoch: d.epoch, Owner: d.owner, HistoryId: d.historyID}
+	return &wire.Page{Seq: d.seq, Epoch: d.epoch, Owner: d.owner, HistoryId: d.historyID, Flags: d.flags, SnapshotIndex: d.snapshotIndex}
 }
 
 func (d *document) appendEdits(request *wire.Append) (acks []*wire.Ack, failure *wire.Error) {
@@ -44,7 +46,7 @@ func (d *document) appendEdits(request *wire.Append) (acks []*wire.Ack, failure 
 	previousCount := len(d.edits)
 	for index, data := range request.Edits {
 		edit := &wire.Edit{ClientId: request.ClientId, ClientSeq: request.FirstClientSeq + uint64(index), Data: data, Subject: request.Subject}
-		if failure = d.assignSeq(edit, request.ExpectedSeq); failure != nil {
+		if failure = d.assignSeq(edit, request); failure != nil {
 			break
 		}
 		if last := len(acks) - 1; last >= 0 && acks[last].FirstSeq+uint64(acks[last].Count) == edit.Seq {
@@ -66,7 +68,7 @@ func (d *document) appendEdits(request *wire.Append) (acks []*wire.Ack, failure 
 }
 
 // assignSeq sets edit.Seq, and stores the edit unless it is a retry.
-func (d *document) assignSeq(edit *wire.Edit, expectedSeq *uint64) *wire.Error {
+func (d *document) assignSeq(edit *wire.Edit, request *wire.Append) *wire.Error {
 	window := d.clients[edit.ClientId]
 	if window == nil {
 		window = &clientWindow{}
@@ -88,9 +90,9 @@ func (d *document) assignSeq(edit *wire.Edit, expectedSeq *uint64) *wire.Error {
 		}
 		edit.Seq = original.Seq
 		return nil
-	case expectedSeq != nil && *expectedSeq != d.seq:
+	case request.ExpectedSeq != nil && *request.ExpectedSeq != d.seq:
 		return refuse(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH)
-	case len(edit.Data) > service.MaxEditBytes:
+	case len(edit.Data) > service.MaxEditBytes && request.Flags&wire.FlagYjs == 0:
 		return refuse(wire.ErrorCode_ERROR_CODE_EDIT_TOO_LARGE)
 	case len(d.snapshot.GetData())+d.editBytes+len(edit.Data) > service.MaxDocumentBytes:
 		return refuse(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE)
@@ -132,9 +134,14 @@ func (d *document) applySnapshot(snapshot *wire.Snapshot) *wire.Error {
 		message := fmt.Sprintf("snapshot seq %d is beyond the last seq %d", snapshot.Seq, d.seq)
 		return &wire.Error{Code: wire.ErrorCode_ERROR_CODE_SNAPSHOT_BEYOND_END, Message: message, Seq: d.seq}
 	}
-	if snapshot.Seq <= d.snapshot.GetSeq() {
+	if source := snapshot.Source; source != nil && (source.SnapshotIndex != d.snapshotIndex || source.Flags != d.flags) {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "the compaction's source has changed")
+	}
+	if snapshot.Seq < d.snapshot.GetSeq() {
 		return nil
 	}
+	d.snapshotIndex++
+	snapshot.Source = nil
 	compactedCount := snapshot.Seq - d.snapshot.GetSeq()
 	for _, edit := range d.edits[:compactedCount] {
 		d.editBytes -= len(edit.Data)

@@ -49,10 +49,13 @@ func (s *session) startSubscription() {
 		s.listener.HandleError(failure)
 		return
 	}
+	if s.options.KeepsDeleted {
+		document.flags |= wire.FlagKeepDeleted
+	}
 	var states []*wire.Presence
 	for _, other := range document.sessions {
 		if other.presence != nil {
-			states = append(states, &wire.Presence{ClientId: other.options.ClientID, Data: other.presence})
+			states = append(states, &wire.Presence{ClientId: other.options.ClientID, Subject: other.options.Subject, Data: other.presence})
 		}
 	}
 	s.document = document
@@ -99,7 +102,7 @@ func (s *session) publishPresence(data []byte) {
 		return
 	}
 	s.presence = data
-	changes := []*wire.Presence{{ClientId: s.options.ClientID, Data: data, Removed: data == nil}}
+	changes := []*wire.Presence{{ClientId: s.options.ClientID, Subject: s.options.Subject, Data: data, Removed: data == nil}}
 	for _, other := range s.document.sessions {
 		if other != s {
 			other.listener.HandlePresence(changes)

@@ -11,13 +11,14 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 )
 
-const splitBytes = 200
+const splitBytes = 1000
 
 type scenario struct {
 	Updates     [][]byte `json:"updates"`
 	StateVector []byte   `json:"stateVector"`
 	// BatchSize updates are applied between compactions, and merged into one.
-	BatchSize int `json:"batchSize"`
+	BatchSize    int  `json:"batchSize"`
+	KeepsDeleted bool `json:"keepsDeleted"`
 }
 
 type result struct {
@@ -47,7 +48,7 @@ func main() {
 }
 
 func runScenario(input scenario) (output result) {
-	var document yjs.Document
+	document := yjs.Document{KeepsDeleted: input.KeepsDeleted}
 	for batch := range slices.Chunk(input.Updates, input.BatchSize) {
 		requireValue(document.Compact())
 		for _, data := range batch {
@@ -62,7 +63,11 @@ func runScenario(input scenario) (output result) {
 	output.IsValid, output.StateVector = true, document.StateVector().Encode()
 	output.Difference = document.EncodeDifference(requireValue(yjs.ParseStateVector(input.StateVector)))
 	output.Compacted = requireValue(document.Compact())
-	output.Parts = requireValue(yjs.ParseUpdate(output.Compacted)).Split(splitBytes)
+	for pieces := requireValue(yjs.ParseUpdate(output.Compacted)).Divide(); !pieces.IsEmpty(); {
+		var part []byte
+		part, pieces = pieces.CutPart(splitBytes)
+		output.Parts = append(output.Parts, part)
+	}
 	return output
 }
 

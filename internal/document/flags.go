@@ -1,0 +1,39 @@
+package document
+
+import (
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// addFlags makes command set those of flags that the document lacks.
+func (p *pipeline) addFlags(command *wire.DocumentCommand, flags uint32) {
+	command.Flags |= flags &^ p.state.Flags
+	p.state.Flags |= flags
+}
+
+// getAddedFlags returns the flags that the edit at seq sets. A Yjs client that writes to another
+// application's document by mistake must not lock that application out.
+func getAddedFlags(request *wire.Append, seq uint64) uint32 {
+	if seq > 1 {
+		return request.Flags &^ wire.FlagYjs
+	}
+	return request.Flags
+}
+
+// readAfterKeepingDeleted commits wire.FlagKeepDeleted, and then runs the read.
+func (s *Split) readAfterKeepingDeleted(request *wire.Read, reply func(*wire.Response)) {
+	if failure := s.checkRestored(); failure != nil {
+		reply(&wire.Response{Error: failure})
+		return
+	}
+	if p := s.getPipeline(); p.state.Flags&wire.FlagKeepDeleted == 0 {
+		p.addFlags(s.reserveBatch(editOverheadBytes), wire.FlagKeepDeleted)
+	}
+	s.awaitPipeline(waiterFunc(func(isApplied bool) {
+		if isApplied && s.pipeline != nil {
+			s.Read(request, reply)
+		} else {
+			reply(replication.NewRedirect())
+		}
+	}))
+}

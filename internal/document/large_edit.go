@@ -1,0 +1,83 @@
+package document
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// A Yjs change is one edit whatever its size, because it may be a single value, and because an editor
+// must not see half of it. An edit above the ordinary limit is staged in parts, like a large snapshot.
+// Its log entry and its client's window have only its digest, and it is alone in its page.
+
+// maxPushedBytes is the size above which subscribers read an edit, which waits for capacity on their links.
+const maxPushedBytes = 16 << 20
+
+func isLargeEdit(data []byte) bool { return len(data) > service.MaxEditBytes }
+
+// getLoggedData returns what a log entry holds for an edit's data.
+func getLoggedData(data []byte) []byte {
+	if isLargeEdit(data) {
+		return binary.BigEndian.AppendUint64(nil, xxhash.Sum64(data))
+	}
+	return data
+}
+
+func getEditBytes(command *wire.DocumentCommand, edit *wire.Edit) uint64 {
+	if command.LargeEdit != nil {
+		return command.LargeEdit.SizeBytes
+	}
+	return uint64(len(edit.Data))
+}
+
+// appendLargeEdit ignores reservations, because a snapshot could remove the parts of a held edit.
+func (s *Split) appendLargeEdit(arrival arrivedAppend) {
+	request := arrival.request
+	s.stageData(stagingRequest{
+		data: request.Edits[0], reply: arrival.reply,
+		isCurrent: func() bool {
+			author, refusal := s.clients.findAuthor(request)
+			return refusal == nil && request.FirstClientSeq == author.getNextClientSeq() && s.checkEdit(request.Edits[0], request) == nil
+		},
+		finish: func(partIndexes []uint64) {
+			arrival.partIndexes = partIndexes
+			s.orderAppend(arrival)
+		},
+	})
+}
+
+// detachLargeEdit replaces the data of the batch's only edit, which is in the parts at partIndexes.
+func (b *batch) detachLargeEdit(partIndexes []uint64) {
+	if len(b.command.Edits) != 1 || len(partIndexes) == 0 {
+		panic("a large edit is not alone in its batch, or has no parts")
+	}
+	edit := b.command.Edits[0]
+	b.command.LargeEdit = &wire.LargeEdit{Seq: edit.Seq, PartIndexes: partIndexes, SizeBytes: uint64(len(edit.Data))}
+	b.command.Edits = []*wire.Edit{
+		{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Subject: edit.Subject, Data: getLoggedData(edit.Data)},
+	}
+	b.largeEdit = edit
+}
+
+func (b *batch) listPushedEdits() []*wire.Edit {
+	switch {
+	case b.largeEdit == nil:
+		return b.command.Edits
+	case len(b.largeEdit.Data) <= maxPushedBytes:
+		return []*wire.Edit{b.largeEdit}
+	default:
+		return nil
+	}
+}
+
+func (s *Split) findLargeEdit(seq uint64) *wire.LargeEdit {
+	for _, large := range s.state.LargeEdits {
+		if large.Seq == seq {
+			return large
+		}
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// MaxYjsUpdateBytes has a margin, because Yjs encodes a document less compactly than a node does.
+const MaxYjsUpdateBytes = service.MaxDocumentBytes * 3 / 2
+
+// ErrYjsUpdateTooLarge refuses an update above MaxYjsUpdateBytes.
+var ErrYjsUpdateTooLarge = protocol.NewError(protocol.CodeEditTooLarge,
+	"the update exceeds %d bytes, and a document has at most 128 MiB", MaxYjsUpdateBytes)
+
+// Yjs runs the operations that interpret a document's edits as Yjs updates.
+type Yjs interface {
+	// PrepareSnapshot refuses a snapshot that is known to lose edits. It may change snapshot.
+	PrepareSnapshot(ctx context.Context, target Target, snapshot *wire.Snapshot) *protocol.Error
+	// StoreUpdate returns a seq up to which the document's edits hold all of the update.
+	StoreUpdate(ctx context.Context, target Target, update []byte) (seq uint64, failure *protocol.Error)
+	CompactDocument(ctx context.Context, target Target) (Compaction, *protocol.Error)
+}
+
+// Target is the document of an authorized request.
+type Target struct {
+	DocumentID string
+	// HistoryID is 0 or the history that the document must have.
+	HistoryID uint64
+	Subject   string
+	// KeepsDeleted makes the document keep deleted content from now on.
+	KeepsDeleted bool
+}
+
+// Compaction is the result of a compaction.
+type Compaction struct {
+	Seq           uint64 `json:"seq"`
+	SnapshotBytes int    `json:"snapshot_bytes"`
+	// Compacted is false if the document already was such a snapshot.
+	Compacted bool `json:"compacted"`
+}
+
+var yjsEndpoints = map[string]endpoint{
+	http.MethodGet:   {permission: auth.Read, serve: (*call).refusePlainGet},
+	http.MethodPost:  {permission: auth.Write, serve: (*call).compactYjsDocument, parameters: []string{"gc"}},
+	http.MethodPatch: {permission: auth.Write, serve: (*call).storeYjsUpdate, parameters: []string{"gc"}, hasBody: true},
+}
+
+// ServeYjsDocument serves a request to /yjs/ that is not a WebSocket handshake.
+func (h *Handler) ServeYjsDocument(w http.ResponseWriter, r *http.Request, escapedID string) {
+	h.serveCall(w, r, func(c *call) *protocol.Error { return c.dispatchMethod(escapedID, yjsEndpoints) })
+}
+
+// ParseKeepsDeleted reads the parameter gc.
+func ParseKeepsDeleted(values url.Values) (bool, *protocol.Error) {
+	value := values.Get("gc")
+	if values.Has("gc") && value != "true" && value != "false" {
+		return false, protocol.NewError(protocol.CodeInvalidRequest, "the parameter gc is %.32q; it must be true or false", value)
+	}
+	return value == "false", nil
+}
+
+func (c *call) getTarget() Target {
+	return Target{DocumentID: c.documentID, HistoryID: c.historyID, Subject: c.grant.Subject()}
+}
+
+func (c *call) refusePlainGet() *protocol.Error {
+	return protocol.NewError(protocol.CodeInvalidRequest, "this endpoint requires a WebSocket handshake")
+}
+
+func (c *call) compactYjsDocument() (failure *protocol.Error) {
+	target := c.getTarget()
+	if target.KeepsDeleted, failure = ParseKeepsDeleted(c.query.values); failure != nil {
+		return failure
+	}
+	result, failure := c.config.Yjs.CompactDocument(c.request.Context(), target)
+	if failure == nil {
+		writeJSON(c.response, http.StatusOK, result)
+	}
+	return failure
+}
+
+func (c *call) storeYjsUpdate() (failure *protocol.Error) {
+	target := c.getTarget()
+	if target.KeepsDeleted, failure = ParseKeepsDeleted(c.query.values); failure != nil {
+		return failure
+	}
+	data, reserved, failure := c.readBody(c.snapshotBudget, MaxYjsUpdateBytes, ErrYjsUpdateTooLarge)
+	defer c.snapshotBudget.Release(reserved)
+	if failure != nil {
+		return failure
+	}
+	seq, failure := c.config.Yjs.StoreUpdate(c.request.Context(), target, data)
+	if failure == nil {
+		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: seq})
+	}
+	return failure
+}

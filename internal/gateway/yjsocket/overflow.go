@@ -1,0 +1,116 @@
+package yjsocket
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/problem"
+)
+
+// overflowAttemptCount attempts are spread over Limits.RefusalDelay.
+const overflowAttemptCount = 10
+
+// overflow holds a connection's changes from the first one that a full document has refused.
+//
+// Each later insertion of the client depends on that one, so they are stored together, as soon as the
+// compacted document fits with them: after an undo, for example. Deletions depend on nothing, and are
+// stored meanwhile.
+type overflow struct {
+	appender *appender
+	updates  []*yjs.Update
+	// deletions are the updates without insertions that have not been sent by themselves.
+	deletions    [][]byte
+	chargedBytes int64
+}
+
+// storeOverflow takes over the edits after document_too_large. It returns nil once they are stored.
+func (a *appender) storeOverflow() (failure *protocol.Error) {
+	h := a.connection.handler
+	o := &overflow{appender: a}
+	defer func() { h.memoryBytes.Add(-o.chargedBytes) }()
+	a.renewAuthor()
+	for range overflowAttemptCount {
+		edits, isFinishing := a.takeAllEdits()
+		if failure := o.addEdits(edits); failure != nil {
+			return failure
+		}
+		failure = o.storeUpdates()
+		isFull := failure.GetCode() == protocol.CodeDocumentTooLarge
+		if isFull {
+			a.connection.sendWarning(failure)
+			o.storeDeletions()
+		}
+		if isFull && isFinishing || !isFull && !failure.GetRetryable() {
+			break
+		}
+		time.Sleep(h.config.Limits.RefusalDelay / overflowAttemptCount)
+	}
+	return failure
+}
+
+func (o *overflow) addEdits(edits [][]byte) *protocol.Error {
+	h := o.appender.connection.handler
+	for _, data := range edits {
+		update := yjs.ParseValidUpdate(data)
+		o.updates = append(o.updates, update)
+		if !update.HasInsertions() {
+			o.deletions = append(o.deletions, data)
+		}
+		if failure := h.reserveMemory(update.MemoryBytes()); failure != nil {
+			return failure
+		}
+		o.chargedBytes += int64(update.MemoryBytes())
+	}
+	return nil
+}
+
+func (o *overflow) storeUpdates() *protocol.Error {
+	c := o.appender.connection
+	release := c.handler.admitInput(protocol.MaxDocumentBytes)
+	request, failure := c.room.cloneHistory().planAppend(o.updates...)
+	release()
+	if failure == nil {
+		failure = o.appender.appendSynchronously(request)
+	}
+	if failure == nil {
+		c.handler.compactor.compactFullDocument(c.room.documentID)
+	}
+	return failure
+}
+
+// storeDeletions ignores a failure, because the deletions are also in o.updates.
+func (o *overflow) storeDeletions() {
+	if len(o.deletions) > 0 && o.appender.appendSynchronously(&wire.Append{Edits: [][]byte{yjs.MergeValidUpdates(o.deletions)}}) == nil {
+		o.deletions = nil
+	}
+}
+
+// appendSynchronously requires that no other edit is in flight.
+func (a *appender) appendSynchronously(request *wire.Append) *protocol.Error {
+	select {
+	case response := <-a.sendAppend(request, a.firstClientSeq):
+		a.firstClientSeq++
+		if response.Error != nil {
+			a.renewAuthor()
+		}
+		return problem.FromWire(response.Error)
+	case <-a.connection.handler.ctx.Done():
+		return protocol.NewError(protocol.CodeShuttingDown, "the node is shutting down")
+	}
+}
+
+// renewAuthor abandons a client ID whose refused edits may still be on their way to the owner.
+func (a *appender) renewAuthor() {
+	a.clientID.Store(new(generateClientID()))
+	a.firstClientSeq = 1
+}
+
+func (r *room) cloneHistory() *history {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	clone := r.history
+	clone.document = *r.history.document.Clone()
+	return &clone
+}

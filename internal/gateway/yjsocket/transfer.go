@@ -1,0 +1,110 @@
+package yjsocket
+
+import (
+	"sync"
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/yjs"
+)
+
+const (
+	// maxUndividedBytes is the largest update that is sent as one message. It takes 26 s at 40 kbit/s.
+	maxUndividedBytes = 128 << 10
+	firstPartBytes    = 64 << 10
+	maxPartBytes      = 16 << 20
+	// partDuration leaves a link a margin of 6 before y-websocket's timeout of 30 s.
+	partDuration = 5 * time.Second
+	// maxPartGrowth bounds the error of a rate that was measured during a burst.
+	maxPartGrowth = 8
+)
+
+// transfer is a large update on its way to one or more members.
+//
+// y-websocket reconnects after 30 s without a complete message, so the update is sent in parts. Yjs
+// encodes everything that is pending again for each of them, so they are as large as the link allows.
+type transfer struct {
+	// room.mutex guards memberCount.
+	memberCount int
+
+	divide       sync.Once
+	pieces       yjs.Pieces
+	failure      *protocol.Error
+	chargedBytes int
+}
+
+// sendUpdate requires that the member has every update of the room after this one. The last message
+// has messageType.
+func (r *room) sendUpdate(c *connection, messageType yjs.MessageType, update []byte) {
+	if len(update) <= maxUndividedBytes {
+		r.sendToMember(c, messageType, update)
+		return
+	}
+	shared := r.transfers[&update[0]]
+	if shared == nil {
+		shared = &transfer{}
+		r.transfers[&update[0]] = shared
+	}
+	shared.memberCount++
+	c.member.suspended, c.member.isTransferring = r.history.document.StateVector(), true
+	go func() {
+		shared.divide.Do(func() { shared.divideUpdate(r.handler, update) })
+		if shared.failure != nil {
+			c.closeWithError(shared.failure)
+		} else {
+			c.sendPieces(messageType, shared.pieces)
+		}
+		r.finishTransfer(c, &update[0])
+	}()
+}
+
+func (t *transfer) divideUpdate(h *Handler, update []byte) {
+	if len(update) > largeBatchBytes {
+		defer h.admitInput(len(update))()
+	}
+	pieces := yjs.ParseValidUpdate(update).Divide()
+	if t.failure = h.reserveMemory(pieces.MemoryBytes()); t.failure == nil {
+		t.pieces, t.chargedBytes = pieces, pieces.MemoryBytes()
+	}
+}
+
+// sendPieces returns when the client has received them all, or has left.
+func (c *connection) sendPieces(lastType yjs.MessageType, pieces yjs.Pieces) {
+	for partBytes := firstPartBytes; !pieces.IsEmpty(); {
+		var part []byte
+		part, pieces = pieces.CutPart(partBytes)
+		messageType := yjs.MessageUpdate
+		if pieces.IsEmpty() {
+			messageType = lastType
+		}
+		sentAt := time.Now()
+		c.sendMessage(messageType, part)
+		if c.socket.WaitUntilReceived() != nil {
+			return
+		}
+		bytesPerSecond := float64(len(part)) / time.Since(sentAt).Seconds()
+		partBytes = int(min(bytesPerSecond*partDuration.Seconds(), maxPartGrowth*float64(max(partBytes, len(part))), maxPartBytes))
+	}
+}
+
+func (r *room) finishTransfer(c *connection, key *byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	shared := r.transfers[key]
+	shared.memberCount--
+	if shared.memberCount == 0 {
+		delete(r.transfers, key)
+		r.handler.memoryBytes.Add(-int64(shared.chargedBytes))
+	}
+	if c.socket.Context().Err() != nil {
+		return
+	}
+	c.member.isTransferring = false
+	if c.member.requested == nil {
+		r.sendMissed(c, yjs.MessageUpdate)
+		return
+	}
+	// The state vector of a sync step 1 that was sent meanwhile would start the same transfer again.
+	c.member.requested = nil
+	r.sendMissed(c, yjs.MessageSyncStep2)
+}

@@ -1,0 +1,97 @@
+package yjsocket
+
+import (
+	"context"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// A struct or deleted range takes about 50 bytes to hold. An update may have one for every
+// bytesPerEntry of its size, within these bounds. What Yjs writes has less than half as many.
+const (
+	minEntryLimit = 1 << 20
+	maxEntryLimit = 1 << 23
+	bytesPerEntry = 4
+)
+
+func parseClientUpdate(data []byte) (*yjs.Update, error) {
+	return yjs.ParseLimitedUpdate(data, min(max(len(data)/bytesPerEntry, minEntryLimit), maxEntryLimit))
+}
+
+func getAppendFlags(keepsDeleted bool) uint32 {
+	if keepsDeleted {
+		return wire.FlagYjs | wire.FlagKeepDeleted
+	}
+	return wire.FlagYjs
+}
+
+// StoreUpdate implements httpapi.Yjs.
+func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
+	release, failure := h.admitHistoryRead()
+	if failure != nil {
+		return 0, failure
+	}
+	defer release()
+	update, err := parseClientUpdate(data)
+	if err != nil {
+		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
+	}
+	loaded, failure := h.loadHistory(ctx, historyRead{
+		documentID: target.DocumentID, historyID: target.HistoryID,
+		first: &wire.Read{Create: target.HistoryID == 0, KeepDeleted: target.KeepsDeleted},
+	})
+	if failure != nil {
+		return 0, failure
+	}
+	edit, failure := h.appendUpdate(ctx, target, loaded, update)
+	if failure == nil && loaded.storedBytes+len(edit.Data) > service.MaxDocumentBytes {
+		h.compactor.compactFullDocument(target.DocumentID)
+	}
+	return edit.GetSeq(), failure
+}
+
+// appendUpdate stores the part of update that loaded lacks as one edit. If there is none, the result
+// has the seq of loaded and no data.
+func (h *Handler) appendUpdate(
+	ctx context.Context, target httpapi.Target, loaded *storedHistory, update *yjs.Update,
+) (*wire.Edit, *protocol.Error) {
+	if loaded.document.Subtract(update).IsEmpty() {
+		return &wire.Edit{Seq: loaded.seq}, nil
+	}
+	request, failure := loaded.planAppend(update)
+	if failure != nil {
+		return nil, failure
+	}
+	request.ClientId, request.FirstClientSeq, request.Subject = generateClientID(), 1, target.Subject
+	data, hasCompactedSize := request.Edits[0], request.CompactedSize != nil
+	response, failure := h.submitRequest(ctx, target.DocumentID,
+		&wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Append{Append: request}})
+	switch {
+	case failure.GetCode() == protocol.CodeDocumentTooLarge && hasCompactedSize:
+		h.compactor.compactFullDocument(target.DocumentID)
+		return nil, protocol.NewError(protocol.CodeUnavailable, "the document has grown since seq %d, at which the update would fit", loaded.seq)
+	case failure != nil:
+		return nil, failure
+	}
+	return &wire.Edit{Seq: response.Acks[0].FirstSeq, Data: data}, nil
+}
+
+// planAppend returns an append, without a client, of one edit with everything that updates add. The
+// owner accepts it if the document fits its limit once compacted, so a change that deletes as much as it
+// inserts stays atomic in a full document.
+func (h *history) planAppend(updates ...*yjs.Update) (*wire.Append, *protocol.Error) {
+	added, sizeBytes := h.document.PlanMerge(updates)
+	if sizeBytes > service.MaxDocumentBytes {
+		return nil, protocol.NewError(protocol.CodeDocumentTooLarge,
+			"the document would have %d bytes, and the limit is %d (128 MiB)", sizeBytes, service.MaxDocumentBytes)
+	}
+	request := &wire.Append{Edits: [][]byte{added.Encode()}, Flags: getAppendFlags(h.document.KeepsDeleted)}
+	if h.isCompactable() {
+		request.CompactedSize = &wire.CompactedSize{Seq: h.seq, SizeBytes: uint64(sizeBytes)}
+	}
+	return request, nil
+}
