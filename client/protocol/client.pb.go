@@ -817,7 +817,13 @@ type Open struct {
 	SuspectedSite string `protobuf:"bytes,8,opt,name=suspected_site,json=suspectedSite,proto3" json:"suspected_site,omitempty"`
 	// The history that after and the client's edits refer to, or 0 if the client has seen none. The
 	// session is closed with "history_changed" if the document has another, now or later.
-	HistoryId     uint64 `protobuf:"varint,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"varint,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The session's edits are Yjs v1 updates and its presence is an awareness update. The node discards
+	// deleted content when its last such editor leaves. It reports the session's own presence as removed
+	// after 20 s without a SetPresence, which asks for one, and removes it after 30 s.
+	Yjs *bool `protobuf:"varint,20,opt,name=yjs,proto3,oneof" json:"yjs,omitempty"`
+	// The document keeps deleted content from now on. It requires yjs and editor.
+	KeepDeleted   *bool `protobuf:"varint,21,opt,name=keep_deleted,json=keepDeleted,proto3,oneof" json:"keep_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +919,20 @@ func (x *Open) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *Open) GetYjs() bool {
+	if x != nil && x.Yjs != nil {
+		return *x.Yjs
+	}
+	return false
+}
+
+func (x *Open) GetKeepDeleted() bool {
+	if x != nil && x.KeepDeleted != nil {
+		return *x.KeepDeleted
+	}
+	return false
 }
 
 // Opened is the result of a linearizable read. The session is current when its pages reach seq.
@@ -2700,7 +2720,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x11max_message_bytes\x18\x02 \x01(\rR\x0fmaxMessageBytes\x12,\n" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
-	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\x92\x02\n" +
+	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xea\x02\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -2713,7 +2733,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"routeToken\x12%\n" +
 	"\x0esuspected_site\x18\b \x01(\tR\rsuspectedSite\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\t \x01(\x04R\thistoryId\"\xae\x01\n" +
+	"history_id\x18\t \x01(\x04R\thistoryId\x12\x15\n" +
+	"\x03yjs\x18\x14 \x01(\bH\x00R\x03yjs\x88\x01\x01\x12&\n" +
+	"\fkeep_deleted\x18\x15 \x01(\bH\x01R\vkeepDeleted\x88\x01\x01B\x06\n" +
+	"\x04_yjsB\x0f\n" +
+	"\r_keep_deleted\"\xae\x01\n" +
 	"\x06Opened\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2754,7 +2778,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\v2\x1a.bivane.client.v1.SnapshotR\bsnapshot\x12,\n" +
 	"\x05edits\x18\x05 \x03(\v2\x16.bivane.client.v1.EditR\x05edits\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x06 \x01(\x04R\thistoryIdJ\x04\b\x0f\x10\x10\"0\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryIdJ\x04\b\r\x10\x10\"0\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x01\n" +
@@ -2959,6 +2983,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ServerMessage_GoAway)(nil),
 		(*ServerMessage_PresenceRefused)(nil),
 	}
+	file_bivane_client_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[10].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[23].OneofWrappers = []any{
 		(*Request_Read)(nil),

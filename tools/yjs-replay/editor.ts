@@ -5,24 +5,42 @@ import * as Y from "yjs";
 
 const WAIT_TIMEOUT_MS = 60_000;
 
+export interface EditorOptions {
+  /** Default: that of the newest release. */
+  Provider?: typeof WebsocketProvider;
+  gc?: boolean;
+  params?: Record<string, string>;
+  resyncInterval?: number;
+}
+
 export class Editor {
-  readonly doc = new Y.Doc();
-  readonly text = this.doc.getText();
+  readonly doc: Y.Doc;
+  readonly text: Y.Text;
   readonly provider: WebsocketProvider;
+  readonly closeEvents: { code?: number; reason?: string; time: number }[] = [];
   receivedBytes = 0;
+  largestMessageBytes = 0;
 
   /** Connects to the node with the HTTP base URL `clientUrl`. */
-  constructor(clientUrl: string, documentId: string) {
+  constructor(clientUrl: string, documentId: string, options: EditorOptions = {}) {
+    const { Provider = WebsocketProvider, gc, ...providerOptions } = options;
+    this.doc = new Y.Doc({ gc });
+    this.text = this.doc.getText();
     const serverUrl = `${clientUrl.replace("http", "ws")}/yjs`;
-    this.provider = new WebsocketProvider(serverUrl, encodeURIComponent(documentId), this.doc, {
+    this.provider = new Provider(serverUrl, encodeURIComponent(documentId), this.doc, {
+      ...providerOptions,
       WebSocketPolyfill: WebSocket as unknown as typeof globalThis.WebSocket,
       // Editors of one process would otherwise synchronise without the server.
       disableBc: true,
+    });
+    this.provider.on("connection-close", (event) => {
+      this.closeEvents.push({ code: event?.code, reason: event?.reason, time: performance.now() });
     });
     this.provider.on("status", ({ status }) => {
       if (status !== "connected") return;
       this.provider.ws!.addEventListener("message", ({ data }: MessageEvent<ArrayBuffer>) => {
         this.receivedBytes += data.byteLength;
+        this.largestMessageBytes = Math.max(this.largestMessageBytes, data.byteLength);
       });
     });
   }

@@ -261,13 +261,17 @@ type DocumentCommand struct {
 	PreviousBytes uint64 `protobuf:"varint,5,opt,name=previous_bytes,json=previousBytes,proto3" json:"previous_bytes,omitempty"`
 	// If set, it replaces DocumentState.fence_counts.
 	FenceCounts *FenceCounts `protobuf:"bytes,16,opt,name=fence_counts,json=fenceCounts,proto3" json:"fence_counts,omitempty"`
-	// A piece of a large snapshot's data. It has no effect by itself.
+	// A piece of the data of a large snapshot or edit. It has no effect by itself.
 	SnapshotPart []byte `protobuf:"bytes,12,opt,name=snapshot_part,json=snapshotPart,proto3" json:"snapshot_part,omitempty"`
 	// If set, snapshot has no data: that is the part_bytes in the entries with these log indexes.
 	PartIndexes []uint64 `protobuf:"varint,13,rep,packed,name=part_indexes,json=partIndexes,proto3" json:"part_indexes,omitempty"`
 	PartBytes   uint64   `protobuf:"varint,14,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
 	// Set if edits and snapshot come from a backup. Its part holds only the client windows.
-	Restore       *Restore `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *Restore `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	// DocumentFlag bits to set.
+	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
+	// If set, the command has one edit, whose data is only a digest.
+	LargeEdit     *LargeEdit `protobuf:"bytes,21,opt,name=large_edit,json=largeEdit,proto3" json:"large_edit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +376,81 @@ func (x *DocumentCommand) GetRestore() *Restore {
 	return nil
 }
 
+func (x *DocumentCommand) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
+func (x *DocumentCommand) GetLargeEdit() *LargeEdit {
+	if x != nil {
+		return x.LargeEdit
+	}
+	return nil
+}
+
+// LargeEdit locates the data of an edit that is stored in parts, like a large snapshot.
+type LargeEdit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	PartIndexes   []uint64               `protobuf:"varint,2,rep,packed,name=part_indexes,json=partIndexes,proto3" json:"part_indexes,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LargeEdit) Reset() {
+	*x = LargeEdit{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LargeEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LargeEdit) ProtoMessage() {}
+
+func (x *LargeEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LargeEdit.ProtoReflect.Descriptor instead.
+func (*LargeEdit) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LargeEdit) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *LargeEdit) GetPartIndexes() []uint64 {
+	if x != nil {
+		return x.PartIndexes
+	}
+	return nil
+}
+
+func (x *LargeEdit) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 // DocumentState is the checkpoint of a split, without its client windows.
 type DocumentState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -389,14 +468,18 @@ type DocumentState struct {
 	AbsentClientMask uint64       `protobuf:"fixed64,8,opt,name=absent_client_mask,json=absentClientMask,proto3" json:"absent_client_mask,omitempty"`
 	FenceCounts      *FenceCounts `protobuf:"bytes,16,opt,name=fence_counts,json=fenceCounts,proto3" json:"fence_counts,omitempty"`
 	// The last part that was restored, without its content.
-	Restore       *Restore `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *Restore `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	// DocumentFlag bits.
+	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
+	// Those after snapshot_seq, in order.
+	LargeEdits    []*LargeEdit `protobuf:"bytes,21,rep,name=large_edits,json=largeEdits,proto3" json:"large_edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentState) Reset() {
 	*x = DocumentState{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +491,7 @@ func (x *DocumentState) String() string {
 func (*DocumentState) ProtoMessage() {}
 
 func (x *DocumentState) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +504,7 @@ func (x *DocumentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentState.ProtoReflect.Descriptor instead.
 func (*DocumentState) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DocumentState) GetSeq() uint64 {
@@ -494,6 +577,20 @@ func (x *DocumentState) GetRestore() *Restore {
 	return nil
 }
 
+func (x *DocumentState) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
+func (x *DocumentState) GetLargeEdits() []*LargeEdit {
+	if x != nil {
+		return x.LargeEdits
+	}
+	return nil
+}
+
 // FenceCounts holds the count that an attempt of each kind must carry (I11). It is immutable. Appends
 // have their own, so that the fence of a snapshot or a move delays no edit.
 type FenceCounts struct {
@@ -506,7 +603,7 @@ type FenceCounts struct {
 
 func (x *FenceCounts) Reset() {
 	*x = FenceCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +615,7 @@ func (x *FenceCounts) String() string {
 func (*FenceCounts) ProtoMessage() {}
 
 func (x *FenceCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +628,7 @@ func (x *FenceCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceCounts.ProtoReflect.Descriptor instead.
 func (*FenceCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FenceCounts) GetAppends() uint64 {
@@ -559,7 +656,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +668,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +681,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -615,7 +712,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +724,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +737,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -681,7 +778,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +790,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +803,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -743,7 +840,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\tCleanStop\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xb6\x03\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\x86\x04\n" +
 	"\x0fDocumentCommand\x12!\n" +
 	"\fprevious_seq\x18\x01 \x01(\x04R\vpreviousSeq\x12*\n" +
 	"\x05edits\x18\x02 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x124\n" +
@@ -756,7 +853,15 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\fpart_indexes\x18\r \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18\x0e \x01(\x04R\tpartBytes\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\"\xaf\x03\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\x12\x14\n" +
+	"\x05flags\x18\x14 \x01(\rR\x05flags\x128\n" +
+	"\n" +
+	"large_edit\x18\x15 \x01(\v2\x19.bivane.disk.v1.LargeEditR\tlargeEdit\"_\n" +
+	"\tLargeEdit\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12!\n" +
+	"\fpart_indexes\x18\x02 \x03(\x04R\vpartIndexes\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x81\x04\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -768,7 +873,10 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x12is_snapshot_opaque\x18\x0e \x01(\bR\x10isSnapshotOpaque\x12,\n" +
 	"\x12absent_client_mask\x18\b \x01(\x06R\x10absentClientMask\x12>\n" +
 	"\ffence_counts\x18\x10 \x01(\v2\x1b.bivane.disk.v1.FenceCountsR\vfenceCounts\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestoreJ\x04\b\x06\x10\a\"?\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\x12\x14\n" +
+	"\x05flags\x18\x14 \x01(\rR\x05flags\x12:\n" +
+	"\vlarge_edits\x18\x15 \x03(\v2\x19.bivane.disk.v1.LargeEditR\n" +
+	"largeEditsJ\x04\b\x06\x10\a\"?\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\"A\n" +
@@ -797,36 +905,39 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
 	(*CleanStop)(nil),       // 1: bivane.disk.v1.CleanStop
 	(*DocumentCommand)(nil), // 2: bivane.disk.v1.DocumentCommand
-	(*DocumentState)(nil),   // 3: bivane.disk.v1.DocumentState
-	(*FenceCounts)(nil),     // 4: bivane.disk.v1.FenceCounts
-	(*EpochStart)(nil),      // 5: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 6: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 7: bivane.disk.v1.InitialShards
-	(*Record)(nil),          // 8: bivane.wire.v1.Record
-	(*Edit)(nil),            // 9: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 10: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 11: bivane.wire.v1.Restore
-	(*KeyedRecord)(nil),     // 12: bivane.wire.v1.KeyedRecord
+	(*LargeEdit)(nil),       // 3: bivane.disk.v1.LargeEdit
+	(*DocumentState)(nil),   // 4: bivane.disk.v1.DocumentState
+	(*FenceCounts)(nil),     // 5: bivane.disk.v1.FenceCounts
+	(*EpochStart)(nil),      // 6: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 7: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 8: bivane.disk.v1.InitialShards
+	(*Record)(nil),          // 9: bivane.wire.v1.Record
+	(*Edit)(nil),            // 10: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 11: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 12: bivane.wire.v1.Restore
+	(*KeyedRecord)(nil),     // 13: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	8,  // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
-	9,  // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	10, // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
-	4,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	11, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
-	4,  // 5: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	11, // 6: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	12, // 7: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	10, // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	11, // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	5,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	12, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	3,  // 5: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
+	5,  // 6: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	12, // 7: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	3,  // 8: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
+	13, // 9: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }
@@ -842,7 +953,7 @@ func file_bivane_disk_v1_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DocumentFlag is a property of a document that is only ever set.
+type DocumentFlag int32
+
+const (
+	DocumentFlag_DOCUMENT_FLAG_UNSPECIFIED DocumentFlag = 0
+	// The document takes only Yjs v1 updates and empty edits.
+	DocumentFlag_DOCUMENT_FLAG_YJS DocumentFlag = 1
+	// Compaction keeps deleted Yjs content.
+	DocumentFlag_DOCUMENT_FLAG_KEEP_DELETED DocumentFlag = 2
+)
+
+// Enum value maps for DocumentFlag.
+var (
+	DocumentFlag_name = map[int32]string{
+		0: "DOCUMENT_FLAG_UNSPECIFIED",
+		1: "DOCUMENT_FLAG_YJS",
+		2: "DOCUMENT_FLAG_KEEP_DELETED",
+	}
+	DocumentFlag_value = map[string]int32{
+		"DOCUMENT_FLAG_UNSPECIFIED":  0,
+		"DOCUMENT_FLAG_YJS":          1,
+		"DOCUMENT_FLAG_KEEP_DELETED": 2,
+	}
+)
+
+func (x DocumentFlag) Enum() *DocumentFlag {
+	p := new(DocumentFlag)
+	*p = x
+	return p
+}
+
+func (x DocumentFlag) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DocumentFlag) Descriptor() protoreflect.EnumDescriptor {
+	return file_bivane_wire_v1_request_proto_enumTypes[0].Descriptor()
+}
+
+func (DocumentFlag) Type() protoreflect.EnumType {
+	return &file_bivane_wire_v1_request_proto_enumTypes[0]
+}
+
+func (x DocumentFlag) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DocumentFlag.Descriptor instead.
+func (DocumentFlag) EnumDescriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{0}
+}
+
 // ErrorCode is the cause of a failed request.
 type ErrorCode int32
 
@@ -50,9 +102,10 @@ const (
 	ErrorCode_ERROR_CODE_INVALID_REQUEST       ErrorCode = 16
 	ErrorCode_ERROR_CODE_MOVE_REFUSED          ErrorCode = 17
 	// Terminal for the attempt. The gateway absorbs it, and sends the request with Response.fence_count.
-	ErrorCode_ERROR_CODE_FENCED          ErrorCode = 18
-	ErrorCode_ERROR_CODE_HISTORY_CHANGED ErrorCode = 30
-	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN ErrorCode = 31
+	ErrorCode_ERROR_CODE_FENCED             ErrorCode = 18
+	ErrorCode_ERROR_CODE_HISTORY_CHANGED    ErrorCode = 30
+	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN    ErrorCode = 31
+	ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE ErrorCode = 40
 )
 
 // Enum value maps for ErrorCode.
@@ -79,6 +132,7 @@ var (
 		18: "ERROR_CODE_FENCED",
 		30: "ERROR_CODE_HISTORY_CHANGED",
 		31: "ERROR_CODE_CLIENT_ID_TAKEN",
+		40: "ERROR_CODE_INVALID_YJS_UPDATE",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":           0,
@@ -102,6 +156,7 @@ var (
 		"ERROR_CODE_FENCED":                18,
 		"ERROR_CODE_HISTORY_CHANGED":       30,
 		"ERROR_CODE_CLIENT_ID_TAKEN":       31,
+		"ERROR_CODE_INVALID_YJS_UPDATE":    40,
 	}
 )
 
@@ -116,11 +171,11 @@ func (x ErrorCode) String() string {
 }
 
 func (ErrorCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_bivane_wire_v1_request_proto_enumTypes[0].Descriptor()
+	return file_bivane_wire_v1_request_proto_enumTypes[1].Descriptor()
 }
 
 func (ErrorCode) Type() protoreflect.EnumType {
-	return &file_bivane_wire_v1_request_proto_enumTypes[0]
+	return &file_bivane_wire_v1_request_proto_enumTypes[1]
 }
 
 func (x ErrorCode) Number() protoreflect.EnumNumber {
@@ -129,7 +184,7 @@ func (x ErrorCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErrorCode.Descriptor instead.
 func (ErrorCode) EnumDescriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{1}
 }
 
 // Tier is a level of a document's fan-out tree.
@@ -166,11 +221,11 @@ func (x Tier) String() string {
 }
 
 func (Tier) Descriptor() protoreflect.EnumDescriptor {
-	return file_bivane_wire_v1_request_proto_enumTypes[1].Descriptor()
+	return file_bivane_wire_v1_request_proto_enumTypes[2].Descriptor()
 }
 
 func (Tier) Type() protoreflect.EnumType {
-	return &file_bivane_wire_v1_request_proto_enumTypes[1]
+	return &file_bivane_wire_v1_request_proto_enumTypes[2]
 }
 
 func (x Tier) Number() protoreflect.EnumNumber {
@@ -179,7 +234,7 @@ func (x Tier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tier.Descriptor instead.
 func (Tier) EnumDescriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{1}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
 }
 
 // Request is one operation for the owner of the message's key.
@@ -566,7 +621,12 @@ type Append struct {
 	// The "sub" of the client's token. The first subject that appends with a client_id owns it.
 	Subject string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
 	// If another subject owns client_id, the edits are stored under an alias instead of being refused.
-	AllowsAlias   bool `protobuf:"varint,6,opt,name=allows_alias,json=allowsAlias,proto3" json:"allows_alias,omitempty"`
+	AllowsAlias bool `protobuf:"varint,6,opt,name=allows_alias,json=allowsAlias,proto3" json:"allows_alias,omitempty"`
+	// DocumentFlag bits to set. With DOCUMENT_FLAG_YJS the owner takes the edits for Yjs updates, which
+	// may exceed the edit limit, and sets that flag if they are the document's first.
+	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
+	// If set, this size is compared with the document limit instead of the stored one.
+	CompactedSize *CompactedSize `protobuf:"bytes,21,opt,name=compacted_size,json=compactedSize,proto3" json:"compacted_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +703,73 @@ func (x *Append) GetAllowsAlias() bool {
 	return false
 }
 
+func (x *Append) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
+func (x *Append) GetCompactedSize() *CompactedSize {
+	if x != nil {
+		return x.CompactedSize
+	}
+	return nil
+}
+
+// CompactedSize is the size of a snapshot of the edits up to seq and the appended one.
+type CompactedSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactedSize) Reset() {
+	*x = CompactedSize{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactedSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactedSize) ProtoMessage() {}
+
+func (x *CompactedSize) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactedSize.ProtoReflect.Descriptor instead.
+func (*CompactedSize) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CompactedSize) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *CompactedSize) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 // Read is a linearizable read of one page.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -656,14 +783,16 @@ type Read struct {
 	// If it is above after, the sender needs only the edits up to this committed seq, not the document's last seq.
 	KnownSeq uint64 `protobuf:"varint,15,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
 	// The limit is 0 if the stored snapshot is opaque.
-	SkipOpaque    bool `protobuf:"varint,14,opt,name=skip_opaque,json=skipOpaque,proto3" json:"skip_opaque,omitempty"`
+	SkipOpaque bool `protobuf:"varint,14,opt,name=skip_opaque,json=skipOpaque,proto3" json:"skip_opaque,omitempty"`
+	// DOCUMENT_FLAG_KEEP_DELETED is committed before the read.
+	KeepDeleted   bool `protobuf:"varint,20,opt,name=keep_deleted,json=keepDeleted,proto3" json:"keep_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +804,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +817,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -733,20 +862,29 @@ func (x *Read) GetSkipOpaque() bool {
 	return false
 }
 
+func (x *Read) GetKeepDeleted() bool {
+	if x != nil {
+		return x.KeepDeleted
+	}
+	return false
+}
+
 // Snapshot is the application's replacement for the edits up to seq.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// The gateway did not recognise data, so it will not check the next snapshot against it. Of the pages, only a Backup's has it.
-	IsOpaque      bool `protobuf:"varint,3,opt,name=is_opaque,json=isOpaque,proto3" json:"is_opaque,omitempty"`
+	IsOpaque bool `protobuf:"varint,3,opt,name=is_opaque,json=isOpaque,proto3" json:"is_opaque,omitempty"`
+	// Set if a node has computed data from the document's Yjs updates. Never set in a Page.
+	Source        *CompactionSource `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +896,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +909,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -795,6 +933,67 @@ func (x *Snapshot) GetIsOpaque() bool {
 	return false
 }
 
+func (x *Snapshot) GetSource() *CompactionSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// CompactionSource is the state that a compaction has read. The owner refuses its snapshot with
+// EXPECTED_SEQ_MISMATCH if either field has changed since.
+type CompactionSource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotIndex uint64                 `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	Flags         uint32                 `protobuf:"varint,2,opt,name=flags,proto3" json:"flags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactionSource) Reset() {
+	*x = CompactionSource{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactionSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactionSource) ProtoMessage() {}
+
+func (x *CompactionSource) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
+func (*CompactionSource) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CompactionSource) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *CompactionSource) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
 // Create creates the document if it does not exist.
 type Create struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -804,7 +1003,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +1015,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +1028,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
 }
 
 // Delete erases the document for good.
@@ -841,7 +1040,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1052,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1065,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -878,7 +1077,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1089,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1102,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -916,7 +1115,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1127,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1140,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Move) GetSite() string {
@@ -968,7 +1167,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1179,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1192,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -1034,7 +1233,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1245,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1258,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -1080,7 +1279,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1291,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1304,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardBatchRead) GetKeys() []string {
@@ -1125,7 +1324,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1336,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1349,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -1171,7 +1370,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1382,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1395,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -1225,7 +1424,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1436,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1449,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -1274,7 +1473,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1485,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1498,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -1340,17 +1539,19 @@ func (x *ClientHistory) GetSubject() string {
 // DocumentPart is one part of a backed-up document. The windows come first, then the snapshot, then
 // the edits. A window includes every edit up to the snapshot, and may include later ones.
 type DocumentPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Clients       []*ClientHistory       `protobuf:"bytes,1,rep,name=clients,proto3" json:"clients,omitempty"`
-	Snapshot      *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Edits         []*Edit                `protobuf:"bytes,3,rep,name=edits,proto3" json:"edits,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Clients  []*ClientHistory       `protobuf:"bytes,1,rep,name=clients,proto3" json:"clients,omitempty"`
+	Snapshot *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Edits    []*Edit                `protobuf:"bytes,3,rep,name=edits,proto3" json:"edits,omitempty"`
+	// DocumentFlag bits.
+	Flags         uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1563,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1576,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -1399,6 +1600,13 @@ func (x *DocumentPart) GetEdits() []*Edit {
 	return nil
 }
 
+func (x *DocumentPart) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
 // Restore writes one part into a document that had no edits, and creates it if needed. From the first
 // part until the last, the document serves no client.
 type Restore struct {
@@ -1414,7 +1622,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1634,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1647,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -1514,7 +1722,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1734,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1747,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Response) GetError() *Error {
@@ -1684,7 +1892,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1904,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1917,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -1768,7 +1976,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1988,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +2001,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -1843,14 +2051,18 @@ type Page struct {
 	Edits     []*Edit   `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
 	HistoryId uint64    `protobuf:"varint,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Orders the histories for the fan-out tree. Clients do not know this field.
-	Generation    uint64 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
+	// DocumentFlag bits. Clients know neither this field nor the next.
+	Flags uint32 `protobuf:"varint,13,opt,name=flags,proto3" json:"flags,omitempty"`
+	// Log index of the current snapshot. It is set in the answer to a read, and not in a push.
+	SnapshotIndex uint64 `protobuf:"varint,14,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2074,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2087,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -1927,6 +2139,20 @@ func (x *Page) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Page) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
+func (x *Page) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
 // Location answers Locate.
 type Location struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1942,7 +2168,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2180,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2193,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -2015,7 +2241,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2253,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2266,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2095,7 +2321,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2333,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2346,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -2172,7 +2398,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2410,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2423,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -2262,15 +2488,21 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"shard_list\x182 \x01(\v2\x19.bivane.wire.v1.ShardListH\x00R\tshardList\x120\n" +
 	"\x06backup\x183 \x01(\v2\x16.bivane.wire.v1.BackupH\x00R\x06backup\x123\n" +
 	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestoreB\v\n" +
-	"\toperation\"\xdb\x01\n" +
+	"\toperation\"\xb7\x02\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
 	"\x05edits\x18\x03 \x03(\fR\x05edits\x12&\n" +
 	"\fexpected_seq\x18\x04 \x01(\x04H\x00R\vexpectedSeq\x88\x01\x01\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\tR\asubject\x12!\n" +
-	"\fallows_alias\x18\x06 \x01(\bR\vallowsAliasB\x0f\n" +
-	"\r_expected_seq\"\xcf\x01\n" +
+	"\fallows_alias\x18\x06 \x01(\bR\vallowsAlias\x12\x14\n" +
+	"\x05flags\x18\x14 \x01(\rR\x05flags\x12D\n" +
+	"\x0ecompacted_size\x18\x15 \x01(\v2\x1d.bivane.wire.v1.CompactedSizeR\rcompactedSizeB\x0f\n" +
+	"\r_expected_seq\"@\n" +
+	"\rCompactedSize\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xf2\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x16\n" +
@@ -2278,12 +2510,17 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tsubscribe\x18\x04 \x01(\v2\x18.bivane.wire.v1.InterestR\tsubscribe\x12\x1b\n" +
 	"\tknown_seq\x18\x0f \x01(\x04R\bknownSeq\x12\x1f\n" +
 	"\vskip_opaque\x18\x0e \x01(\bR\n" +
-	"skipOpaqueB\b\n" +
-	"\x06_limit\"M\n" +
+	"skipOpaque\x12!\n" +
+	"\fkeep_deleted\x18\x14 \x01(\bR\vkeepDeletedB\b\n" +
+	"\x06_limit\"\x87\x01\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
-	"\tis_opaque\x18\x03 \x01(\bR\bisOpaque\"\b\n" +
+	"\tis_opaque\x18\x03 \x01(\bR\bisOpaque\x128\n" +
+	"\x06source\x18\x14 \x01(\v2 .bivane.wire.v1.CompactionSourceR\x06source\"O\n" +
+	"\x10CompactionSource\x12%\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12\x14\n" +
+	"\x05flags\x18\x02 \x01(\rR\x05flags\"\b\n" +
 	"\x06Create\"\b\n" +
 	"\x06Delete\"\b\n" +
 	"\x06Locate\"\x1a\n" +
@@ -2311,11 +2548,12 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0flast_client_seq\x18\x02 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x03 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\x06R\x06hashes\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\tR\asubject\"\xa9\x01\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"\xbf\x01\n" +
 	"\fDocumentPart\x127\n" +
 	"\aclients\x18\x01 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x124\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12*\n" +
-	"\x05edits\x18\x03 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\"\x98\x01\n" +
+	"\x05edits\x18\x03 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x12\x14\n" +
+	"\x05flags\x18\x14 \x01(\rR\x05flags\"\x98\x01\n" +
 	"\aRestore\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
@@ -2365,7 +2603,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"client_seq\x18\x03 \x01(\x04R\tclientSeq\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\tR\asubject\"\xe5\x01\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"\xa2\x02\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2376,7 +2614,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"history_id\x18\x06 \x01(\x04R\thistoryId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\x04R\n" +
-	"generation\"\x85\x01\n" +
+	"generation\x12\x14\n" +
+	"\x05flags\x18\r \x01(\rR\x05flags\x12%\n" +
+	"\x0esnapshot_index\x18\x0e \x01(\x04R\rsnapshotIndex\"\x85\x01\n" +
 	"\bLocation\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x16\n" +
@@ -2398,7 +2638,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
 	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +
-	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*\x89\x05\n" +
+	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*d\n" +
+	"\fDocumentFlag\x12\x1d\n" +
+	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
+	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02*\xac\x05\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -2421,7 +2665,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x17ERROR_CODE_MOVE_REFUSED\x10\x11\x12\x15\n" +
 	"\x11ERROR_CODE_FENCED\x10\x12\x12\x1e\n" +
 	"\x1aERROR_CODE_HISTORY_CHANGED\x10\x1e\x12\x1e\n" +
-	"\x1aERROR_CODE_CLIENT_ID_TAKEN\x10\x1f*7\n" +
+	"\x1aERROR_CODE_CLIENT_ID_TAKEN\x10\x1f\x12!\n" +
+	"\x1dERROR_CODE_INVALID_YJS_UPDATE\x10(*7\n" +
 	"\x04Tier\x12\x10\n" +
 	"\fTIER_GATEWAY\x10\x00\x12\r\n" +
 	"\tTIER_SITE\x10\x01\x12\x0e\n" +
@@ -2440,83 +2685,88 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_request_proto_rawDescData
 }
 
-var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
-	(ErrorCode)(0),         // 0: bivane.wire.v1.ErrorCode
-	(Tier)(0),              // 1: bivane.wire.v1.Tier
-	(*Request)(nil),        // 2: bivane.wire.v1.Request
-	(*Append)(nil),         // 3: bivane.wire.v1.Append
-	(*Read)(nil),           // 4: bivane.wire.v1.Read
-	(*Snapshot)(nil),       // 5: bivane.wire.v1.Snapshot
-	(*Create)(nil),         // 6: bivane.wire.v1.Create
-	(*Delete)(nil),         // 7: bivane.wire.v1.Delete
-	(*Locate)(nil),         // 8: bivane.wire.v1.Locate
-	(*Move)(nil),           // 9: bivane.wire.v1.Move
-	(*ShardCommand)(nil),   // 10: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),      // 11: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil), // 12: bivane.wire.v1.ShardBatchRead
-	(*ShardList)(nil),      // 13: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),   // 14: bivane.wire.v1.ShardListing
-	(*Backup)(nil),         // 15: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),  // 16: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),   // 17: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),        // 18: bivane.wire.v1.Restore
-	(*Response)(nil),       // 19: bivane.wire.v1.Response
-	(*Ack)(nil),            // 20: bivane.wire.v1.Ack
-	(*Edit)(nil),           // 21: bivane.wire.v1.Edit
-	(*Page)(nil),           // 22: bivane.wire.v1.Page
-	(*Location)(nil),       // 23: bivane.wire.v1.Location
-	(*Error)(nil),          // 24: bivane.wire.v1.Error
-	(*Interest)(nil),       // 25: bivane.wire.v1.Interest
-	(*Delivery)(nil),       // 26: bivane.wire.v1.Delivery
-	(*KeyedRecord)(nil),    // 27: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),         // 28: bivane.wire.v1.Record
+	(DocumentFlag)(0),        // 0: bivane.wire.v1.DocumentFlag
+	(ErrorCode)(0),           // 1: bivane.wire.v1.ErrorCode
+	(Tier)(0),                // 2: bivane.wire.v1.Tier
+	(*Request)(nil),          // 3: bivane.wire.v1.Request
+	(*Append)(nil),           // 4: bivane.wire.v1.Append
+	(*CompactedSize)(nil),    // 5: bivane.wire.v1.CompactedSize
+	(*Read)(nil),             // 6: bivane.wire.v1.Read
+	(*Snapshot)(nil),         // 7: bivane.wire.v1.Snapshot
+	(*CompactionSource)(nil), // 8: bivane.wire.v1.CompactionSource
+	(*Create)(nil),           // 9: bivane.wire.v1.Create
+	(*Delete)(nil),           // 10: bivane.wire.v1.Delete
+	(*Locate)(nil),           // 11: bivane.wire.v1.Locate
+	(*Move)(nil),             // 12: bivane.wire.v1.Move
+	(*ShardCommand)(nil),     // 13: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),        // 14: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),   // 15: bivane.wire.v1.ShardBatchRead
+	(*ShardList)(nil),        // 16: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),     // 17: bivane.wire.v1.ShardListing
+	(*Backup)(nil),           // 18: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),    // 19: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),     // 20: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),          // 21: bivane.wire.v1.Restore
+	(*Response)(nil),         // 22: bivane.wire.v1.Response
+	(*Ack)(nil),              // 23: bivane.wire.v1.Ack
+	(*Edit)(nil),             // 24: bivane.wire.v1.Edit
+	(*Page)(nil),             // 25: bivane.wire.v1.Page
+	(*Location)(nil),         // 26: bivane.wire.v1.Location
+	(*Error)(nil),            // 27: bivane.wire.v1.Error
+	(*Interest)(nil),         // 28: bivane.wire.v1.Interest
+	(*Delivery)(nil),         // 29: bivane.wire.v1.Delivery
+	(*KeyedRecord)(nil),      // 30: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),           // 31: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
-	3,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
-	4,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	5,  // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	6,  // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	7,  // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	8,  // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	9,  // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	10, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	11, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	12, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	13, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	15, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
-	18, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	25, // 13: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	27, // 14: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	27, // 15: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	27, // 16: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	28, // 17: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	27, // 18: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	16, // 19: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	5,  // 20: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	21, // 21: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	17, // 22: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	24, // 23: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	28, // 24: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	20, // 25: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	22, // 26: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	23, // 27: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	28, // 28: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	14, // 29: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	16, // 30: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	5,  // 31: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	21, // 32: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	28, // 33: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	0,  // 34: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	1,  // 35: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	1,  // 36: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	22, // 37: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
+	6,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
+	7,  // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	9,  // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	10, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	11, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	12, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	13, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	14, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	15, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	16, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	18, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
+	21, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	5,  // 13: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	28, // 14: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	8,  // 15: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	30, // 16: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	30, // 17: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	30, // 18: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	31, // 19: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	30, // 20: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	19, // 21: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	7,  // 22: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	24, // 23: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	20, // 24: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	27, // 25: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	31, // 26: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	23, // 27: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	25, // 28: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	26, // 29: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	31, // 30: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	17, // 31: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	19, // 32: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	7,  // 33: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	24, // 34: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	31, // 35: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 36: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 37: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 38: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	25, // 39: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -2541,15 +2791,15 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_Restore)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[1].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[13].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   25,
+			NumEnums:      3,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -158,6 +158,16 @@ export interface Open {
    * session is closed with "history_changed" if the document has another, now or later.
    */
   historyId: number;
+  /**
+   * The session's edits are Yjs v1 updates and its presence is an awareness update. The node discards
+   * deleted content when its last such editor leaves. It reports the session's own presence as removed
+   * after 20 s without a SetPresence, which asks for one, and removes it after 30 s.
+   */
+  yjs?:
+    | boolean
+    | undefined;
+  /** The document keeps deleted content from now on. It requires yjs and editor. */
+  keepDeleted?: boolean | undefined;
 }
 
 /**
@@ -1137,6 +1147,8 @@ function createBaseOpen(): Open {
     routeToken: new Uint8Array(0),
     suspectedSite: "",
     historyId: 0,
+    yjs: undefined,
+    keepDeleted: undefined,
   };
 }
 
@@ -1168,6 +1180,12 @@ export const Open: MessageFns<Open> = {
     }
     if (message.historyId !== 0) {
       writer.uint32(72).uint64(message.historyId);
+    }
+    if (message.yjs !== undefined) {
+      writer.uint32(160).bool(message.yjs);
+    }
+    if (message.keepDeleted !== undefined) {
+      writer.uint32(168).bool(message.keepDeleted);
     }
     return writer;
   },
@@ -1255,6 +1273,22 @@ export const Open: MessageFns<Open> = {
             }
 
             message.historyId = longToNumber(reader.uint64());
+            continue;
+          }
+          case 20: {
+            if (tag !== 160) {
+              break;
+            }
+
+            message.yjs = reader.bool();
+            continue;
+          }
+          case 21: {
+            if (tag !== 168) {
+              break;
+            }
+
+            message.keepDeleted = reader.bool();
             continue;
           }
         }
