@@ -30,7 +30,12 @@ func (m *Migrator) AwaitMoveEnd(replica *replication.Replica, done func()) {
 	})
 	m.waiters[replica] = append(m.waiters[replica], waiter)
 	if m.isBlockingWaiter(replica) {
-		m.HandleOwnerChange(replica)
+		// The caller may be inside the engine.
+		m.env.Clock.AfterFunc(0, func() {
+			if replica.IsOwner() {
+				m.HandleOwnerChange(replica)
+			}
+		})
 	}
 }
 

@@ -143,7 +143,7 @@ func visitRequestSteps(request *wire.Request, visit func(step string)) {
 		visit(stepAbort)
 	case command != nil:
 		visit(stepPublish)
-	case request.GetShardRead() != nil:
+	case request.GetShardRead() != nil, request.GetShardBatchRead() != nil:
 		visit(stepShardRead)
 	}
 	if request.ForwardCount > 0 {

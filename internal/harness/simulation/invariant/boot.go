@@ -42,6 +42,8 @@ type replicaHistory struct {
 	campaign   campaign
 	// reporters holds the names of the nodes that have answered a query of this boot.
 	reporters []string
+	// acceptors holds those whose intact replica has accepted the boot's stop token.
+	acceptors []string
 }
 
 func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *bootHistory {

@@ -1,8 +1,6 @@
 package invariant
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -58,13 +56,7 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 		return
 	}
 	answered := call{from, message.ReplyTo}
-	for _, query := range boot.queries[answered].GetQueries() {
-		if state := ReadState(boot.Store, query.Key); state != nil {
-			if replica := boot.replicas[getReplicaName(state)]; !slices.Contains(replica.reporters, from.Self.Name) {
-				replica.reporters = append(replica.reporters, from.Self.Name)
-			}
-		}
-	}
+	boot.noteReports(from.Self.Name, boot.queries[answered].GetQueries(), message.GetReportBatch().Reports)
 	delete(boot.queries, answered)
 }
 

@@ -3,16 +3,42 @@ package invariant
 import (
 	"slices"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// checkReporters checks I8: the replica has heard from every other voter, retired or not, of a
-// configuration that was the newest at some time in this boot.
+func (b *bootHistory) noteReports(reporter string, queries []*wire.Query, reports []*wire.Report) {
+	for index, query := range queries {
+		state := ReadState(b.Store, query.Key)
+		if state == nil {
+			continue
+		}
+		replica := b.replicas[getReplicaName(state)]
+		if !slices.Contains(replica.reporters, reporter) {
+			replica.reporters = append(replica.reporters, reporter)
+		}
+		if replica.isRecovering && reports[index].AcceptsToken && reports[index].Intact {
+			replica.acceptors = append(replica.acceptors, reporter)
+		}
+	}
+}
+
+// checkReporters checks I8 and I9 against the configurations that were the newest at some time in this
+// boot. For one of them, every other voter has answered, retired or not, unless the replica resumes by a token.
 func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 	isMissing := func(member *wire.Member) bool {
 		name := member.Node.Name
 		return member.Role != wire.Role_ROLE_LEARNER && name != b.env.Self.Name &&
 			!slices.Contains(replica.reporters, name) && !b.monitor.nodes[name].isDeclaredLost
+	}
+	hasAccepted := func(member *wire.Member) bool {
+		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.acceptors, member.Node.Name)
+	}
+	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
+	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.Store, key).Record.Configuration, hasAccepted) {
+		replica.committed = replication.Position{}
+		return
 	}
 	candidates := b.monitor.GetGroup(key).configurations[max(0, replica.configurationCount-1):]
 	for _, configuration := range candidates {

@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// These tests cover rules 6 and 7 of docs/recovery.md.
+
+// haltSite leaves the node of site running after its last write.
+func (s *script) haltSite(site string) {
+	s.t.Helper()
+	node, isHalted := s.getNode(site), false
+	node.Do(getFabric(node).HandOver)
+	s.runFor(time.Second)
+	node.Do(func() { getFabric(node).Halt(func() { isHalted = true }) })
+	s.runUntil(func() bool { return isHalted })
+}
+
+func (s *script) stopSiteCleanly(site string) {
+	s.t.Helper()
+	s.haltSite(site)
+	s.getNode(site).Crash()
+}
+
+func (s *script) requireBlockedRecovery(site string) {
+	s.t.Helper()
+	isAcknowledged := s.startWrite(site)
+	s.runFor(3 * time.Second)
+	require.True(s.t, s.isRecovering(site))
+	require.False(s.t, isAcknowledged())
+}
+
+func TestPlannedRestartResumesWithoutThirdVoterAndHomeShard(t *testing.T) {
+	s := newScript(t)
+	s.cutOffHomeShard()
+	s.getNode("C").CutPower()
+	for _, site := range []string{"B", "A", "B"} {
+		s.stopSiteCleanly(site)
+		s.getNode(site).Start()
+		require.Less(t, s.writeAt(site), time.Second)
+	}
+	s.healAndVerify()
+}
+
+func TestRollingRestartOfFollowersWhoseLinkIsCut(t *testing.T) {
+	s := newScript(t)
+	s.partitionSites("B", "C")
+	for _, site := range []string{"B", "C"} {
+		s.stopSiteCleanly(site)
+		s.writeAt("A")
+		s.getNode(site).Start()
+		s.runUntil(func() bool { return !s.isRecovering(site) })
+	}
+	s.writeAt("A")
+	s.healAndVerify()
+}
+
+func TestTokenIsRefusedAfterAnotherBoot(t *testing.T) {
+	for name, isPresented := range map[string]bool{"that presented it": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			startFirstBoot := s.copyDisk("B")
+			heal := s.partitionSites("A", "B")
+			s.stopSiteCleanly("B")
+			heal()
+			startStoppedCopy := s.copyDisk("B")
+			if isPresented {
+				startFirstBoot = startStoppedCopy
+			}
+			startFirstBoot()
+			s.runUntil(func() bool { return !s.isRecovering("B") })
+			s.partitionSites("A", "C")
+			s.writeAt("A")
+
+			s.partitionSites("A", anySite)
+			startStoppedCopy()
+			s.requireBlockedRecovery("B")
+			s.healAndVerify()
+		})
+	}
+}
+
+func TestTokenDoesNotResumeReplicaThatWasRecoveringAtTheStop(t *testing.T) {
+	s := newScript(t)
+	rollBack := s.copyDisk("B")
+	s.partitionSites("A", "C")
+	s.writeAt("A")
+	s.partitionSites("A", anySite)
+	rollBack()
+	s.stopSiteCleanly("B")
+	s.getNode("B").Start()
+	s.requireBlockedRecovery("B")
+	s.healAndVerify()
+}
+
+func TestTokenDoesNotResumeReplicaThatWasBehindItsMinimum(t *testing.T) {
+	s := newScript(t)
+	rollBack := s.copyDisk("B")
+	s.writeAt("A")
+	s.dropStep(stepAppend, anySite, "B")
+	rollBack()
+	s.runUntil(func() bool { return !s.isRecovering("B") })
+	s.partitionSites("A", anySite)
+	s.stopSiteCleanly("B")
+	s.getNode("B").Start()
+	s.requireBlockedRecovery("B")
+	s.healAndVerify()
+}
+
+// Another boot of B could have resumed with A alone.
+func TestTokenNeedsEveryHolder(t *testing.T) {
+	s := newScript(t)
+	s.stopSiteCleanly("B")
+	s.partitionSites("A", anySite)
+	s.getNode("B").Start()
+	s.requireBlockedRecovery("B")
+	s.healAndVerify()
+}
+
+func TestTokenIsErasedBeforeAnyReplicaResumes(t *testing.T) {
+	s := newScript(t)
+	node := s.getNode("B")
+	s.stopSiteCleanly("B")
+	node.Start()
+	s.runUntil(func() bool { return !s.isRecovering("B") })
+	s.restartNodes(node)
+	_, _, message := s.runUntilStep(stepQuery, "B", anySite)
+	require.Zero(t, message.GetQueryBatch().StopToken)
+	s.healAndVerify()
+}
+
+func TestHaltedNodeAcknowledgesNothing(t *testing.T) {
+	s := newScript(t)
+	s.haltSite("B")
+	s.partitionSites("C", anySite)
+	isAcknowledged := s.startWrite("A")
+	s.runFor(time.Second)
+	require.False(t, isAcknowledged())
+	s.getNode("B").Crash()
+	s.healAndVerify()
+}
