@@ -139,6 +139,15 @@ func TestInvalidAppendsAreRefusedAndSessionContinues(t *testing.T) {
 	require.Nil(t, s.readResult().Acks[0].Placement)
 }
 
+func TestResultOfLargeAppendPrecedesItsPage(t *testing.T) {
+	s := startGateway(t, gateway.Config{}).dialSocket()
+	s.sendMessages(openEditor, formatAppend(1, 1<<20), formatAppend(2, 1))
+	require.EqualValues(t, 1, s.readResult().FirstClientSeq)
+	for seq := range uint64(2) {
+		require.Equal(t, seq+1, readUntil(s, (*protocol.ServerMessage).GetPage).Edits[0].Seq)
+	}
+}
+
 func TestFragmentsMaySplitAMessageAnywhere(t *testing.T) {
 	s := startGateway(t, gateway.Config{}).dialSocket()
 	opCode := ws.OpBinary

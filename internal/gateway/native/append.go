@@ -36,9 +36,12 @@ func (c *connection) handleAppend(sessionID uint32, request *protocol.Append, si
 		}
 		submitted = true
 		edits := &wire.Append{ClientId: s.clientID, FirstClientSeq: firstClientSeq, Edits: request.Edits, ExpectedSeq: request.ExpectedSeq}
+		lastClientSeq := firstClientSeq + uint64(len(request.Edits)) - 1
+		s.echo.submittedClientSeq.Store(lastClientSeq)
 		s.handle.Append(edits, func(response *wire.Response) {
 			c.socket.Release(size)
 			s.sendResult(firstClientSeq, response, problem.FromWire(response.Error))
+			s.releaseEcho(lastClientSeq)
 		})
 	})
 	if !submitted {

@@ -28,6 +28,9 @@ func (s *session) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 }
 
 func (s *session) HandlePage(page *wire.Page) bool {
+	if s.echo.holdPage(page, s.clientID) {
+		return false
+	}
 	c := s.connection
 	if c.socket.SendDelivery(c.pages.encodeMessage(s.id, page)) {
 		return true

@@ -24,6 +24,7 @@ type session struct {
 	subject string
 	// lastPlacement is the one that the client last received. The event loop owns it.
 	lastPlacement *protocol.Placement
+	echo          echoHold
 }
 
 func (c *connection) handleOpen(id uint32, open *protocol.Open) {
