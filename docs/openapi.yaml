@@ -12,6 +12,7 @@ paths:
   /v1/docs/{id}:
     parameters:
       - $ref: "#/components/parameters/DocumentID"
+      - $ref: "#/components/parameters/HistoryID"
     put:
       operationId: createDocument
       summary: Create a document. Needs "write".
@@ -27,7 +28,7 @@ paths:
         - { name: limit, in: query, description: The most edits to return., schema: { $ref: "#/components/schemas/Number" } }
         - name: known_seq
           in: query
-          description: The seq of an earlier page that this read continues. The page is at least that recent, but need not be linearizable.
+          description: The seq of an earlier page that this read continues. Every page is at least that recent.
           schema: { $ref: "#/components/schemas/Number" }
       responses:
         "200":
@@ -46,8 +47,9 @@ paths:
       summary: Append an edit, and create the document if needed. Needs "write".
       parameters:
         - $ref: "#/components/parameters/DocumentID"
+        - $ref: "#/components/parameters/HistoryID"
         - { name: client_id, in: query, description: The author. Without it a repeated request is a new edit., schema: { type: string, minLength: 1, maxLength: 256 } }
-        - { name: client_seq, in: query, description: The author's number for the edit. Required with client_id., schema: { type: integer, minimum: 1 } }
+        - { name: client_seq, in: query, description: The author's number for the edit. It and client_id require each other., schema: { type: integer, minimum: 1 } }
         - { name: expected_seq, in: query, description: Append only if this is the last seq., schema: { $ref: "#/components/schemas/Number" } }
       requestBody:
         description: The edit, of 0 bytes to 4 MiB.
@@ -63,6 +65,7 @@ paths:
       summary: Replace the edits up to seq. Needs "snapshot".
       parameters:
         - $ref: "#/components/parameters/DocumentID"
+        - $ref: "#/components/parameters/HistoryID"
         - { name: seq, in: query, required: true, schema: { type: integer, minimum: 1 } }
       requestBody:
         description: The snapshot, of up to 128 MiB.
@@ -78,6 +81,7 @@ paths:
       summary: Find the owner and the replicas. Needs "read".
       parameters:
         - $ref: "#/components/parameters/DocumentID"
+        - $ref: "#/components/parameters/HistoryID"
       responses:
         "200": { $ref: "#/components/responses/Location" }
         default: { $ref: "#/components/responses/Problem" }
@@ -87,6 +91,7 @@ paths:
       summary: Move a document to a site. Needs "admin".
       parameters:
         - $ref: "#/components/parameters/DocumentID"
+        - $ref: "#/components/parameters/HistoryID"
         - { name: site, in: query, required: true, schema: { type: string } }
       responses:
         "200": { $ref: "#/components/responses/Location" }
@@ -126,6 +131,11 @@ components:
       required: true
       description: 1 to 256 bytes of UTF-8 other than "." and "..", percent-encoded.
       schema: { type: string, minLength: 1, maxLength: 256 }
+    HistoryID:
+      name: history_id
+      in: query
+      description: The request fails with history_changed unless the document has this history.
+      schema: { type: integer, format: int64, minimum: 1 }
   responses:
     Creation:
       description: This request created the document.
@@ -146,12 +156,13 @@ components:
     Strings: { type: array, items: { type: string } }
     Ack:
       type: object
-      required: [seq, epoch, owner, stored_at, hops, lookup_hops, redirects]
+      required: [seq, epoch, owner, stored_at, history_id, hops, lookup_hops, redirects]
       properties:
         seq: { $ref: "#/components/schemas/Number" }
         epoch: { $ref: "#/components/schemas/Number" }
         owner: { type: string }
         stored_at: { $ref: "#/components/schemas/Strings" }
+        history_id: { $ref: "#/components/schemas/Number" }
         hops: { type: integer }
         lookup_hops: { type: integer }
         redirects: { type: integer }
@@ -162,14 +173,16 @@ components:
         seq: { $ref: "#/components/schemas/Number" }
         client_id: { type: string }
         client_seq: { $ref: "#/components/schemas/Number" }
+        subject: { type: string }
         data: { $ref: "#/components/schemas/Data" }
     Page:
       type: object
-      required: [seq, epoch, owner, snapshot, edits, more]
+      required: [seq, epoch, owner, history_id, snapshot, edits, more]
       properties:
         seq: { $ref: "#/components/schemas/Number" }
         epoch: { $ref: "#/components/schemas/Number" }
         owner: { type: string }
+        history_id: { $ref: "#/components/schemas/Number" }
         snapshot:
           type: [object, "null"]
           required: [seq, data]
@@ -239,6 +252,8 @@ components:
             - expected_seq_mismatch
             - snapshot_beyond_end
             - snapshot_incomplete
+            - history_changed
+            - client_id_taken
             - move_refused
             - edit_too_large
             - document_too_large
