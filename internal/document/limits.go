@@ -25,7 +25,7 @@ func (s *Split) checkEdit(data []byte, request *wire.Append) *wire.Error {
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH,
 			"expected_seq is %d, and the last seq is %d", *request.ExpectedSeq, state.Seq)
 	case state.Flags&wire.FlagYjs != 0 && !isYjs && len(data) > 0:
-		if _, err := yjs.ParseUpdate(data); err != nil {
+		if _, err := yjs.ParseClientUpdate(data); err != nil {
 			return wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE, "the document holds Yjs updates, and the edit is an %v", err)
 		}
 	}

@@ -125,8 +125,9 @@ func TestEveryFabricErrorHasItsStatus(t *testing.T) {
 			done(&wire.Response{Error: failure})
 		})
 		outcome, header := f.sendRaw("GET /v1/docs/notes", "")
-		require.Equal(t, failure.IsRetryable(), outcome[:3] == "503" || outcome[:3] == "429", outcome)
-		require.Equal(t, failure.IsRetryable(), header.Get("Retry-After") == "1", outcome)
+		isRetryable := failure.IsRetryable() || failure.Code == wire.ErrorCode_ERROR_CODE_FENCED
+		require.Equal(t, isRetryable, outcome[:3] == "503" || outcome[:3] == "429", outcome)
+		require.Equal(t, isRetryable, header.Get("Retry-After") == "1", outcome)
 		require.Equal(t, strings.HasPrefix(outcome[4:], "invalid_") || number == 0, outcome[:3] == "400", outcome)
 	}
 }

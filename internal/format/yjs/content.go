@@ -1,6 +1,10 @@
 package yjs
 
-import "unicode/utf8"
+import (
+	"encoding/binary"
+	"math/bits"
+	"unicode/utf8"
+)
 
 // contentKind is the low five bits of a block's first byte.
 type contentKind byte
@@ -84,6 +88,13 @@ func (d *decoder) skipElement(kind contentKind) {
 
 // countUTF16Units returns the JavaScript length of valid UTF-8 text.
 func countUTF16Units(text []byte) (unitCount uint64) {
+	// A byte that starts with the bits 10 continues a character, and one with 1111 starts a surrogate pair.
+	const wordBytes, highBits = 8, 0x8080808080808080
+	for ; len(text) >= wordBytes; text = text[wordBytes:] {
+		word := binary.LittleEndian.Uint64(text)
+		continuations, pairs := word&^(word<<1)&highBits, word&(word<<1)&(word<<2)&(word<<3)&highBits
+		unitCount += uint64(wordBytes - bits.OnesCount64(continuations) + bits.OnesCount64(pairs))
+	}
 	for _, character := range text {
 		if character >= 0xF0 {
 			unitCount += 2

@@ -37,7 +37,7 @@ type clientRanges struct {
 // ParseUpdate validates data. Unlike Yjs it refuses trailing bytes, because a v2 update and many
 // other byte strings start like an empty v1 update.
 func ParseUpdate(data []byte) (*Update, error) {
-	return ParseLimitedUpdate(data, math.MaxInt)
+	return parseUpdate(data, math.MaxInt)
 }
 
 // ParseValidUpdate parses data that ParseUpdate has accepted or that this package has encoded.
@@ -58,9 +58,14 @@ func IsDeletion(data []byte) bool {
 	return err == nil && !update.IsEmpty()
 }
 
-// ParseLimitedUpdate also refuses an update with more than maxEntries clients, structs and deleted
-// ranges. An entry takes as little as 2 bytes to encode and about 50 to hold.
-func ParseLimitedUpdate(data []byte, maxEntries int) (*Update, error) {
+// ParseClientUpdate also bounds the clients, structs and deleted ranges of an update, because one takes
+// as little as 2 bytes to encode and about 50 to hold.
+func ParseClientUpdate(data []byte) (*Update, error) {
+	const minEntryLimit, maxEntryLimit, bytesPerEntry = 1 << 20, 1 << 23, 4
+	return parseUpdate(data, min(max(len(data)/bytesPerEntry, minEntryLimit), maxEntryLimit))
+}
+
+func parseUpdate(data []byte, maxEntries int) (*Update, error) {
 	d := updateDecoder{decoder: decoder{data: data}, maxEntries: maxEntries}
 	update := &Update{insertions: d.readInsertions(), deletions: d.readDeletions(), encoded: data}
 	if err := d.finish(); err != nil {

@@ -15,7 +15,8 @@ import (
 const (
 	// maxCompactionAttempts bounds the reads of one compaction that races with other snapshots.
 	maxCompactionAttempts = 3
-	// maxBackgroundCompactions is separate from maxHistoryReads, so that requests never wait for them.
+	// maxBackgroundCompactions applies to each policy, so that no compaction that somebody waits for
+	// queues behind those after thousands of departures.
 	maxBackgroundCompactions = 4
 	maxPendingCompactions    = 1 << 16
 	compactionRetryDelay     = time.Second
@@ -27,6 +28,7 @@ type compactionPolicy int
 const (
 	compactIfChanged compactionPolicy = iota
 	compactIfDeletedContent
+	policyCount
 )
 
 // CompactDocument implements httpapi.Yjs.
@@ -104,7 +106,7 @@ func (h *storedHistory) createSnapshot(invalidEntries []*wire.Edit) (*wire.Snaps
 // compactor runs the compactions that no client has requested.
 type compactor struct {
 	handler *Handler
-	slots   chan struct{}
+	slots   [policyCount]chan struct{}
 	workers sync.WaitGroup
 
 	mutex sync.Mutex
@@ -115,9 +117,11 @@ type compactor struct {
 }
 
 func newCompactor(h *Handler) *compactor {
-	return &compactor{
-		handler: h, slots: make(chan struct{}, maxBackgroundCompactions), writerCounts: map[string]int{}, isDue: map[string]bool{},
+	c := &compactor{handler: h, writerCounts: map[string]int{}, isDue: map[string]bool{}}
+	for policy := range c.slots {
+		c.slots[policy] = make(chan struct{}, maxBackgroundCompactions)
 	}
+	return c
 }
 
 func (c *compactor) addWriter(documentID string) {
@@ -188,8 +192,8 @@ func (c *compactor) compactFullDocument(documentID string) {
 }
 
 func (c *compactor) compactDocument(documentID string, policy compactionPolicy) *protocol.Error {
-	c.slots <- struct{}{}
-	defer func() { <-c.slots }()
+	c.slots[policy] <- struct{}{}
+	defer func() { <-c.slots[policy] }()
 	_, failure := c.handler.compactDocument(c.handler.ctx, httpapi.Target{DocumentID: documentID}, policy)
 	return failure
 }

@@ -207,7 +207,7 @@ func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
 		}
 	}
 	defer c.handler.admitInput(len(payload))()
-	update, err := parseClientUpdate(payload)
+	update, err := yjs.ParseClientUpdate(payload)
 	if err != nil {
 		return nil, err
 	}

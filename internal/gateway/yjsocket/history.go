@@ -113,6 +113,8 @@ type historyRead struct {
 	// historyID is 0 or the history that the document must have.
 	historyID uint64
 	first     *wire.Read
+	// admit, unless it is nil, runs when the first page has arrived, and may end the read.
+	admit func() *protocol.Error
 	// visit may be nil.
 	visit entryVisitor
 }
@@ -127,6 +129,9 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 	for read := options.first; ; read = (&wire.Read{After: loaded.seq}) {
 		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read}}
 		response, failure := h.submitRequest(ctx, options.documentID, request)
+		if failure == nil && read == options.first && options.admit != nil {
+			failure = options.admit()
+		}
 		if failure != nil {
 			return nil, failure
 		}
@@ -156,6 +161,6 @@ func (h *Handler) admitHistoryRead() (release func(), failure *protocol.Error) {
 	case h.historyReads <- struct{}{}:
 		return func() { <-h.historyReads }, nil
 	case <-time.After(service.RequestTimeout):
-		return nil, protocol.NewError(protocol.CodeOverloaded, "the node is already processing %d whole Yjs documents", maxHistoryReads)
+		return func() {}, protocol.NewError(protocol.CodeOverloaded, "the node is already processing %d whole Yjs documents", maxHistoryReads)
 	}
 }

@@ -15,27 +15,34 @@ import (
 // A subscriber that has passed that seq never receives the snapshot. So whatever the snapshot adds to
 // the document is first appended as an edit.
 func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, snapshot *wire.Snapshot) *protocol.Error {
-	release, failure := h.admitHistoryRead()
-	if failure != nil {
-		return failure
-	}
-	defer release()
-	var candidate yjs.Document
-	update, err := yjs.ParseUpdate(snapshot.Data)
-	if err == nil {
-		candidate.Apply(update)
-	}
-	// The next check of an opaque document does not read the snapshot.
-	snapshot.IsOpaque = err != nil && len(snapshot.Data) > 0
-	var missingSeq uint64
+	var (
+		candidate  yjs.Document
+		update     *yjs.Update
+		err        error
+		missingSeq uint64
+	)
+	release := func() {}
+	defer func() { release() }()
 	loaded, failure := h.loadHistory(ctx, historyRead{
 		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{Limit: new(uint32(1)), SkipOpaque: true},
+		// The first page settles most opaque documents, which so hold no slot during a round trip.
+		admit: func() (failure *protocol.Error) {
+			if release, failure = h.admitHistoryRead(); failure != nil {
+				return failure
+			}
+			if update, err = yjs.ParseUpdate(snapshot.Data); err == nil {
+				candidate.Apply(update)
+			}
+			return nil
+		},
 		visit: func(entry *wire.Edit, stored, _ *yjs.Update) {
 			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !candidate.Subtract(stored).IsEmpty() {
 				missingSeq = entry.Seq
 			}
 		},
 	})
+	// The next check of an opaque document does not read the snapshot.
+	snapshot.IsOpaque = err != nil && len(snapshot.Data) > 0
 	switch {
 	case failure != nil || snapshot.Seq > loaded.seq || loaded.format == formatOpaque:
 		return failure // The owner refuses a snapshot beyond the last seq.

@@ -10,18 +10,6 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// A struct or deleted range takes about 50 bytes to hold. An update may have one for every
-// bytesPerEntry of its size, within these bounds. What Yjs writes has less than half as many.
-const (
-	minEntryLimit = 1 << 20
-	maxEntryLimit = 1 << 23
-	bytesPerEntry = 4
-)
-
-func parseClientUpdate(data []byte) (*yjs.Update, error) {
-	return yjs.ParseLimitedUpdate(data, min(max(len(data)/bytesPerEntry, minEntryLimit), maxEntryLimit))
-}
-
 func getAppendFlags(keepsDeleted bool) uint32 {
 	if keepsDeleted {
 		return wire.FlagYjs | wire.FlagKeepDeleted
@@ -36,9 +24,13 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 		return 0, failure
 	}
 	defer release()
-	update, err := parseClientUpdate(data)
+	update, err := yjs.ParseClientUpdate(data)
 	if err != nil {
 		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
+	}
+	if update.CountDeletions(1) > 0 {
+		h.compactor.addWriter(target.DocumentID)
+		defer h.compactor.removeWriter(target.DocumentID)
 	}
 	loaded, failure := h.loadHistory(ctx, historyRead{
 		documentID: target.DocumentID, historyID: target.HistoryID,

@@ -1,0 +1,49 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/yjsocket"
+)
+
+const openYjsEditor = `id: 1 open {document_id: "notes" client_id: "provider" editor: true yjs: true}`
+
+func TestDeletedTextIsErasedWhenANativeYjsEditorLeaves(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	edits := fmt.Sprintf(`id: 1 append {first_client_seq: 1 edits: %q edits: %q}`, yjstest.EncodeInsertion(1, 0, "secret"), yjstest.EncodeDeletion(1, 0, 6))
+	f.dialSocket().sendMessages(openYjsEditor, edits, `id: 1 close {}`)
+	require.Eventually(t, func() bool { return f.service.ReadAll("notes").GetSnapshot().GetSeq() == 2 }, testTimeout, time.Millisecond)
+	require.NotContains(t, string(f.service.ReadAll("notes").Snapshot.Data), "secret")
+}
+
+func TestOnlyAYjsEditorMakesADocumentKeepDeletedContent(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	s := f.dialSocket()
+	s.sendMessages(`id: 1 open {document_id: "notes" client_id: "c" yjs: true keep_deleted: true}`)
+	require.Equal(t, protocol.CodeInvalidRequest, readUntil(s, (*protocol.ServerMessage).GetClosed).Code)
+	s.sendMessages(`id: 2 open {document_id: "notes" client_id: "c" yjs: true keep_deleted: true editor: true}`)
+	readUntil(s, (*protocol.ServerMessage).GetOpened)
+	require.Equal(t, wire.FlagKeepDeleted, f.service.ReadAll("notes").Flags)
+}
+
+func TestPresenceOfASilentYjsSessionExpiresAfterARequestToRenewIt(t *testing.T) {
+	t.Parallel()
+	f := startGateway(t, gateway.Config{YjsLimits: yjsocket.Limits{AwarenessTimeout: 3 * time.Second}})
+	silent, observer := f.dialSocket(), f.dialSocket()
+	observer.sendMessages(openEditor)
+	readUntil(observer, (*protocol.ServerMessage).GetOpened)
+	silent.sendMessages(openYjsEditor, `id: 1 set_presence {data: "state"}`)
+	for index, recipient := range []*testSocket{observer, silent, observer} {
+		change := readUntil(recipient, (*protocol.ServerMessage).GetPresence).Changes[0]
+		require.Equal(t, "provider", change.ClientId)
+		require.Equal(t, index > 0, change.Removed)
+	}
+}
