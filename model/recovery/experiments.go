@@ -221,6 +221,8 @@ func listExperiments() (experiments []experiment) {
 		"ABCDE nodes=6 shard cloned=A clones=any removed-runs",
 	} {
 		addWalks("final, random, fences", finalRules, scopeText+randomLimits, "", 100_000).isLong = true
+		deferredSync := modifyRules(finalRules, func(r *rules) { r.defersFenceSync = true })
+		addWalks("final, random, unsynced fences", deferredSync, scopeText+randomLimits, "", 100_000).isLong = true
 	}
 
 	if *customScope != "" {

@@ -10,6 +10,7 @@ func (m *model) restartNode(s *state, subject int) {
 
 func (m *model) restartMember(s *state, subject int) {
 	n := &s.nodes[subject]
+	n.loseUnsyncedFences()
 	m.assignGeneration(s, subject)
 	n.memory, n.isUnconfirmed = memory{}, m.usesWitnesses
 	if n.token == 0 {
@@ -40,7 +41,7 @@ func (m *model) performCleanStop(s *state, subject int, holders nodeSet) {
 		m.deliverFences(s, sent, subject, holder, true)
 		m.deliverFences(s, s.nodes[holder].fences, holder, subject, true)
 	}
-	n.token, n.tokenHolders = 0, 0
+	n.token, n.tokenHolders, n.unsynced = 0, 0, unsyncedFences{}
 	if m.usesTokens && mayUseToken {
 		n.token, n.tokenHolders = s.stopCount, holders
 	}
@@ -93,7 +94,7 @@ func (m *model) clearUnheldTokens(s *state) {
 }
 
 func (m *model) replaceDisk(s *state, subject int, replacement disk) {
-	replacement.generation = 0
+	replacement.generation, s.nodes[subject].unsynced = 0, unsyncedFences{}
 	s.nodes[subject].disk, s.nodes[subject].isDamaged = replacement, true
 	for sibling := range m.listSiblings(subject).iterateNodes {
 		s.nodes[sibling].disk, s.nodes[sibling].isDamaged = disk{}, true

@@ -38,6 +38,10 @@ type rules struct {
 	exposesOlderLog, exposesOlderVote, recreatesQuarantinedReplica, hidesQuarantinedReplica   bool
 	ignoresLossBetweenRounds                                                                  bool
 
+	// defersFenceSync: a crash loses the fences that a node has learned since it last gave an answer, received
+	// one or changed its log. The other two each leave out one of those syncs.
+	defersFenceSync, omitsSyncBeforeAnswer, omitsSyncAfterAnswer bool
+
 	// missingAnswerLimit is the number of voters of a settled configuration that clonedNode may omit from a survey.
 	missingAnswerLimit int
 	// discardsSupersededSupport: a candidate or leader that counts on a superseded boot ends its term.
@@ -131,6 +135,8 @@ type model struct {
 	// next is the successor under construction, and failure is a violation that its step caused.
 	next    state
 	failure violation
+	// previous is the state from which next is built.
+	previous *state
 	// healed and scratch are the states of the liveness checks.
 	healed, scratch state
 	visitSuccessor  func(next *state, label step, failure violation)
@@ -160,7 +166,7 @@ func (m *model) listActions() []action {
 }
 
 func (m *model) beginStep(s *state) *state {
-	m.next, m.failure = *s, ""
+	m.previous, m.next, m.failure = s, *s, ""
 	return &m.next
 }
 
@@ -175,6 +181,7 @@ func (m *model) endStep(label step) {
 		}
 		return
 	}
+	m.syncFencesWithLogs(m.previous, &m.next)
 	m.normalizeGenerations(&m.next)
 	m.shareClusterState(&m.next)
 	m.clearRepairedDamage(&m.next)

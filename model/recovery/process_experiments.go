@@ -61,6 +61,32 @@ func listProcessExperiments() (experiments []experiment) {
 	addSearch("ablation: rule 9, generations not ahead of answers", "ABC>BCD cloned=A clones=1 rollbacks=1 no-crashes", obsoleteOwner, func(r *rules) { r.omitsFencesInAnswers = true })
 	addSearch("ablation: rule 9, superseded answers kept", "ABC>BCD cloned=A clones=1 rollbacks=1 no-crashes", obsoleteOwner, func(r *rules) { r.keepsSupersededAnswers = true })
 
+	deferSync := func(r *rules) { r.defersFenceSync = true }
+	addSearch("ablation: rule 9, fences not synced before an answer", cloneScope, obsoleteOwner, func(r *rules) {
+		r.defersFenceSync, r.omitsSyncBeforeAnswer = true, true
+	})
+	addSearch("ablation: rule 9, fences not synced after an answer", cloneScope+" stops=1 rollbacks=any wipes", obsoleteOwner, func(r *rules) {
+		r.defersFenceSync, r.omitsSyncAfterAnswer = true, true
+	})
+	for _, scopeText := range []string{
+		"ABC cloned=A clones=any edits=1 stops=1 rollbacks=any wipes",
+		"ABC cloned=A clones=1 terms=1 rollbacks=any wipes",
+		"ABC terms=1 edits=1 removals=1 removed-runs rollbacks=any wipes",
+	} {
+		addSearch("final, unsynced fences", scopeText, "", deferSync)
+	}
+	for _, scopeText := range []string{
+		"ABC cloned=A clones=1 terms=2",
+		"ABC terms=2 edits=1 removals=1 removed-runs",
+		"ABC>ABD cloned=A clones=1 edits=1 no-home-lag narrow",
+		"ABC>ABD cloned=C clones=1 no-home-lag",
+		"ABC>ABD cloned=D clones=1 no-home-lag",
+		"ABC>ABD removals=1 removed-runs rollbacks=1",
+		"ABC>ABD shard removals=1 removed-runs",
+	} {
+		addSearch("final, unsynced fences", scopeText, "", deferSync).isLong = true
+	}
+
 	const removedScope = "ABC>ABD terms=2 removals=1 removed-runs rollbacks=1 no-crashes no-home-lag"
 	addSearch("ablation: rule 9, removals not ahead of queries", removedScope, obsoleteOwner, func(r *rules) { r.omitsFencesInQueries = true }, removedCandidatePrefix...)
 	addSearch("ablation: rule 9, a removal does not restart a survey", removedScope, duplicateLeader, func(r *rules) { r.keepsAnswersAtRemoval = true }, removedCandidatePrefix...)

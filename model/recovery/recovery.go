@@ -91,6 +91,12 @@ func (m *model) queryPeer(s *state, asker, peer int) {
 	if !isKnownRemoved && !p.isRemoved {
 		m.deliverFences(s, n.fences, asker, peer, !m.omitsFencesInQueries)
 		m.deliverFences(s, p.fences, peer, asker, !m.omitsFencesInAnswers)
+		if !m.omitsSyncBeforeAnswer {
+			p.unsynced = unsyncedFences{}
+		}
+		if !m.omitsSyncAfterAnswer {
+			n.unsynced = unsyncedFences{}
+		}
 	}
 	if current.restarted.containsNode(peer) {
 		current.restartRounds(asker)
