@@ -25,6 +25,8 @@ const (
 type presenceEdge struct {
 	// sentVersion is 0 while the neighbour needs the complete state.
 	sentVersion, receivedVersion uint64
+	// skippedVersion is the last update that could not be applied. An older complete state does not replace it.
+	skippedVersion uint64
 	// isUpdateDue forces an update without changes, whose versions reveal whether both ends agree.
 	isUpdateDue, requestsState bool
 	isUpstream                 bool
@@ -131,10 +133,11 @@ func (p *feedPresence) applyUpdate(edge *presenceEdge, update *wire.PresenceUpda
 		return
 	case update.BaseVersion == 0:
 		p.table.setExpiry(edge, p.getTime()+gracePeriod)
-		edge.requestsState = false
+		edge.requestsState = update.Version < edge.skippedVersion
 		defer p.removeExpired()
 	case update.BaseVersion != edge.receivedVersion:
 		edge.requestsState, edge.isUpdateDue = true, true
+		edge.skippedVersion = max(edge.skippedVersion, update.Version)
 		return
 	}
 	edge.receivedVersion = update.Version
