@@ -30,7 +30,7 @@ BIVANE_DATA_DIR. Flags override variables, which override the file.`,
 				return err
 			}
 			err = node.Run(command.Context(), settings, newLogger(command.ErrOrStderr(), settings))
-			if errors.Is(err, storage.ErrDiskFull) && command.Context().Err() == nil {
+			if (errors.Is(err, storage.ErrDiskFull) || errors.Is(err, node.ErrSuperseded)) && command.Context().Err() == nil {
 				return errors.Join(err, replaceProcess())
 			}
 			return err

@@ -63,9 +63,9 @@ func (d *Directory) PrepareGroups(groups []*wire.KeyedRecord, done func(error)) 
 	d.callMembers(groups, (*link.Peer).Call, newPrepare, done)
 }
 
-// StartGroups has every member of the chosen groups start its dormant replica.
-func (d *Directory) StartGroups(groups []*wire.KeyedRecord, done func(error)) {
-	d.callMembers(groups, (*link.Peer).Call, newStart, done)
+// StartGroups has node start its dormant replicas of the chosen groups.
+func (d *Directory) StartGroups(node *wire.Node, groups []*wire.KeyedRecord, done func(error)) {
+	d.links.GetPeer(node).Call(newStart(groups), memberTimeout, func(reply *wire.Message, err error) { done(wire.CheckOutcome(reply, err)) })
 }
 
 func newPrepare(groups []*wire.KeyedRecord) *wire.Message {

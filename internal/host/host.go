@@ -21,6 +21,8 @@ type Environment struct {
 	Network Network
 	Disk    *Disk
 	Logger  *slog.Logger
+	// Restart ends this boot soon after the current turn, as a crash does, and starts a new one from the same disk.
+	Restart func()
 }
 
 // NewID returns a random ID that is not 0.

@@ -12,6 +12,9 @@ const MaxFrameBytes = 144 << 20
 // MaxQueuedBytes bounds a connection's write queue, apart from its largest frame.
 const MaxQueuedBytes = 64 << 20
 
+// ProgressInterval is the least time between two calls of HandleProgress for one frame.
+const ProgressInterval = time.Second
+
 // ConnectionID names one connection within one boot. It is not 0 and is never reused.
 type ConnectionID uint64
 
@@ -40,6 +43,8 @@ type ConnectionHandler interface {
 	HandleOpen(connection ConnectionID, handshake Handshake)
 	// HandleFrame takes ownership of frame.
 	HandleFrame(connection ConnectionID, frame *wire.Frame)
+	// HandleProgress reports, about once in each ProgressInterval, that more of an incomplete frame has arrived.
+	HandleProgress(connection ConnectionID)
 	// HandleClose reports a failed dial or a connection that ended without a local Close.
 	HandleClose(connection ConnectionID, cause error)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -29,6 +30,9 @@ import (
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/storage"
 )
+
+// ErrSuperseded ends a process that must start again, because the cluster has seen a later start of its node.
+var ErrSuperseded = errors.New("data_dir is older than the last start of this node, so the process starts again")
 
 // node holds the parts of a running node. Only the event loop uses env, fabric and ownership.
 type node struct {
@@ -153,6 +157,7 @@ func (n *node) startFabric(context.Context) error {
 	n.env = &host.Environment{
 		Self: n.self, Clock: n.loop.Clock(), Random: rand.New(rand.NewChaCha8(seed)),
 		Network: n.transport, Disk: host.NewDisk(n.store, n.loop.Clock()), Logger: n.logger,
+		Restart: func() { n.reportFailure(ErrSuperseded) },
 	}
 	n.env.BootID = n.env.NewID()
 	n.env.Clock.SetNow(n.loop.Now())

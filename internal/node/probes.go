@@ -40,7 +40,7 @@ func (n *node) checkReadiness() *wire.Error {
 	case refusal == nil:
 		return n.checkHealth()
 	case peerRefusal != "":
-		return wire.NewError(refusal.Code, "another node refuses this one: %s", peerRefusal)
+		return wire.NewError(refusal.Code, "%s", peerRefusal)
 	default:
 		return refusal
 	}

@@ -26,6 +26,7 @@ var (
 	refusalStopping       = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is stopping")
 	refusalNotInitialized = wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
 		"the node belongs to no cluster yet: run bivane init, or check its seeds")
+	refusalExcluded = wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "the other nodes refuse this one")
 	refusalIsolated = wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "the node cannot reach other sites")
 )
 
@@ -34,7 +35,7 @@ var (
 type publishedState struct {
 	clientRefusal, readinessRefusal atomic.Pointer[wire.Error]
 	sites                           atomic.Pointer[[]gateway.SiteInfo]
-	// peerRefusal is why a peer has recently refused this node, or "".
+	// peerRefusal is why this node and its peers do not connect, or "".
 	peerRefusal atomic.Value
 	// healthChanges has capacity 1, and receives a value after clientRefusal has changed.
 	healthChanges chan struct{}
@@ -71,11 +72,21 @@ func (n *node) publishState() {
 	sites := n.describeNearbySites()
 	n.state.sites.Store(&sites)
 	n.state.sitesExpireAt = now + siteListMaxAge
-	n.state.peerRefusal.Store(n.fabric.Links().RecentRefusal(peerRefusalMaxAge))
+	n.state.peerRefusal.Store(n.describePeerRefusal())
 	n.state.setClientRefusal(clientRefusal)
 	if n.state.readinessRefusal.Swap(readinessRefusal) != readinessRefusal {
 		n.logger.Info("readiness changed", "ready", readinessRefusal == nil, "reason", readinessRefusal.GetMessage())
 	}
+}
+
+func (n *node) describePeerRefusal() string {
+	if err := n.fabric.Membership().CheckStanding(); err != nil {
+		return err.Error()
+	}
+	if reason := n.fabric.Links().RecentRefusal(peerRefusalMaxAge); reason != "" {
+		return "another node refuses this one: " + reason
+	}
+	return ""
 }
 
 // findRefusals lets clients stay on a node that is rejoining or whose disk is stalled: it still routes.
@@ -83,6 +94,8 @@ func (n *node) findRefusals() (client, readiness *wire.Error) {
 	switch links := n.fabric.Links(); {
 	case n.fabric.Membership().ClusterID() == 0:
 		return refusalNotInitialized, refusalNotInitialized
+	case n.fabric.Membership().CheckStanding() != nil:
+		return refusalExcluded, refusalExcluded
 	case links.IsIsolated():
 		return refusalIsolated, refusalIsolated
 	case !n.fabric.IsReady():

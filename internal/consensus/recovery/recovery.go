@@ -75,7 +75,7 @@ type Recovery struct {
 func New(env *host.Environment, links *link.Manager, cluster *membership.Membership, engine *replication.Engine, handler Handler) *Recovery {
 	r := &Recovery{
 		env: env, links: links, membership: cluster, engine: engine, handler: handler, retryDelay: minRetryDelay,
-		homeReader: newHomeReader(env.Clock, handler), shardIndexes: shardIndexes{cluster}, fences: newFences(), heldTokens: heldTokens{},
+		homeReader: newHomeReader(env.Clock, handler), shardIndexes: shardIndexes{cluster}, heldTokens: heldTokens{},
 		surveys: map[string]*survey{}, demanded: map[string]bool{}, senders: map[string]*wire.Member{},
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
@@ -125,13 +125,6 @@ func (r *Recovery) HandleSender(key string, sender *link.Peer, senderID uint64) 
 func (r *Recovery) HandleMembershipChange() {
 	r.fences.removalCount++
 	r.retryRecoveries()
-}
-
-// HandleFence follows a new boot generation of the node with nodeName.
-func (r *Recovery) HandleFence(nodeName string) {
-	if peer := r.links.FindPeer(nodeName); peer != nil {
-		r.fences.generationCounts[peer]++
-	}
 }
 
 // retryRecoveries retries the unfinished recoveries now.

@@ -9,19 +9,15 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// fences counts the events that make an answer obsolete (rule 9).
-type fences struct {
-	removalCount     uint64
-	generationCounts map[*link.Peer]uint64
-}
+// fences counts the removals, each of which makes all answers obsolete (rule 9).
+type fences struct{ removalCount uint64 }
 
-func newFences() fences { return fences{generationCounts: map[*link.Peer]uint64{}} }
-
-// fenceVersion changes with a peer's boot, and with each fence that concerns the peer's answers.
-type fenceVersion struct{ bootID, generationCount, removalCount uint64 }
+// fenceVersion changes with each fence that concerns a peer's answers. The boot ID of a peer also changes
+// when a third node reports a later boot.
+type fenceVersion struct{ bootID, removalCount uint64 }
 
 func (f *fences) getVersion(peer *link.Peer) fenceVersion {
-	return fenceVersion{peer.BootID(), f.generationCounts[peer], f.removalCount}
+	return fenceVersion{peer.BootID(), f.removalCount}
 }
 
 // answer is the result of one query.

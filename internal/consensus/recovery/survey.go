@@ -166,14 +166,20 @@ func (s *survey) sendQuery(asked *answer) {
 		ConfigurationIndex: newest.Index, Recovering: s.engine.IsRecovering(s.state),
 		AskerId: s.state.ReplicaId, LastTerm: s.last.Term, LastIndex: s.last.Index,
 	}, func(report *wire.Report) {
-		if !asked.isAwaited {
-			return
-		}
-		asked.report, asked.version, asked.isAwaited = report, s.fences.getVersion(asked.peer), false
-		s.membership.MergeEntries(report.GetShardIndex())
-		s.learnRecord(report.GetRecord(), report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_REMOVED)
-		s.advanceSurvey()
+		version := s.fences.getVersion(asked.peer)
+		// The fences that came with the report must outlast a crash before this replica counts as repaired (rule 9).
+		s.links.State().RunWhenDurable(func() { s.handleReport(asked, report, version) })
 	})
+}
+
+func (s *survey) handleReport(asked *answer, report *wire.Report, version fenceVersion) {
+	if !asked.isAwaited {
+		return
+	}
+	asked.report, asked.version, asked.isAwaited = report, version, false
+	s.membership.MergeEntries(report.GetShardIndex())
+	s.learnRecord(report.GetRecord(), report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_REMOVED)
+	s.advanceSurvey()
 }
 
 // learnRecord takes a committed record. isFinal says that the home shard has any deletion in it.

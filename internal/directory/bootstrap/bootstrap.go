@@ -27,8 +27,6 @@ import (
 const (
 	initializeTimeout = time.Minute
 	startRetryDelay   = time.Second
-	// startAttemptCount suffices because a member that misses every attempt is started by its group.
-	startAttemptCount = 10
 )
 
 var choiceKey = disk.TableNode.Key("initial-shards")
@@ -47,6 +45,8 @@ type Initializer struct {
 	ShardIndexes []int
 
 	waiters []func(error)
+	// unstartedCount is the number of nodes that have not confirmed the start of their home shards.
+	unstartedCount int
 }
 
 // Initialize creates the cluster unless it exists.
@@ -79,7 +79,11 @@ func (i *Initializer) HandleInitialize(done func(error)) {
 				arbiter.Name, arbiter.Site))
 			return
 		}
-		i.prepareShards(reached)
+		if err := i.Membership.CheckFailureDomains(); err != nil {
+			i.notifyWaiters(fmt.Errorf("%w: correct or stop the wrong node, and try again", err))
+			return
+		}
+		i.prepareShards(reached, unreachable)
 	})
 }
 
@@ -97,7 +101,7 @@ func (i *Initializer) notifyWaiters(err error) {
 	}
 }
 
-func (i *Initializer) prepareShards(sites []*overlay.Site) {
+func (i *Initializer) prepareShards(sites, unreachable []*overlay.Site) {
 	if found := i.Placer.ChooseNodes(location.ShardKey(0), sites, nil, i.ReplicaCount); len(found) < i.ReplicaCount {
 		i.notifyWaiters(fmt.Errorf("too few failure domains: %d have a running node, and %d replicas need %d",
 			len(found), i.ReplicaCount, i.ReplicaCount))
@@ -129,39 +133,67 @@ func (i *Initializer) prepareShards(sites []*overlay.Site) {
 			})
 			members = members[shardSizes[index]:]
 		}
-		i.Directory.PrepareGroups(choice.Shards, func(err error) { i.commitChoice(choice, err) })
+		clusterID := i.Env.NewID()
+		i.Membership.ProposeCluster(clusterID)
+		i.Directory.PrepareGroups(choice.Shards, func(err error) {
+			switch {
+			case i.Membership.ClusterID() != 0:
+				// The calls to the members have brought this node the ID of a cluster that they belong to.
+				i.notifyWaiters(nil)
+			case err != nil:
+				i.notifyWaiters(fmt.Errorf("a node did not store its home shards, so try again: %w", err))
+			default:
+				i.commitChoice(clusterID, choice, sites, unreachable)
+			}
+		})
 	})
 }
 
-func (i *Initializer) commitChoice(choice *wire.InitialShards, prepareError error) {
-	// The calls to the members have brought this node the ID of any cluster that they belong to.
-	if i.Membership.ClusterID() != 0 {
-		i.notifyWaiters(nil)
-		return
-	}
-	if prepareError != nil {
-		i.notifyWaiters(fmt.Errorf("a node did not store its home shards, so try again: %w", prepareError))
-		return
-	}
+func (i *Initializer) commitChoice(clusterID uint64, choice *wire.InitialShards, reached, unreachable []*overlay.Site) {
 	i.Env.Disk.Set(choiceKey, disk.Encode(choice))
-	i.Membership.SetClusterID(i.Env.NewID())
-	i.Env.Disk.AfterSync(func() { i.startShards(choice, startAttemptCount) })
+	i.Membership.SetClusterID(clusterID)
+	for _, site := range reached {
+		i.Membership.RegisterSite(site.Name(), site.FailureDomain())
+	}
+	for _, site := range unreachable {
+		// The site may be down because its failure domain is being corrected.
+		i.Membership.RegisterSite(site.Name(), "")
+	}
+	i.Env.Disk.AfterSync(func() { i.startShards(choice) })
 }
 
 // Resume starts the home shards if this node chose them and then stopped.
 func (i *Initializer) Resume() {
 	if stored, found := i.Env.Disk.Get(choiceKey); found {
-		i.startShards(disk.Decode[wire.InitialShards](stored), startAttemptCount)
+		i.startShards(disk.Decode[wire.InitialShards](stored))
 	}
 }
 
-func (i *Initializer) startShards(choice *wire.InitialShards, attemptCount int) {
-	i.Directory.StartGroups(choice.Shards, func(err error) {
-		if err == nil {
-			i.Env.Disk.Delete(choiceKey)
-		} else if attemptCount > 1 {
-			i.Env.Clock.AfterFunc(startRetryDelay, func() { i.startShards(choice, attemptCount-1) })
+// startShards answers the operator after one attempt at each member.
+func (i *Initializer) startShards(choice *wire.InitialShards) {
+	var nodes []*wire.Node
+	shares := map[string][]*wire.KeyedRecord{}
+	for _, shard := range choice.Shards {
+		for _, member := range shard.Record.Configuration.Members {
+			if shares[member.Node.Name] == nil {
+				nodes = append(nodes, member.Node)
+			}
+			shares[member.Node.Name] = append(shares[member.Node.Name], shard)
 		}
-		i.notifyWaiters(nil)
+	}
+	i.unstartedCount = len(nodes)
+	host.RunForEach(nodes, func(node *wire.Node, finish func()) { i.startShare(node, shares[node.Name], finish) }, func() { i.notifyWaiters(nil) })
+}
+
+// startShare repeats until node has answered or was removed. Only the arbiter knows the choice, so a shard
+// that it gave up on would never start.
+func (i *Initializer) startShare(node *wire.Node, shards []*wire.KeyedRecord, onAttempt func()) {
+	i.Directory.StartGroups(node, shards, func(err error) {
+		if err != nil && !i.Membership.IsLost(node) {
+			i.Env.Clock.AfterFunc(startRetryDelay, func() { i.startShare(node, shards, func() {}) })
+		} else if i.unstartedCount--; i.unstartedCount == 0 {
+			i.Env.Disk.Delete(choiceKey)
+		}
+		onAttempt()
 	})
 }

@@ -39,8 +39,12 @@ type Frame struct {
 	// Present from the first frame, and again after a change, until one such frame is acknowledged.
 	Hello                *Hello                 `protobuf:"bytes,7,opt,name=hello,proto3" json:"hello,omitempty"`
 	BulkAcknowledgements []*BulkAcknowledgement `protobuf:"bytes,8,rep,name=bulk_acknowledgements,json=bulkAcknowledgements,proto3" json:"bulk_acknowledgements,omitempty"`
-	// Why the sender refuses the connection. No other field is set, and no frame follows.
-	Refusal       string `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Why the sender refuses the connection. Only refusal_detail is set with it, and no frame follows.
+	Refusal       string         `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	RefusalDetail *RefusalDetail `protobuf:"bytes,11,opt,name=refusal_detail,json=refusalDetail,proto3" json:"refusal_detail,omitempty"`
+	ClusterUpdate *ClusterUpdate `protobuf:"bytes,12,opt,name=cluster_update,json=clusterUpdate,proto3" json:"cluster_update,omitempty"`
+	// Asks for the entries that the sender lacks. An entry is in the bucket of its key's hash modulo the count.
+	BucketDigests []uint64 `protobuf:"fixed64,13,rep,packed,name=bucket_digests,json=bucketDigests,proto3" json:"bucket_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +149,109 @@ func (x *Frame) GetRefusal() string {
 	return ""
 }
 
+func (x *Frame) GetRefusalDetail() *RefusalDetail {
+	if x != nil {
+		return x.RefusalDetail
+	}
+	return nil
+}
+
+func (x *Frame) GetClusterUpdate() *ClusterUpdate {
+	if x != nil {
+		return x.ClusterUpdate
+	}
+	return nil
+}
+
+func (x *Frame) GetBucketDigests() []uint64 {
+	if x != nil {
+		return x.BucketDigests
+	}
+	return nil
+}
+
+// RefusalDetail is the part of a refusal that the refused node acts on.
+type RefusalDetail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's cluster, or 0.
+	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The last cluster that has called the sender its member while the sender had none.
+	ClaimedClusterId uint64 `protobuf:"fixed64,2,opt,name=claimed_cluster_id,json=claimedClusterId,proto3" json:"claimed_cluster_id,omitempty"`
+	// The receiver has been a node of the sender's cluster.
+	ReceiverIsMember bool `protobuf:"varint,3,opt,name=receiver_is_member,json=receiverIsMember,proto3" json:"receiver_is_member,omitempty"`
+	// The entry that excludes the receiver: its removal, its site's failure domain, or a later boot of it.
+	Entry *ClusterEntry `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	// That later boot has just answered a probe.
+	SuccessorRunning bool `protobuf:"varint,5,opt,name=successor_running,json=successorRunning,proto3" json:"successor_running,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RefusalDetail) Reset() {
+	*x = RefusalDetail{}
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusalDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusalDetail) ProtoMessage() {}
+
+func (x *RefusalDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusalDetail.ProtoReflect.Descriptor instead.
+func (*RefusalDetail) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RefusalDetail) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RefusalDetail) GetClaimedClusterId() uint64 {
+	if x != nil {
+		return x.ClaimedClusterId
+	}
+	return 0
+}
+
+func (x *RefusalDetail) GetReceiverIsMember() bool {
+	if x != nil {
+		return x.ReceiverIsMember
+	}
+	return false
+}
+
+func (x *RefusalDetail) GetEntry() *ClusterEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *RefusalDetail) GetSuccessorRunning() bool {
+	if x != nil {
+		return x.SuccessorRunning
+	}
+	return false
+}
+
 // Hello identifies one end of a connection and gives its state.
 type Hello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -173,14 +280,20 @@ type Hello struct {
 	StateVersion uint64 `protobuf:"varint,16,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// How many of the resets were gaps in the frames of the receiver's boot. Unlike other resets,
 	// these also concern the calls on a new connection.
-	GapCount      uint64 `protobuf:"varint,17,opt,name=gap_count,json=gapCount,proto3" json:"gap_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GapCount uint64 `protobuf:"varint,17,opt,name=gap_count,json=gapCount,proto3" json:"gap_count,omitempty"`
+	// The start counter of the sender's disk. With boot_id it orders the boots of a node.
+	StartCount uint64 `protobuf:"varint,12,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	// The sender only asks for the receiver's cluster. A refusal answers it.
+	Inquiry bool `protobuf:"varint,13,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
+	// The site of receiver_name belongs to the sender's cluster.
+	ReceiverIsMember bool `protobuf:"varint,14,opt,name=receiver_is_member,json=receiverIsMember,proto3" json:"receiver_is_member,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +305,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +318,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{1}
+	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hello) GetWireVersion() uint32 {
@@ -306,6 +419,27 @@ func (x *Hello) GetGapCount() uint64 {
 	return 0
 }
 
+func (x *Hello) GetStartCount() uint64 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
+}
+
+func (x *Hello) GetInquiry() bool {
+	if x != nil {
+		return x.Inquiry
+	}
+	return false
+}
+
+func (x *Hello) GetReceiverIsMember() bool {
+	if x != nil {
+		return x.ReceiverIsMember
+	}
+	return false
+}
+
 // BulkAcknowledgement acknowledges a frame of a bulk connection. The control connection carries
 // it, where it cannot wait behind a large frame.
 type BulkAcknowledgement struct {
@@ -318,7 +452,7 @@ type BulkAcknowledgement struct {
 
 func (x *BulkAcknowledgement) Reset() {
 	*x = BulkAcknowledgement{}
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +464,7 @@ func (x *BulkAcknowledgement) String() string {
 func (*BulkAcknowledgement) ProtoMessage() {}
 
 func (x *BulkAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +477,7 @@ func (x *BulkAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkAcknowledgement.ProtoReflect.Descriptor instead.
 func (*BulkAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BulkAcknowledgement) GetRank() uint64 {
@@ -364,7 +498,7 @@ var File_bivane_wire_v1_link_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xad\x03\n" +
+	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xe0\x04\n" +
 	"\x05Frame\x123\n" +
 	"\bmessages\x18\x01 \x03(\v2\x17.bivane.wire.v1.MessageR\bmessages\x127\n" +
 	"\tpiggyback\x18\x02 \x01(\v2\x19.bivane.wire.v1.PiggybackR\tpiggyback\x12\x16\n" +
@@ -376,7 +510,17 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	" \x01(\bR\aawaited\x12+\n" +
 	"\x05hello\x18\a \x01(\v2\x15.bivane.wire.v1.HelloR\x05hello\x12X\n" +
 	"\x15bulk_acknowledgements\x18\b \x03(\v2#.bivane.wire.v1.BulkAcknowledgementR\x14bulkAcknowledgements\x12\x18\n" +
-	"\arefusal\x18\t \x01(\tR\arefusal\"\xc3\x03\n" +
+	"\arefusal\x18\t \x01(\tR\arefusal\x12D\n" +
+	"\x0erefusal_detail\x18\v \x01(\v2\x1d.bivane.wire.v1.RefusalDetailR\rrefusalDetail\x12D\n" +
+	"\x0ecluster_update\x18\f \x01(\v2\x1d.bivane.wire.v1.ClusterUpdateR\rclusterUpdate\x12%\n" +
+	"\x0ebucket_digests\x18\r \x03(\x06R\rbucketDigests\"\xeb\x01\n" +
+	"\rRefusalDetail\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12,\n" +
+	"\x12claimed_cluster_id\x18\x02 \x01(\x06R\x10claimedClusterId\x12,\n" +
+	"\x12receiver_is_member\x18\x03 \x01(\bR\x10receiverIsMember\x122\n" +
+	"\x05entry\x18\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05entry\x12+\n" +
+	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xac\x04\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12(\n" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
@@ -396,7 +540,11 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"recovering\x18\x0f \x01(\bR\n" +
 	"recovering\x12#\n" +
 	"\rstate_version\x18\x10 \x01(\x04R\fstateVersion\x12\x1b\n" +
-	"\tgap_count\x18\x11 \x01(\x04R\bgapCount\"A\n" +
+	"\tgap_count\x18\x11 \x01(\x04R\bgapCount\x12\x1f\n" +
+	"\vstart_count\x18\f \x01(\x04R\n" +
+	"startCount\x12\x18\n" +
+	"\ainquiry\x18\r \x01(\bR\ainquiry\x12,\n" +
+	"\x12receiver_is_member\x18\x0e \x01(\bR\x10receiverIsMember\"A\n" +
 	"\x13BulkAcknowledgement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
@@ -413,26 +561,32 @@ func file_bivane_wire_v1_link_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_link_proto_rawDescData
 }
 
-var file_bivane_wire_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_bivane_wire_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_bivane_wire_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),               // 0: bivane.wire.v1.Frame
-	(*Hello)(nil),               // 1: bivane.wire.v1.Hello
-	(*BulkAcknowledgement)(nil), // 2: bivane.wire.v1.BulkAcknowledgement
-	(*Message)(nil),             // 3: bivane.wire.v1.Message
-	(*Piggyback)(nil),           // 4: bivane.wire.v1.Piggyback
-	(*Node)(nil),                // 5: bivane.wire.v1.Node
+	(*RefusalDetail)(nil),       // 1: bivane.wire.v1.RefusalDetail
+	(*Hello)(nil),               // 2: bivane.wire.v1.Hello
+	(*BulkAcknowledgement)(nil), // 3: bivane.wire.v1.BulkAcknowledgement
+	(*Message)(nil),             // 4: bivane.wire.v1.Message
+	(*Piggyback)(nil),           // 5: bivane.wire.v1.Piggyback
+	(*ClusterUpdate)(nil),       // 6: bivane.wire.v1.ClusterUpdate
+	(*ClusterEntry)(nil),        // 7: bivane.wire.v1.ClusterEntry
+	(*Node)(nil),                // 8: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_link_proto_depIdxs = []int32{
-	3, // 0: bivane.wire.v1.Frame.messages:type_name -> bivane.wire.v1.Message
-	4, // 1: bivane.wire.v1.Frame.piggyback:type_name -> bivane.wire.v1.Piggyback
-	1, // 2: bivane.wire.v1.Frame.hello:type_name -> bivane.wire.v1.Hello
-	2, // 3: bivane.wire.v1.Frame.bulk_acknowledgements:type_name -> bivane.wire.v1.BulkAcknowledgement
-	5, // 4: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: bivane.wire.v1.Frame.messages:type_name -> bivane.wire.v1.Message
+	5, // 1: bivane.wire.v1.Frame.piggyback:type_name -> bivane.wire.v1.Piggyback
+	2, // 2: bivane.wire.v1.Frame.hello:type_name -> bivane.wire.v1.Hello
+	3, // 3: bivane.wire.v1.Frame.bulk_acknowledgements:type_name -> bivane.wire.v1.BulkAcknowledgement
+	1, // 4: bivane.wire.v1.Frame.refusal_detail:type_name -> bivane.wire.v1.RefusalDetail
+	6, // 5: bivane.wire.v1.Frame.cluster_update:type_name -> bivane.wire.v1.ClusterUpdate
+	7, // 6: bivane.wire.v1.RefusalDetail.entry:type_name -> bivane.wire.v1.ClusterEntry
+	8, // 7: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_link_proto_init() }
@@ -441,6 +595,7 @@ func file_bivane_wire_v1_link_proto_init() {
 		return
 	}
 	file_bivane_wire_v1_location_proto_init()
+	file_bivane_wire_v1_membership_proto_init()
 	file_bivane_wire_v1_message_proto_init()
 	file_bivane_wire_v1_overlay_proto_init()
 	type x struct{}
@@ -449,7 +604,7 @@ func file_bivane_wire_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_link_proto_rawDesc), len(file_bivane_wire_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,15 +21,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ClusterState is a part of the cluster-wide state that spreads by gossip. It is immutable once built.
+// ClusterState is the stored record of a node's cluster.
 type ClusterState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 before the cluster is created.
 	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Sorted, grow-only sets of the names that were removed from the cluster.
-	LostSites     []string        `protobuf:"bytes,2,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
-	LostNodes     []string        `protobuf:"bytes,3,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
-	Entries       []*ClusterEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The sorted names that were removed from the cluster. From disk format 3 they are stored as entries.
+	LostSites []string `protobuf:"bytes,2,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	LostNodes []string `protobuf:"bytes,3,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// The node did not take part in the cluster's creation, so it may have the ID without any entry.
+	JoinedLater   bool `protobuf:"varint,4,opt,name=joined_later,json=joinedLater,proto3" json:"joined_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,11 +86,11 @@ func (x *ClusterState) GetLostNodes() []string {
 	return nil
 }
 
-func (x *ClusterState) GetEntries() []*ClusterEntry {
+func (x *ClusterState) GetJoinedLater() bool {
 	if x != nil {
-		return x.Entries
+		return x.JoinedLater
 	}
-	return nil
+	return false
 }
 
 // ClusterEntry is one value of the cluster state. Of two entries with one key, the one with the higher
@@ -154,23 +155,113 @@ func (x *ClusterEntry) GetValue() []byte {
 	return nil
 }
 
+// ClusterUpdate tells the receiver which entries it must have before it handles the sender's later messages.
+type ClusterUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the changes of the sender's entries in its boot. Alone, it repeats an unacknowledged update.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// If set, entries is complete for a receiver that has merged the update with this sequence, or for any
+	// receiver if it is 0. Otherwise the receiver compares the digest.
+	BaseSequence *uint64 `protobuf:"varint,2,opt,name=base_sequence,json=baseSequence,proto3,oneof" json:"base_sequence,omitempty"`
+	// The exclusive or of the 128-bit hashes of all the sender's entries.
+	DigestHigh    uint64          `protobuf:"fixed64,3,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
+	DigestLow     uint64          `protobuf:"fixed64,4,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	Entries       []*ClusterEntry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterUpdate) Reset() {
+	*x = ClusterUpdate{}
+	mi := &file_bivane_wire_v1_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterUpdate) ProtoMessage() {}
+
+func (x *ClusterUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterUpdate.ProtoReflect.Descriptor instead.
+func (*ClusterUpdate) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClusterUpdate) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ClusterUpdate) GetBaseSequence() uint64 {
+	if x != nil && x.BaseSequence != nil {
+		return *x.BaseSequence
+	}
+	return 0
+}
+
+func (x *ClusterUpdate) GetDigestHigh() uint64 {
+	if x != nil {
+		return x.DigestHigh
+	}
+	return 0
+}
+
+func (x *ClusterUpdate) GetDigestLow() uint64 {
+	if x != nil {
+		return x.DigestLow
+	}
+	return 0
+}
+
+func (x *ClusterUpdate) GetEntries() []*ClusterEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 var File_bivane_wire_v1_membership_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbivane/wire/v1/membership.proto\x12\x0ebivane.wire.v1\"\xa3\x01\n" +
+	"\x1fbivane/wire/v1/membership.proto\x12\x0ebivane.wire.v1\"\x8e\x01\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"lost_sites\x18\x02 \x03(\tR\tlostSites\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x03 \x03(\tR\tlostNodes\x126\n" +
-	"\aentries\x18\x04 \x03(\v2\x1c.bivane.wire.v1.ClusterEntryR\aentries\"P\n" +
+	"lost_nodes\x18\x03 \x03(\tR\tlostNodes\x12!\n" +
+	"\fjoined_later\x18\x04 \x01(\bR\vjoinedLater\"P\n" +
 	"\fClusterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05valueB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xdf\x01\n" +
+	"\rClusterUpdate\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12(\n" +
+	"\rbase_sequence\x18\x02 \x01(\x04H\x00R\fbaseSequence\x88\x01\x01\x12\x1f\n" +
+	"\vdigest_high\x18\x03 \x01(\x06R\n" +
+	"digestHigh\x12\x1d\n" +
+	"\n" +
+	"digest_low\x18\x04 \x01(\x06R\tdigestLow\x126\n" +
+	"\aentries\x18\x05 \x03(\v2\x1c.bivane.wire.v1.ClusterEntryR\aentriesB\x10\n" +
+	"\x0e_base_sequenceB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_membership_proto_rawDescOnce sync.Once
@@ -184,13 +275,14 @@ func file_bivane_wire_v1_membership_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_membership_proto_rawDescData
 }
 
-var file_bivane_wire_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_bivane_wire_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_bivane_wire_v1_membership_proto_goTypes = []any{
-	(*ClusterState)(nil), // 0: bivane.wire.v1.ClusterState
-	(*ClusterEntry)(nil), // 1: bivane.wire.v1.ClusterEntry
+	(*ClusterState)(nil),  // 0: bivane.wire.v1.ClusterState
+	(*ClusterEntry)(nil),  // 1: bivane.wire.v1.ClusterEntry
+	(*ClusterUpdate)(nil), // 2: bivane.wire.v1.ClusterUpdate
 }
 var file_bivane_wire_v1_membership_proto_depIdxs = []int32{
-	1, // 0: bivane.wire.v1.ClusterState.entries:type_name -> bivane.wire.v1.ClusterEntry
+	1, // 0: bivane.wire.v1.ClusterUpdate.entries:type_name -> bivane.wire.v1.ClusterEntry
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -203,13 +295,14 @@ func file_bivane_wire_v1_membership_proto_init() {
 	if File_bivane_wire_v1_membership_proto != nil {
 		return
 	}
+	file_bivane_wire_v1_membership_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_membership_proto_rawDesc), len(file_bivane_wire_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

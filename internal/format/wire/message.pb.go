@@ -55,7 +55,6 @@ type Message struct {
 	//	*Message_Reserve
 	//	*Message_Reservation
 	//	*Message_Chunk
-	//	*Message_ClusterState
 	//	*Message_Initialize
 	//	*Message_Suspicion
 	//	*Message_ReachabilityCheck
@@ -343,15 +342,6 @@ func (x *Message) GetChunk() *Chunk {
 	return nil
 }
 
-func (x *Message) GetClusterState() *ClusterState {
-	if x != nil {
-		if x, ok := x.Body.(*Message_ClusterState); ok {
-			return x.ClusterState
-		}
-	}
-	return nil
-}
-
 func (x *Message) GetInitialize() *Initialize {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Initialize); ok {
@@ -524,10 +514,6 @@ type Message_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,23,opt,name=chunk,proto3,oneof"`
 }
 
-type Message_ClusterState struct {
-	ClusterState *ClusterState `protobuf:"bytes,24,opt,name=cluster_state,json=clusterState,proto3,oneof"`
-}
-
 type Message_Initialize struct {
 	Initialize *Initialize `protobuf:"bytes,25,opt,name=initialize,proto3,oneof"`
 }
@@ -607,8 +593,6 @@ func (*Message_Reserve) isMessage_Body() {}
 func (*Message_Reservation) isMessage_Body() {}
 
 func (*Message_Chunk) isMessage_Body() {}
-
-func (*Message_ClusterState) isMessage_Body() {}
 
 func (*Message_Initialize) isMessage_Body() {}
 
@@ -927,7 +911,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x89\x10\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc4\x0f\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -958,8 +942,7 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"stop_token\x18$ \x01(\v2\x19.bivane.wire.v1.StopTokenH\x00R\tstopToken\x123\n" +
 	"\areserve\x18\x15 \x01(\v2\x17.bivane.wire.v1.ReserveH\x00R\areserve\x12?\n" +
 	"\vreservation\x18\x16 \x01(\v2\x1b.bivane.wire.v1.ReservationH\x00R\vreservation\x12-\n" +
-	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x12C\n" +
-	"\rcluster_state\x18\x18 \x01(\v2\x1c.bivane.wire.v1.ClusterStateH\x00R\fclusterState\x12<\n" +
+	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x12<\n" +
 	"\n" +
 	"initialize\x18\x19 \x01(\v2\x1a.bivane.wire.v1.InitializeH\x00R\n" +
 	"initialize\x129\n" +
@@ -1037,12 +1020,11 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Reserve)(nil),           // 26: bivane.wire.v1.Reserve
 	(*Reservation)(nil),       // 27: bivane.wire.v1.Reservation
 	(*Chunk)(nil),             // 28: bivane.wire.v1.Chunk
-	(*ClusterState)(nil),      // 29: bivane.wire.v1.ClusterState
-	(*OperatorRequest)(nil),   // 30: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 31: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 32: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 33: bivane.wire.v1.SurveyResult
-	(*Node)(nil),              // 34: bivane.wire.v1.Node
+	(*OperatorRequest)(nil),   // 29: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 30: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 31: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 32: bivane.wire.v1.SurveyResult
+	(*Node)(nil),              // 33: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	6,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1069,23 +1051,22 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	26, // 21: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
 	27, // 22: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
 	28, // 23: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	29, // 24: bivane.wire.v1.Message.cluster_state:type_name -> bivane.wire.v1.ClusterState
-	2,  // 25: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	3,  // 26: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	4,  // 27: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	30, // 28: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	31, // 29: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	32, // 30: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	33, // 31: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	5,  // 32: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	0,  // 33: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	34, // 34: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	3,  // 35: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	2,  // 24: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	3,  // 25: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	4,  // 26: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	29, // 27: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	30, // 28: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	31, // 29: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	32, // 30: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	5,  // 31: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
+	0,  // 32: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	33, // 33: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	3,  // 34: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1095,7 +1076,6 @@ func file_bivane_wire_v1_message_proto_init() {
 	}
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_maintenance_proto_init()
-	file_bivane_wire_v1_membership_proto_init()
 	file_bivane_wire_v1_migration_proto_init()
 	file_bivane_wire_v1_operations_proto_init()
 	file_bivane_wire_v1_overlay_proto_init()
@@ -1128,7 +1108,6 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Reserve)(nil),
 		(*Message_Reservation)(nil),
 		(*Message_Chunk)(nil),
-		(*Message_ClusterState)(nil),
 		(*Message_Initialize)(nil),
 		(*Message_Suspicion)(nil),
 		(*Message_ReachabilityCheck)(nil),

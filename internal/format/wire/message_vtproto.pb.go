@@ -258,15 +258,6 @@ func (m *Message_Chunk) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_ClusterState) CloneVT() isMessage_Body {
-	if m == nil {
-		return (*Message_ClusterState)(nil)
-	}
-	r := new(Message_ClusterState)
-	r.ClusterState = m.ClusterState.CloneVT()
-	return r
-}
-
 func (m *Message_Initialize) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_Initialize)(nil)
@@ -884,27 +875,6 @@ func (m *Message_Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xba
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Message_ClusterState) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Message_ClusterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.ClusterState != nil {
-		size, err := m.ClusterState.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc2
 	}
 	return len(dAtA) - i, nil
 }
@@ -1681,18 +1651,6 @@ func (m *Message_Chunk) SizeVT() (n int) {
 	_ = l
 	if m.Chunk != nil {
 		l = m.Chunk.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Message_ClusterState) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ClusterState != nil {
-		l = m.ClusterState.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2853,47 +2811,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_Chunk{Chunk: v}
-			}
-			iNdEx = postIndex
-		case 24:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterState", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*Message_ClusterState); ok {
-				if err := oneof.ClusterState.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &ClusterState{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &Message_ClusterState{ClusterState: v}
 			}
 			iNdEx = postIndex
 		case 25:

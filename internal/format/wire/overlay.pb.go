@@ -554,11 +554,9 @@ func (x *OverlayMessage) GetSites() []*SiteReport {
 
 // Piggyback is the upkeep that is attached to a frame.
 type Piggyback struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Announcement *Announcement          `protobuf:"bytes,1,opt,name=announcement,proto3" json:"announcement,omitempty"`
-	Sites        []*SiteReport          `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
-	// Hash of the sender's ClusterState, or 0 if omitted.
-	ClusterDigest uint64 `protobuf:"fixed64,3,opt,name=cluster_digest,json=clusterDigest,proto3" json:"cluster_digest,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Announcement  *Announcement          `protobuf:"bytes,1,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	Sites         []*SiteReport          `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,13 +603,6 @@ func (x *Piggyback) GetSites() []*SiteReport {
 		return x.Sites
 	}
 	return nil
-}
-
-func (x *Piggyback) GetClusterDigest() uint64 {
-	if x != nil {
-		return x.ClusterDigest
-	}
-	return 0
 }
 
 // OverlayState is the stored routing table, from which a restarted node rejoins.
@@ -715,11 +706,10 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"\x0eOverlayMessage\x12@\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x1c.bivane.wire.v1.AnnouncementR\fannouncement\x12/\n" +
 	"\x05query\x18\x02 \x01(\v2\x19.bivane.wire.v1.SiteQueryR\x05query\x120\n" +
-	"\x05sites\x18\x03 \x03(\v2\x1a.bivane.wire.v1.SiteReportR\x05sites\"\xa6\x01\n" +
+	"\x05sites\x18\x03 \x03(\v2\x1a.bivane.wire.v1.SiteReportR\x05sites\"\x7f\n" +
 	"\tPiggyback\x12@\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x1c.bivane.wire.v1.AnnouncementR\fannouncement\x120\n" +
-	"\x05sites\x18\x02 \x03(\v2\x1a.bivane.wire.v1.SiteReportR\x05sites\x12%\n" +
-	"\x0ecluster_digest\x18\x03 \x01(\x06R\rclusterDigest\"@\n" +
+	"\x05sites\x18\x02 \x03(\v2\x1a.bivane.wire.v1.SiteReportR\x05sites\"@\n" +
 	"\fOverlayState\x120\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1a.bivane.wire.v1.SiteReportR\x05sitesB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 

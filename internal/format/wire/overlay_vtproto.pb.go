@@ -210,7 +210,6 @@ func (m *Piggyback) CloneVT() *Piggyback {
 	}
 	r := new(Piggyback)
 	r.Announcement = m.Announcement.CloneVT()
-	r.ClusterDigest = m.ClusterDigest
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*SiteReport, len(rhs))
 		for k, v := range rhs {
@@ -774,12 +773,6 @@ func (m *Piggyback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ClusterDigest != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterDigest))
-		i--
-		dAtA[i] = 0x19
-	}
 	if len(m.Sites) > 0 {
 		for iNdEx := len(m.Sites) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Sites[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1049,9 +1042,6 @@ func (m *Piggyback) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.ClusterDigest != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2450,16 +2440,6 @@ func (m *Piggyback) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterDigest", wireType)
-			}
-			m.ClusterDigest = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClusterDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,9 +13,9 @@ import (
 
 func TestRestartAtAnyAddressReplacesTheBoot(t *testing.T) {
 	for _, address := range []string{"b:1", "b:2"} {
-		n, a, old := startPair(t)
+		_, a, old := startPair(t)
 		old.cutPower()
-		b := n.startNodeAt("b", address)
+		b := old.startCopyAt(address)
 		require.NoError(t, b.runCall(a))
 		require.Equal(t, 1, a.restartCount)
 		require.Equal(t, b.env.BootID, a.getLink(old).BootID())
@@ -29,7 +29,16 @@ func TestChangedAddressIsLearnedFromAThirdNode(t *testing.T) {
 	old.crash()
 	n.runFor(time.Second)
 	require.Error(t, a.runCall(old))
-	n.waitUntil(2*time.Second, a.getLink(n.startNodeAt("b", "b:2")).IsAvailable)
+	third, b := n.startNode("c"), old.startCopyAt("b:2")
+	require.NoError(t, b.runCall(third))
+	require.NoError(t, third.runCall(a))
+	// Stored configurations keep naming the addresses of earlier boots.
+	n.waitUntil(2*time.Second, func() bool {
+		for _, address := range []string{"b:3", "b:4", "b:5", "b:6"} {
+			a.runTurn(a.GetPeer(&wire.Node{Name: "b", Site: "b", Address: address}).Probe)
+		}
+		return a.getLink(old).IsAvailable()
+	})
 }
 
 func TestReplyNeverReachesAnotherBoot(t *testing.T) {
@@ -41,7 +50,7 @@ func TestReplyNeverReachesAnotherBoot(t *testing.T) {
 		n.runFor(time.Second)
 		a.crash()
 		n.runFor(time.Second)
-		a = n.startNode("a")
+		a = a.startCopyAt("a:1")
 		result := a.startCall(b, "new")
 		if isRestartKnown {
 			n.runFor(time.Second)
@@ -65,7 +74,7 @@ func TestDuplicateNameIsRefused(t *testing.T) {
 func TestSupersededBootIsNeverReinstated(t *testing.T) {
 	n, a, old := startPair(t)
 	old.pauseFor(5 * time.Second)
-	b := n.startNodeAt("b", "b:2")
+	b := old.startCopyAt("b:2")
 	require.NoError(t, b.runCall(a))
 	n.runFor(10 * time.Second)
 	require.Error(t, old.runCall(a))
@@ -82,9 +91,9 @@ func TestDelayedHelloOfDeadBootIsIgnored(t *testing.T) {
 	n.runFor(3 * rtt)
 	dead.cutPower()
 	n.getExtraDelays = deliverOnce
-	b := n.startNode("b")
+	b := dead.startCopyAt("b:1")
 	require.NoError(t, b.runCall(a))
-	// The live boot is suspected when the hello arrives, so only the handshake's time protects it.
+	// The live boot is suspected when the hello arrives, so only its start counter protects it.
 	b.pauseFor(3 * time.Second)
 	a.runTurn(a.getLink(b).Probe)
 	n.runFor(5 * time.Second)
@@ -96,9 +105,9 @@ func TestDelayedHelloOfDeadBootIsIgnored(t *testing.T) {
 func TestRefusalsReachTheLog(t *testing.T) {
 	for reason, configure := range map[string]func(a, b *process){
 		"belongs to cluster": func(a, b *process) {
-			a.runTurn(func() { a.SetClusterID(1) })
 			require.NoError(t, b.runCall(a))
-			b.runTurn(func() { b.SetClusterID(2) })
+			a.runTurn(func() { a.FoundCluster(1) })
+			b.runTurn(func() { b.FoundCluster(2) })
 		},
 		"store is lost": func(a, _ *process) {
 			a.runTurn(func() { a.SetAdmission(func(*wire.Node) error { return errors.New("store is lost") }) })

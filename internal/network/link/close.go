@@ -35,6 +35,11 @@ func (m *Manager) unregisterConnection(c *connection, cause error) {
 	case p.bulk:
 		p.bulk = nil
 	}
+	if len(c.heldFrames) > 0 {
+		// These frames were acknowledged, so the peer cannot know that they are lost.
+		c.heldFrames = nil
+		p.reportGap()
+	}
 }
 
 // removeConnection handles the end of c: it fails calls, reports possible loss and redials.
@@ -60,9 +65,9 @@ func (p *Peer) handleControlLoss(c *connection, cause error) {
 		// What ended the control connection has probably ended the bulk connections too.
 		p.discardAbandonedConnections(nil)
 	}
-	if !c.isEstablished && !hasReplacement && !errors.Is(cause, errStaleHandshake) {
+	if !c.isEstablished && !hasReplacement && !errors.Is(cause, errRestarted) {
 		p.failedDialCount++
-		if p.failedDialCount > len(p.otherAddresses) {
+		if p.failedDialCount > 1 || p.alternateAddress == "" {
 			p.markSuspected(cause)
 		}
 	}

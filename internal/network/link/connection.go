@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/clusterstate"
 	"github.com/bivane/fabric/internal/network/liveness"
 )
 
@@ -33,11 +34,16 @@ type connection struct {
 	acknowledgementTimer *host.Timer
 	// challenge is set while the connection's boot waits to replace one that may be alive.
 	challenge *bootChallenge
+	stream    *clusterstate.Stream
+	// heldFrames wait while stream is behind.
+	heldFrames []*wire.Frame
 
-	isBulk bool
+	isBulk, isInquiry bool
+	// predatesCluster means that the peer may still be about to learn the ID of the new cluster.
+	predatesCluster bool
 	// isOpen follows the transport's handshake, and isEstablished the acceptance of the hello.
-	isOpen, isEstablished, isClosed       bool
-	isInFlushQueue, needsFrame, needsPing bool
+	isOpen, isEstablished, isClosed                   bool
+	isInFlushQueue, needsFrame, needsPing, needsState bool
 
 	outbox               []*wire.Message
 	outboxBytes          int
@@ -73,6 +79,10 @@ type sentFrame struct {
 	// backlogBytes is size plus the bytes that were unacknowledged before the frame.
 	backlogBytes int
 	isAwaited    bool
+}
+
+func (m *Manager) newConnection(peer *Peer, address string) *connection {
+	return &connection{peer: peer, address: address, stream: m.state.NewStream()}
 }
 
 func (c *connection) isCarryingKey(key string) bool {
@@ -165,6 +175,7 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	if c.acknowledgedNumber < c.helloNumber {
 		frame.Hello = m.buildHello(c)
 	}
+	c.stream.FillFrame(frame, c.acknowledgedNumber, len(c.outbox) > 0 || c.needsState || frame.Hello != nil && !c.isInquiry)
 	size := m.env.Network.Send(c.id, frame)
 	m.countFrame(c, frame, size)
 	if c.isBulk && len(c.outbox) > 0 || !c.isBulk && len(c.unacknowledged) < maxTrackedFrames {
@@ -177,5 +188,6 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	c.outboxPayloadBytes = 0
 	c.needsFrame = false
 	c.needsPing = false
+	c.needsState = false
 	c.bulkAcknowledgements = nil
 }

@@ -3,7 +3,6 @@ package link
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -16,8 +15,9 @@ const (
 	helloGracePeriod = 100 * time.Millisecond
 	// silenceTimeout, plus some RTTs, ends a silent dial or connection. TCP's own backoff would
 	// delay the recovery from a long partition by up to minutes.
-	silenceTimeout    = 1500 * time.Millisecond
-	maxOtherAddresses = 3
+	silenceTimeout = 1500 * time.Millisecond
+	// maxSilenceTimeout leaves half of the 10 s of P5 for the next dial, the elections and the retries.
+	maxSilenceTimeout = helloTimeout
 	// preferredRank marks the connections that the node with the lesser name dialled. The other
 	// bits of a rank are the dialler's connection ID, so a later dial outranks an earlier one.
 	preferredRank = 1 << 63
@@ -27,7 +27,9 @@ var errHelloTimeout = errors.New("no handshake within the timeout")
 
 // DialSeed connects to whichever node listens at address. That may be this node itself.
 func (m *Manager) DialSeed(address string, done func(*Peer, error)) {
-	m.startDial(&connection{address: address, seedDone: done}, helloTimeout)
+	c := m.newConnection(nil, address)
+	c.seedDone = done
+	m.startDial(c, helloTimeout)
 }
 
 func (m *Manager) finishSeedDial(c *connection, peer *Peer, err error) {
@@ -69,7 +71,7 @@ func (m *Manager) startDial(c *connection, timeout time.Duration) {
 }
 
 func (p *Peer) addConnection(address string) *connection {
-	c := &connection{peer: p, address: address}
+	c := p.manager.newConnection(p, address)
 	p.connections = append(p.connections, c)
 	return c
 }
@@ -80,15 +82,15 @@ func (p *Peer) ensureControl() *connection {
 		return p.control
 	}
 	p.dialledAt = p.manager.env.Clock.Now()
-	if err := p.manager.admission(p.node); err != nil {
+	if err := p.manager.admission(&wire.Node{Name: p.node.Name, Site: p.node.Site}); err != nil {
 		p.failedDialCount++
 		p.markSuspected(err)
 		p.scheduleRedial()
 		return nil
 	}
 	address := p.node.Address
-	if index := p.failedDialCount % (len(p.otherAddresses) + 1); index > 0 {
-		address = p.otherAddresses[index-1]
+	if p.failedDialCount%2 == 1 {
+		address = cmp.Or(p.alternateAddress, address)
 	}
 	p.control = p.addConnection(address)
 	p.manager.admitDial(p.control)
@@ -100,33 +102,39 @@ func (p *Peer) ensureBulk() *connection {
 	if p.bulk != nil || p.control == nil {
 		return p.bulk
 	}
-	if index := slices.IndexFunc(p.connections, func(c *connection) bool { return c.isBulk && c.isEstablished }); index >= 0 {
-		p.bulk = p.connections[index]
-	} else {
-		p.bulk = p.addConnection(cmp.Or(p.control.address, p.node.Address))
-		p.manager.startDial(p.bulk, helloTimeout)
-		p.bulk.isBulk = true
-		// The hello must not wait for the transmission of a large first message.
-		p.manager.sendFrame(p.bulk, nil)
-	}
+	// An older connection is not reused, because it has probably failed together with the last one.
+	p.bulk = p.addConnection(cmp.Or(p.control.address, p.node.Address))
+	p.manager.startDial(p.bulk, helloTimeout)
+	p.bulk.isBulk = true
+	// The hello must not wait for the transmission of a large first message.
+	p.manager.sendFrame(p.bulk, nil)
 	return p.bulk
 }
 
 func (p *Peer) computeDialTimeout() time.Duration {
 	// Without an RTT, an occasional long attempt reaches a peer behind a very slow path.
 	if _, isMeasured := p.RTT(); !isMeasured && p.failedDialCount%4 == 1 {
-		return max(helloTimeout, p.getSilenceTimeout())
+		return maxSilenceTimeout
 	}
-	return p.getSilenceTimeout() + 10*p.manager.lag.Estimate(p.manager.env.Clock.Now())
+	return min(p.getSilenceTimeout()+10*p.manager.lag.Estimate(p.manager.env.Clock.Now()), maxSilenceTimeout)
 }
 
 func (p *Peer) getSilenceTimeout() time.Duration {
-	return silenceTimeout + 4*(p.rtt.UpperBound()+p.manager.QueueingDelay())
+	return min(silenceTimeout+4*(p.rtt.UpperBound()+p.manager.QueueingDelay()), maxSilenceTimeout)
 }
 
-func (p *Peer) addAddress(address string) {
-	if address != "" && address != p.node.Address && !slices.Contains(p.otherAddresses, address) {
-		p.otherAddresses = slices.Insert(p.otherAddresses[:min(len(p.otherAddresses), maxOtherAddresses-1)], 0, address)
+// setAddress takes the address of the peer's newest boot.
+func (p *Peer) setAddress(address string) {
+	if address != p.node.Address {
+		p.node, p.alternateAddress = p.node.CloneVT(), ""
+		p.node.Address = address
+	}
+}
+
+// noteAddress takes an address at which the peer may also be reachable, such as that of a seed.
+func (p *Peer) noteAddress(address string) {
+	if address != "" && address != p.node.Address && address != p.alternateAddress {
+		p.alternateAddress = address
 		if p.health.isSuspected {
 			p.demandRedial()
 		}
@@ -145,6 +153,14 @@ func (p *Peer) adoptControl(c *connection, hello *wire.Hello) {
 	}
 	p.selectControl()
 	p.handleProgress()
+}
+
+// adoptBulk takes a new bulk connection into use if the present one is idle. The peer has dialled
+// because it has none, so the present one has probably failed without notice.
+func (p *Peer) adoptBulk(c *connection) {
+	if p.bulk == nil || p.bulk.isEstablished && !p.bulk.hasUnacknowledgedMessages() {
+		p.bulk = c
+	}
 }
 
 // isPreferredTo gives both ends the same order. Seed dials lack preferredRank, so those of two ends can tie.

@@ -28,7 +28,9 @@ func (n *network) drawExtraDelays(*endpoint, *wire.Frame) []time.Duration {
 // FuzzFaults checks under random faults that each call completes once and with its own reply, that
 // both ends learn of each lost message, and that the link converges afterwards.
 func FuzzFaults(f *testing.F) {
-	for seed := range uint64(300) {
+	// The first seeds restart a node with an empty disk, and the others with its own.
+	const emptyDiskSeedCount = 300
+	for seed := range uint64(2 * emptyDiskSeedCount) {
 		f.Add(seed)
 	}
 	largeText := strings.Repeat(".", 200_000)
@@ -38,6 +40,13 @@ func FuzzFaults(f *testing.F) {
 		nodes := []*process{n.startNode("a"), n.startNode("b")}
 		watcherIndex := n.random.IntN(2)
 		nodes[watcherIndex].runTurn(nodes[watcherIndex].getLink(nodes[1-watcherIndex]).Watch)
+		n.onRestart = func(next *process) {
+			index := int(next.env.Self.Name[0] - 'a')
+			nodes[index] = next
+			if index == watcherIndex {
+				next.runTurn(next.getLink(nodes[1-index]).Watch)
+			}
+		}
 		var checks []func()
 		for step := range 1 + n.random.IntN(60) {
 			index, key := n.random.IntN(2), fmt.Sprint(step)
@@ -45,9 +54,10 @@ func FuzzFaults(f *testing.F) {
 			switch action := n.random.IntN(24); {
 			case action < 2:
 				[]func(){from.crash, from.cutPower}[action]()
-				nodes[index] = n.startNode(from.env.Self.Name)
-				if index == watcherIndex {
-					nodes[index].runTurn(nodes[index].getLink(to).Watch)
+				if seed < emptyDiskSeedCount {
+					n.onRestart(n.startNode(from.env.Self.Name))
+				} else {
+					n.onRestart(from.startCopyAt(from.env.Self.Address))
 				}
 			case action == 2:
 				from.pauseFor(time.Duration(n.random.IntN(4000)) * time.Millisecond)

@@ -2,11 +2,13 @@ package link_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -67,7 +69,7 @@ func TestLocalPauseCausesNoSuspicion(t *testing.T) {
 
 func TestDiskStallReachesPeers(t *testing.T) {
 	n, a, b := startPair(t)
-	b.holdsCalls = true
+	b.holdsCalls, b.isDiskHung = true, true
 	b.runTurn(func() { b.env.Disk.AfterSync(func() {}) })
 	a.startCall(b, "")
 	elapsed := n.waitUntil(time.Second, func() bool { return !a.getLink(b).IsAvailable() })
@@ -130,4 +132,41 @@ func TestIsolationDoesNotWaitForASlowFirstPeer(t *testing.T) {
 	a.startCall(b, "")
 	n.waitUntil(time.Second, a.IsIsolated)
 	require.False(t, a.getLink(b).IsSuspected())
+}
+
+func TestLinkThatWasVerySlowRecoversSoonAfterAPartition(t *testing.T) {
+	for partitionDuration := time.Second; partitionDuration < time.Minute; partitionDuration += 3 * time.Second {
+		n, a, b := startPair(t)
+		a.runTurn(a.getLink(b).Watch)
+		for _, delay := range []time.Duration{350 * time.Millisecond, time.Second, 2500 * time.Millisecond, 6 * time.Second} {
+			n.getExtraDelays = func(*endpoint, *wire.Frame) []time.Duration { return []time.Duration{delay} }
+			n.runFor(10*time.Second + 4*delay)
+		}
+		n.blocked[[2]string{"a", "b"}], n.getExtraDelays = true, deliverOnce
+		n.runFor(partitionDuration)
+		clear(n.blocked)
+		n.waitUntil(8*time.Second, func() bool { return a.runCall(b) == nil })
+		measured, _ := a.getLink(b).RTT()
+		require.Equal(t, rtt, measured, "partitionDuration=%v", partitionDuration)
+	}
+}
+
+func TestBulkTimeoutDependsOnProgressAndNotOnSize(t *testing.T) {
+	n, a, b := startPair(t)
+	a.runTurn(a.getLink(b).PrepareBulk)
+	n.runFor(time.Second)
+	a.endpoints[1].isStalled, b.endpoints[1].isStalled = true, true
+	result := a.startCall(b, strings.Repeat(".", 16<<20))
+	for range 10 {
+		b.runTurn(func() { b.HandleProgress(b.endpoints[1].id) })
+		n.runFor(time.Second)
+	}
+	require.False(t, result.isDone())
+	n.waitUntil(5*time.Second, result.isDone)
+	require.ErrorIs(t, result.err, link.ErrReset)
+
+	// The reply must not take the other end's half of the silent connection.
+	result = a.startCall(b, strings.Repeat(".", 1<<20))
+	n.waitUntil(time.Second, result.isDone)
+	require.NoError(t, result.err)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -12,20 +11,15 @@ import (
 // WireVersion is the version of the protocol between nodes. Other versions are refused.
 const WireVersion = 2
 
-const (
-	// refusalLinger is how long a refused connection stays open for the reason to arrive.
-	refusalLinger      = 2 * time.Second
-	refusalLogInterval = 5 * time.Second
-)
-
 func (m *Manager) buildHello(c *connection) *wire.Hello {
 	hello := &wire.Hello{
 		WireVersion: WireVersion, Node: m.env.Self, BootId: m.env.BootID, ClusterId: m.clusterID,
 		Bulk: c.isBulk, Rank: c.rank, Dialled: c.address != "", DiskStalled: m.disk.IsStalled(), Recovering: m.self.isRecovering,
-		StateVersion: m.self.stateVersion,
+		StateVersion: m.self.stateVersion, StartCount: m.standing.bootEntry.Version, Inquiry: c.isInquiry,
 	}
 	if p := c.peer; p != nil {
 		hello.ReceiverName = p.node.Name
+		hello.ReceiverIsMember = m.joiner.IsMemberSite(p.node.Site)
 		hello.ReceiverBootId = p.bootID
 		hello.ResetCount = p.resetCount
 		hello.GapCount = p.gapCount
@@ -75,18 +69,15 @@ func (m *Manager) checkHello(c *connection, hello *wire.Hello) error {
 		return fmt.Errorf("the address of node %q now belongs to node %q", hello.ReceiverName, m.env.Self.Name)
 	case c.peer != nil && name != c.peer.node.Name:
 		return fmt.Errorf("the address of node %q now belongs to node %q", c.peer.node.Name, name)
+	case hello.Inquiry:
+		return errInquiry
 	case name == m.env.Self.Name:
 		return newDuplicateNameError(m.env.Self)
 	}
-	return m.checkMembership(hello.Node, hello.ClusterId)
-}
-
-func (m *Manager) checkMembership(node *wire.Node, clusterID uint64) error {
-	if clusterID != 0 && m.clusterID != 0 && clusterID != m.clusterID {
-		return fmt.Errorf("node %q belongs to cluster %016x, but node %q to cluster %016x",
-			node.Name, clusterID, m.env.Self.Name, m.clusterID)
+	if err := m.checkCluster(c, hello); err != nil {
+		return err
 	}
-	return m.admission(node)
+	return m.admission(hello.Node)
 }
 
 func (p *Peer) establishConnection(c *connection, hello *wire.Hello) {
@@ -95,7 +86,7 @@ func (p *Peer) establishConnection(c *connection, hello *wire.Hello) {
 		p.node = hello.Node
 	}
 	p.failedDialCount = 0
-	p.addAddress(c.address)
+	p.noteAddress(c.address)
 	c.isEstablished, c.progressAt = true, m.env.Clock.Now()
 	c.helloTimer.Stop()
 	m.endDial(c, dialUncounted, true)
@@ -103,7 +94,9 @@ func (p *Peer) establishConnection(c *connection, hello *wire.Hello) {
 		// This sends the hello, and the answer gives this end its first RTT sample.
 		m.schedulePing(c)
 	}
-	if !c.isBulk {
+	if c.isBulk {
+		p.adoptBulk(c)
+	} else {
 		p.adoptControl(c, hello)
 	}
 	p.applyState(c, hello)
@@ -125,7 +118,6 @@ func (p *Peer) applyState(c *connection, hello *wire.Hello) {
 		return
 	}
 	p.stateVersion = hello.StateVersion
-	p.clusterID = hello.ClusterId
 	p.isRecovering = hello.Recovering
 	next := p.health
 	next.isDiskStalled = hello.DiskStalled
@@ -144,45 +136,13 @@ func (p *Peer) updateRemoteResetCount(hello *wire.Hello) bool {
 
 func (m *Manager) recheckPeers() {
 	for _, p := range m.peers {
-		if len(p.connections) == 0 {
+		if !slices.ContainsFunc(p.connections, func(c *connection) bool { return c.isEstablished }) {
 			continue
 		}
-		if err := m.checkMembership(p.node, p.clusterID); err != nil {
+		if err := m.admission(p.node); err != nil {
 			for _, c := range slices.Clone(p.connections) {
 				m.refuseConnection(c, err)
 			}
 		}
-	}
-}
-
-func (m *Manager) refuseConnection(c *connection, reason error) {
-	if c.isClosed {
-		return
-	}
-	m.logRefusal("refused a connection", c, reason.Error())
-	m.env.Network.Send(c.id, &wire.Frame{Refusal: reason.Error()})
-	m.env.Clock.AfterFunc(refusalLinger, func() { m.env.Network.Close(c.id) })
-	m.removeRefusedConnection(c, reason)
-}
-
-func (m *Manager) removeRefusedConnection(c *connection, reason error) {
-	if c.peer != nil && c == c.peer.control {
-		c.peer.markSuspected(reason)
-	}
-	m.removeConnection(c, reason)
-}
-
-// RecentRefusal returns the reason for which a peer has refused this node within maxAge, or "".
-func (m *Manager) RecentRefusal(maxAge time.Duration) string {
-	if m.env.Clock.Now()-m.lastRefusalAt > maxAge {
-		return ""
-	}
-	return m.lastRefusal
-}
-
-func (m *Manager) logRefusal(message string, c *connection, reason string) {
-	if now := m.env.Clock.Now(); now >= m.nextRefusalLogAt {
-		m.nextRefusalLogAt = now + refusalLogInterval
-		m.env.Logger.Error(message, "peer", c.handshake.Node, "reason", reason)
 	}
 }

@@ -1,5 +1,5 @@
 // Package link turns connections into one link for each peer: batched messages, calls, boot IDs,
-// RTT samples and health.
+// the cluster state, RTT samples and health.
 //
 // Messages may be lost, duplicated or reordered; normally those with one key stay in order. No
 // method of Manager or Peer that a protocol package calls runs a callback before it returns.
@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/clusterstate"
 	"github.com/bivane/fabric/internal/network/liveness"
 )
 
@@ -37,7 +38,12 @@ type Manager struct {
 	env       *host.Environment
 	handler   Handler
 	clusterID uint64
+	joiner    Joiner
 	admission func(*wire.Node) error
+
+	state            *clusterstate.Table
+	stateSubscribers []func([]*wire.ClusterEntry)
+	standing         standing
 
 	self        *Peer
 	peers       []*Peer
@@ -76,11 +82,16 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	m := &Manager{
 		env:         env,
 		handler:     handler,
+		joiner:      noJoiner{},
 		admission:   func(*wire.Node) error { return nil },
 		dials:       dialWindow{size: initialDialWindow},
 		peersByName: map[string]*Peer{},
 		connections: map[host.ConnectionID]*connection{},
 	}
+	m.state = clusterstate.Load(env, m.handleStateChange)
+	// The stored entry of this node's own name is its disk's start counter.
+	m.standing = standing{env: env, bootEntry: newBootEntry(env.Self, m.getBootEntry(env.Self.Name).GetVersion()+1, env.BootID)}
+	m.state.MergeEntries(m.standing.bootEntry)
 	m.self = m.GetPeer(env.Self)
 	m.self.bootID = env.BootID
 	m.self.rtt.AddSample(0, 0)
@@ -93,16 +104,20 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	return m
 }
 
-// GetPeer returns the one Peer for the name of node. It does not dial. An address that differs
-// from the known one is tried when that one fails.
+// GetPeer returns the one Peer for the name of node. It does not dial. The address of node counts only
+// while the cluster state has no boot of it, because records and configurations keep old addresses.
 func (m *Manager) GetPeer(node *wire.Node) *Peer {
 	peer := m.peersByName[node.GetName()]
 	if peer == nil {
 		peer = newPeer(m, node)
+		if entry := m.getBootEntry(node.GetName()); entry != nil {
+			_, address := decodeBootEntry(entry)
+			peer.setAddress(address)
+		}
 		m.peersByName[node.GetName()] = peer
 		m.peers = append(m.peers, peer)
-	} else if node.GetAddress() != peer.node.GetAddress() {
-		peer.addAddress(node.GetAddress())
+	} else if node.GetAddress() != peer.node.GetAddress() && !m.HasStarted(node.GetName()) {
+		peer.noteAddress(node.GetAddress())
 	}
 	return peer
 }
@@ -116,15 +131,6 @@ func (m *Manager) Self() *Peer { return m.self }
 // Peers returns all peers in order of first use, the loopback peer first. The slice is read-only.
 func (m *Manager) Peers() []*Peer { return m.peers }
 
-// SetClusterID sets the node's cluster. Nodes with different IDs refuse each other, unless one is 0.
-func (m *Manager) SetClusterID(id uint64) {
-	if id != m.clusterID {
-		m.clusterID = id
-		m.recheckPeers()
-		m.announceState()
-	}
-}
-
 // SetRecovering tells the peers whether some of this node's replicas have not recovered.
 func (m *Manager) SetRecovering(isRecovering bool) {
 	if isRecovering != m.self.isRecovering {
@@ -133,7 +139,8 @@ func (m *Manager) SetRecovering(isRecovering bool) {
 	}
 }
 
-// SetAdmission refuses every node for which check returns an error, on open connections too.
+// SetAdmission refuses every node for which check returns an error, on open connections too. Before a
+// dial, check receives only the name and the site.
 func (m *Manager) SetAdmission(check func(*wire.Node) error) {
 	m.admission = check
 	m.recheckPeers()

@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/storage/memory"
 )
 
 const rtt = 40 * time.Millisecond
@@ -29,13 +30,15 @@ type network struct {
 	blocked map[[2]string]bool
 	// getExtraDelays returns one extra delay for each copy of the frame that arrives.
 	getExtraDelays func(from *endpoint, frame *wire.Frame) []time.Duration
-	lastID         host.ConnectionID
+	// onRestart receives the next process of one that has restarted itself.
+	onRestart func(*process)
+	lastID    host.ConnectionID
 }
 
 func newNetwork(t testing.TB, seed uint64) *network {
 	return &network{
 		t: t, clock: host.NewClock(time.Time{}), random: rand.New(rand.NewPCG(seed, 0)),
-		listeners: map[string]*process{}, blocked: map[[2]string]bool{}, getExtraDelays: deliverOnce,
+		listeners: map[string]*process{}, blocked: map[[2]string]bool{}, getExtraDelays: deliverOnce, onRestart: func(*process) {},
 	}
 }
 
@@ -74,7 +77,8 @@ type endpoint struct {
 // process is one boot of a node. It records the events of its manager and echoes calls.
 type process struct {
 	*link.Manager
-	host.Store
+	store       *memory.Store
+	isDiskHung  bool
 	network     *network
 	env         *host.Environment
 	endpoints   []*endpoint
@@ -92,14 +96,29 @@ type process struct {
 
 func (n *network) startNode(name string) *process { return n.startNodeAt(name, name+":1") }
 
+// startNodeAt starts a node with an empty disk.
 func (n *network) startNodeAt(name, address string) *process {
+	return n.startProcess(name, address, memory.New(nil))
+}
+
+// startCopyAt starts another process from a copy of the synced disk.
+func (p *process) startCopyAt(address string) *process {
+	return p.network.startProcess(p.env.Self.Name, address, p.store)
+}
+
+func (n *network) startProcess(name, address string, image *memory.Store) *process {
 	p := &process{network: n}
+	p.store = image.Clone(0, p.startSync)
 	clock := host.NewClock(time.Time{})
 	clock.SetNow(n.clock.Now())
 	p.env = &host.Environment{
 		Self:   &wire.Node{Name: name, Site: name, FailureDomain: name, Address: address},
 		BootID: n.random.Uint64() | 1, Clock: clock, Random: n.random, Network: p,
-		Disk: host.NewDisk(p, clock), Logger: slog.New(slog.NewTextHandler(&p.log, nil)),
+		Disk: host.NewDisk(p.store, clock), Logger: slog.New(slog.NewTextHandler(&p.log, nil)),
+		Restart: func() {
+			p.crash()
+			n.onRestart(p.startCopyAt(address))
+		},
 	}
 	p.Manager = link.NewManager(p.env, p)
 	p.wakeTimer = n.clock.NewTimer(func() { p.runTurn(func() {}) })
@@ -206,6 +225,10 @@ func (e *endpoint) transmit(extraDelay time.Duration, arrive func()) {
 func (e *endpoint) transmitFrame(frame *wire.Frame) {
 	e.isBulk = e.isBulk || frame.Hello.GetBulk()
 	for _, delay := range e.owner.network.getExtraDelays(e, frame) {
+		// The delay of a large frame is its transmission time.
+		for at := host.ProgressInterval; at < delay && frame.SizeVT() > 1<<20; at += host.ProgressInterval {
+			e.transmit(at, func() { e.other.owner.runTurn(func() { e.other.owner.HandleProgress(e.other.id) }) })
+		}
 		e.transmit(delay, func() {
 			if receiver := e.other.owner; receiver.isDead || e.other.isClosed {
 				e.other.transmit(0, e.reportClose)
@@ -234,7 +257,17 @@ func (p *process) Close(id host.ConnectionID) {
 	}
 }
 
-func (p *process) Commit(syncID uint64) { p.lastSyncID = max(p.lastSyncID, syncID) }
+func (p *process) startSync(syncID uint64) {
+	p.lastSyncID = syncID
+	if !p.isDiskHung {
+		p.network.clock.AfterFunc(0, p.finishSync)
+	}
+}
+
+func (p *process) finishSync() {
+	p.store.CompleteSync(p.lastSyncID)
+	p.runTurn(func() { p.env.Disk.HandleSynced(p.lastSyncID) })
+}
 
 func (p *process) HandleMessage(from *link.Peer, message *wire.Message) {
 	p.messages = append(p.messages, message)

@@ -25,12 +25,10 @@ type Peer struct {
 	manager *Manager
 	node    *wire.Node
 
-	bootID          uint64
-	bootAcceptedAt  time.Duration
-	supersededBoots []uint64
-	clusterID       uint64
-	isRecovering    bool
-	stateVersion    uint64
+	// reportedBootID is the last boot that has connected. bootID may be a later one from the cluster state.
+	bootID, reportedBootID uint64
+	isRecovering           bool
+	stateVersion           uint64
 
 	// connections includes control and bulk, on which this end sends. Either may be nil.
 	connections   []*connection
@@ -41,10 +39,10 @@ type Peer struct {
 	bulkCapacityBytes int
 	capacityWaiters   []capacityWaiter
 	capacityTimer     *host.Timer
-	// otherAddresses are dialled in turn with the address of node.
-	otherAddresses  []string
-	failedDialCount int
-	redialTimer     *host.Timer
+	// alternateAddress, unless empty, is dialled in turn with the address of node.
+	alternateAddress string
+	failedDialCount  int
+	redialTimer      *host.Timer
 
 	calls      map[uint64]*Call
 	lastCallID uint64
@@ -79,7 +77,7 @@ func (p *Peer) Node() *wire.Node { return p.node }
 // IsSelf reports whether p is the loopback peer.
 func (p *Peer) IsSelf() bool { return p == p.manager.self }
 
-// BootID returns the peer's last accepted boot ID, or 0 before a handshake.
+// BootID returns the ID of the peer's newest known boot, or 0 before the first handshake.
 func (p *Peer) BootID() uint64 { return p.bootID }
 
 // IsRecovering reports whether the peer has said that some of its replicas have not recovered.

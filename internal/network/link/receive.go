@@ -1,7 +1,6 @@
 package link
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -20,7 +19,7 @@ const (
 func (m *Manager) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
 	c := m.connections[id]
 	if c == nil {
-		c = m.registerConnection(&connection{}, id, helloTimeout)
+		c = m.registerConnection(m.newConnection(nil, ""), id, helloTimeout)
 	} else if c.peer != nil && !c.isBulk {
 		c.helloTimer.Reset(c.peer.computeDialTimeout())
 	}
@@ -39,27 +38,59 @@ func (m *Manager) HandleClose(id host.ConnectionID, cause error) {
 	}
 }
 
+// HandleProgress implements host.ConnectionHandler. It repeats the last acknowledgement.
+func (m *Manager) HandleProgress(id host.ConnectionID) {
+	if c := m.connections[id]; c != nil && c.isBulk && c.isEstablished && c.peer.IsConnected() {
+		m.acknowledgeOnControl(c)
+	}
+}
+
+func (m *Manager) acknowledgeOnControl(bulk *connection) {
+	control := bulk.peer.control
+	control.bulkAcknowledgements = append(control.bulkAcknowledgements, &wire.BulkAcknowledgement{Rank: bulk.rank, Number: bulk.receivedNumber})
+	m.scheduleFrame(control)
+}
+
 // HandleFrame implements host.ConnectionHandler.
 func (m *Manager) HandleFrame(id host.ConnectionID, frame *wire.Frame) {
 	c := m.connections[id]
 	switch {
 	case c == nil:
 	case frame.Refusal != "":
-		m.logRefusal("peer refused the connection", c, frame.Refusal)
-		m.lastRefusal, m.lastRefusalAt = frame.Refusal, m.env.Clock.Now()
-		m.env.Network.Close(id)
-		m.removeRefusedConnection(c, fmt.Errorf("node %q refused the connection: %s", c.handshake.Node, frame.Refusal))
+		m.handleRefusal(c, frame)
 	case c.challenge != nil:
 		c.challenge.holdFrame(frame)
 	default:
-		if frame.Hello != nil && frame.Number > c.receivedNumber {
-			m.handleHello(c, frame)
-		}
-		if c.isEstablished && !c.isClosed {
-			m.handleHeader(c, frame)
-			m.deliverFrame(c, frame)
-		}
+		m.receiveFrame(c, frame)
 	}
+}
+
+// receiveFrame takes no entry from a process before its first hello is accepted. A later hello follows
+// the entries of its frame, because they may hold the proposal of the cluster that it names.
+func (m *Manager) receiveFrame(c *connection, frame *wire.Frame) {
+	hasNewHello := frame.Hello != nil && frame.Number > c.receivedNumber
+	if hasNewHello && !c.isEstablished {
+		m.handleHello(c, frame)
+		hasNewHello = false
+	}
+	if !c.isEstablished || c.isClosed {
+		return
+	}
+	c.stream.HandleFrame(frame)
+	if hasNewHello && !c.isClosed {
+		m.handleHello(c, frame)
+	}
+	if !c.isClosed {
+		m.handleHeader(c, frame)
+		m.deliverAfterState(c, frame)
+	}
+}
+
+// reportGap tells both ends that frames from the peer were lost.
+func (p *Peer) reportGap() {
+	p.gapCount++
+	p.failAllCalls(ErrReset)
+	p.resetLink()
 }
 
 func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
@@ -68,15 +99,11 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 	}
 	p := c.peer
 	if frame.Number > c.receivedNumber+1 {
-		p.gapCount++
-		p.failAllCalls(ErrReset)
-		p.resetLink()
+		p.reportGap()
 	}
 	c.receivedNumber, c.receivedAt = frame.Number, m.env.Clock.Now()
 	if c.isBulk && len(frame.Messages) > 0 && p.IsConnected() {
-		p.control.bulkAcknowledgements = append(p.control.bulkAcknowledgements,
-			&wire.BulkAcknowledgement{Rank: c.rank, Number: frame.Number})
-		m.scheduleFrame(p.control)
+		m.acknowledgeOnControl(c)
 	} else if frame.Ping || c.isBulk && len(frame.Messages) > 0 {
 		m.scheduleFrame(c)
 	} else if frame.Awaited {
@@ -91,7 +118,7 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 	}
 	for _, acknowledgement := range frame.BulkAcknowledgements {
 		for _, bulk := range p.connections {
-			if bulk.isBulk && bulk.rank == acknowledgement.Rank && acknowledgement.Number > bulk.acknowledgedNumber {
+			if bulk.isBulk && bulk.rank == acknowledgement.Rank && acknowledgement.Number >= bulk.acknowledgedNumber {
 				bulk.acknowledgeFrames(acknowledgement.Number, c.receivedAt)
 			}
 		}
@@ -127,6 +154,9 @@ func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
 func (m *Manager) deliverFrame(c *connection, frame *wire.Frame) {
 	p := c.peer
 	m.runCallbacks()
+	if !m.standing.admitFrame() {
+		return
+	}
 	if frame.Piggyback != nil && !c.isClosed {
 		m.handler.HandlePiggyback(p, frame.Piggyback)
 	}

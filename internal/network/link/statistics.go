@@ -7,7 +7,7 @@ type Statistics struct {
 	// InterSiteBytes and InterSiteFrames count the encoded frames sent to other sites.
 	InterSiteBytes, InterSiteFrames uint64
 	// MaintenanceBytes is the part of InterSiteBytes that no request, move or repair caused:
-	// keepalives, probes, piggybacks, and overlay and cluster-state messages.
+	// keepalives, probes, piggybacks, overlay messages and the cluster state.
 	MaintenanceBytes          uint64
 	DialCount, SuspicionCount uint64
 	// Each connected or suspected peer is in one of these counts.
@@ -37,7 +37,7 @@ func (m *Manager) Statistics() Statistics {
 
 func isMaintenance(message *wire.Message) bool {
 	switch body := message.GetBody().(type) {
-	case *wire.Message_Overlay, *wire.Message_ClusterState:
+	case *wire.Message_Overlay:
 		return true
 	case *wire.Message_Routed:
 		return isMaintenance(body.Routed.GetPayload())
@@ -53,7 +53,7 @@ func (m *Manager) countFrame(c *connection, frame *wire.Frame, size int) {
 	m.statistics.InterSiteFrames++
 	m.statistics.InterSiteBytes += uint64(size)
 	if c.outboxPayloadBytes > 0 || c.isBulk || len(frame.BulkAcknowledgements) > 0 {
-		size = c.outboxBytes - c.outboxPayloadBytes + frame.Piggyback.SizeVT()
+		size = c.outboxBytes - c.outboxPayloadBytes + frame.Piggyback.SizeVT() + frame.ClusterUpdate.SizeVT() + 8*len(frame.BucketDigests)
 	}
 	m.statistics.MaintenanceBytes += uint64(size)
 }

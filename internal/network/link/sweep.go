@@ -3,8 +3,9 @@ package link
 import (
 	"errors"
 	"maps"
-	"slices"
 	"time"
+
+	"github.com/bivane/fabric/internal/host"
 )
 
 const (
@@ -18,9 +19,8 @@ const (
 	idleTimeout = 30 * time.Minute
 	// standbyTimeout closes the connection that lost a simultaneous dial.
 	standbyTimeout = 3 * time.Second
-	// A bulk frame has bulkTimeout plus its transmission time at minBulkBytesPerSecond.
-	bulkTimeout           = 4 * time.Second
-	minBulkBytesPerSecond = 256 << 10
+	// bulkTimeout ends a bulk connection that delivers nothing. A frame may take any time while parts of it arrive.
+	bulkTimeout = 4 * host.ProgressInterval
 )
 
 var errIdle = errors.New("connection is idle")
@@ -41,6 +41,12 @@ func (m *Manager) sweepLinks() {
 			p.closeExpiredConnection(now)
 		}
 		p.sendKeepalive(now)
+		for _, c := range p.connections {
+			if c.stream.IsBehind() {
+				// The acknowledgement shows whether the request or its answer was lost.
+				m.schedulePing(c)
+			}
+		}
 		if c := p.bulk; c != nil {
 			maps.DeleteFunc(c.pinnedKeys, func(_ string, number uint64) bool { return number <= c.acknowledgedNumber })
 			if c.isEstablished && c.hasUnacknowledgedMessages() {
@@ -89,11 +95,13 @@ func (p *Peer) checkExpiry(c *connection, now time.Duration) error {
 	switch {
 	case !c.isEstablished:
 	case c == p.control && p.health.isSuspected:
-		if now-p.suspectedAt > p.getSilenceTimeout() {
+		// On a slow link the suspicion itself has taken seconds, which count toward the limit.
+		if elapsed := now - p.suspectedAt; elapsed > p.getSilenceTimeout() ||
+			elapsed > silenceTimeout && p.detector.SilenceDuration() > maxSilenceTimeout {
 			return errSilent
 		}
 	case c.isBulk && c.hasUnacknowledgedMessages():
-		if len(c.unacknowledged) > 0 && now > c.computeBulkDeadline() {
+		if len(c.unacknowledged) > 0 && now-max(c.unacknowledged[0].sentAt, c.progressAt) > bulkTimeout+p.rtt.UpperBound() {
 			return errSilent
 		}
 	case !c.isBulk && c != p.control:
@@ -104,10 +112,4 @@ func (p *Peer) checkExpiry(c *connection, now time.Duration) error {
 		return errIdle
 	}
 	return nil
-}
-
-func (c *connection) computeBulkDeadline() time.Duration {
-	largest := slices.MaxFunc(c.unacknowledged, func(a, b sentFrame) int { return a.size - b.size })
-	transmissionTime := time.Duration(largest.size) * time.Second / minBulkBytesPerSecond
-	return max(c.unacknowledged[0].sentAt, c.progressAt) + bulkTimeout + transmissionTime
 }

@@ -12,6 +12,8 @@ const (
 	// The minimum rises by 5 ms a second, so that it follows a longer path but not a queue.
 	minimumDriftDivisor = 200
 	maxRTTMargin        = 100 * time.Millisecond
+	// maxRTT bounds the estimates, and with them every timeout that is a multiple of one (P5).
+	maxRTT = 2 * time.Second
 )
 
 // RTTEstimator filters one link's round-trip samples. The zero value is ready for use.
@@ -26,6 +28,11 @@ type RTTEstimator struct {
 func (e *RTTEstimator) AddSample(now, sample time.Duration) bool {
 	if e.sampleCount >= rttWindowSize && now-e.sampledAt < minSampleInterval {
 		return false
+	}
+	sample = min(sample, maxRTT)
+	if sample+maxRTTMargin < e.minimum/2 {
+		// Queueing only adds delay, so one sample proves that a slow path has healed.
+		e.sampleCount = 0
 	}
 	e.samples[e.sampleCount%rttWindowSize] = sample
 	e.sampleCount++

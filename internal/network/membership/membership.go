@@ -1,124 +1,191 @@
-// Package membership holds the state that every node must eventually know: the cluster ID and the
-// names of the sites and nodes that were removed for good. The state only grows, so it needs no
-// quorum. A node acts on it and passes it on only after it is durable (I8).
+// Package membership decides who belongs to the cluster: which cluster this node joins, which names were
+// removed for good, and which failure domain each site has. All but the cluster ID are entries of the cluster
+// state, which only grows and so needs no quorum.
 package membership
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
+	"strings"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/clusterstate"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
-var stateKey = disk.TableNode.Key("cluster")
+// floodInterval is the least time between two floods, so that a burst of changes shares frames.
+const floodInterval = 50 * time.Millisecond
 
-// Membership is one node's copy of the cluster state.
+var clusterKey = disk.TableNode.Key("cluster")
+
+// Membership is one node's view of who belongs to the cluster.
 type Membership struct {
 	env      *host.Environment
 	links    *link.Manager
 	overlay  *overlay.Overlay
+	state    *clusterstate.Table
 	onChange func()
-	// written is the newest state in the store, and durable the newest that has been synced.
-	written, durable *wire.ClusterState
-	// digest is the hash of durable. It is not 0.
-	digest uint64
-	peers  map[*link.Peer]*peerState
 
-	entries       *entryTable
-	subscriptions []subscription
+	joiner   *joiner
+	removals removals
+	domains  failureDomains
+	// ownRefusal is why the cluster state excludes this node itself, or nil.
+	ownRefusal error
+
+	floodTimer  *host.Timer
+	nextFloodAt time.Duration
 }
 
-// New loads the stored state and applies it to links and ring. onChange runs whenever a later
-// change has become durable.
+// New applies the stored state to links and ring, and starts to join a cluster if the node has none.
+// onChange runs when the node has joined one, and when it learns of a removal.
 func New(env *host.Environment, links *link.Manager, ring *overlay.Overlay, onChange func()) *Membership {
-	m := &Membership{
-		env: env, links: links, overlay: ring, onChange: onChange,
-		written: &wire.ClusterState{}, peers: map[*link.Peer]*peerState{}, entries: loadEntryTable(env.Disk),
+	m := &Membership{env: env, links: links, overlay: ring, state: links.State(), onChange: onChange}
+	m.domains = failureDomains{env: env, links: links, overlay: ring, state: m.state}
+	m.joiner = newJoiner(m)
+	m.floodTimer = env.Clock.NewTimer(m.floodChanges)
+	links.SetJoiner(m.joiner)
+	m.loadCluster()
+	m.removals = listRemovals(m.state)
+	m.registerOwnSite()
+	m.applyAdmission()
+	links.SubscribeState(m.handleStateChange)
+	if m.ClusterID() == 0 {
+		m.joiner.startInquiries()
+	} else {
+		ring.ContactSeeds()
 	}
-	if data, found := env.Disk.Get(stateKey); found {
-		m.written = disk.Decode[wire.ClusterState](data)
-	}
-	m.applyState(m.written)
 	return m
 }
 
-// ClusterID returns the cluster's ID, or 0 if this node has not learned one.
-func (m *Membership) ClusterID() uint64 { return m.written.ClusterId }
-
-// SetClusterID writes id in the current turn and spreads it after the sync. It has no effect on a
-// node that has an ID.
-func (m *Membership) SetClusterID(id uint64) { m.mergeState(&wire.ClusterState{ClusterId: id}) }
-
-// DeclareLost removes a node for good, or the whole site if node is empty. The name can never be
-// used again. done runs when the entry is durable on this node.
-func (m *Membership) DeclareLost(site, node string, done func()) {
-	if node == "" {
-		m.mergeState(&wire.ClusterState{LostSites: []string{site}})
-	} else {
-		m.mergeState(&wire.ClusterState{LostNodes: []string{node}})
-	}
-	if done != nil {
-		m.env.Disk.AfterSync(done)
-	}
-}
-
-// IsLost reports whether this node durably refuses node.
-func (m *Membership) IsLost(node *wire.Node) bool {
-	_, isSiteLost := slices.BinarySearch(m.durable.LostSites, node.Site)
-	_, isNodeLost := slices.BinarySearch(m.durable.LostNodes, node.Name)
-	return isSiteLost || isNodeLost
-}
-
-// State returns the durable state. Callers do not modify it.
-func (m *Membership) State() *wire.ClusterState { return m.durable }
-
-func (m *Membership) mergeState(other *wire.ClusterState) {
-	merged := &wire.ClusterState{
-		ClusterId: cmp.Or(m.written.ClusterId, other.ClusterId),
-		LostSites: mergeNames(m.written.LostSites, other.LostSites),
-		LostNodes: mergeNames(m.written.LostNodes, other.LostNodes),
-	}
-	if computeDigest(merged) == computeDigest(m.written) {
+func (m *Membership) loadCluster() {
+	data, found := m.env.Disk.Get(clusterKey)
+	if !found {
 		return
 	}
-	m.written = merged
-	m.env.Disk.Set(stateKey, disk.Encode(merged))
+	stored := disk.Decode[wire.ClusterState](data)
+	m.links.JoinCluster(stored.ClusterId)
+	// Disk format 2 has its whole state in this record, and no entries.
+	if stored.ClusterId != 0 && !stored.JoinedLater {
+		m.ProposeCluster(stored.ClusterId)
+	}
+	for _, site := range stored.LostSites {
+		m.state.MergeEntries(newRemovalEntry(site, ""))
+	}
+	for _, node := range stored.LostNodes {
+		m.state.MergeEntries(newRemovalEntry("", node))
+	}
+}
+
+// ClusterID returns the cluster's ID, or 0 if this node has not joined one.
+func (m *Membership) ClusterID() uint64 { return m.links.ClusterID() }
+
+// State returns the cluster ID and the removed names. Callers do not modify it.
+func (m *Membership) State() *wire.ClusterState {
+	return &wire.ClusterState{ClusterId: m.ClusterID(), LostSites: m.removals.sites, LostNodes: m.removals.nodes}
+}
+
+// CheckStanding returns why this node cannot be a member until an operator acts, or nil.
+func (m *Membership) CheckStanding() error {
+	switch {
+	case m.ownRefusal != nil:
+		return m.ownRefusal
+	case m.ClusterID() == 0 && m.joiner.conflict != nil:
+		return m.joiner.conflict
+	default:
+		return m.links.CheckStanding()
+	}
+}
+
+func formatProposalKey(clusterID uint64) string { return fmt.Sprintf("cluster/%016x", clusterID) }
+
+// ProposeCluster tells the nodes that have found each other through their seeds that they may become
+// the cluster with clusterID. A node that has heard this later takes the ID from any peer.
+func (m *Membership) ProposeCluster(clusterID uint64) {
+	m.state.MergeEntries(&wire.ClusterEntry{Key: formatProposalKey(clusterID)})
+}
+
+func (m *Membership) isProposed(clusterID uint64) bool {
+	return m.state.GetEntry(formatProposalKey(clusterID)) != nil
+}
+
+// SetClusterID creates the cluster. It writes clusterID in the current turn, and uses it after the sync.
+// It has no effect on a node that has an ID.
+func (m *Membership) SetClusterID(clusterID uint64) {
+	if m.joiner.isJoining() {
+		m.ProposeCluster(clusterID)
+		m.env.Disk.AfterSync(func() { m.links.FoundCluster(clusterID) })
+		m.storeCluster(&wire.ClusterState{ClusterId: clusterID})
+	}
+}
+
+func (m *Membership) storeCluster(record *wire.ClusterState) {
+	m.joiner.stopInquiries()
+	m.env.Disk.Set(clusterKey, disk.Encode(record))
 	m.env.Disk.AfterSync(func() {
-		if m.durable.ClusterId != merged.ClusterId {
-			// A cluster is created when its sites have started, so the search now finds them all.
-			m.overlay.Refresh()
-		}
-		m.applyState(merged)
-		for _, peer := range m.overlay.GossipPeers() {
-			m.sendState(peer)
-		}
+		m.registerOwnSite()
+		// A cluster is created when its sites have started, so the search now finds them all.
+		m.overlay.Refresh()
+		m.overlay.ContactSeeds()
 		m.onChange()
 	})
 }
 
-func (m *Membership) applyState(state *wire.ClusterState) {
-	m.durable = state
-	m.updateDigest()
-	m.overlay.ExcludeNodes(m.IsLost)
-	m.links.SetClusterID(state.ClusterId)
-	m.links.SetAdmission(m.checkAdmission)
-	if m.IsLost(m.env.Self) {
-		m.env.Logger.Error("this node was removed from the cluster; stop it and delete its data directory")
+// registerOwnSite waits for the cluster's proposal, with which the node has received all earlier entries.
+// Before that, the site may have a failure domain that the node does not know of.
+func (m *Membership) registerOwnSite() {
+	if m.domains.getEntry(m.env.Self.Site) == nil && m.isProposed(m.ClusterID()) {
+		m.RegisterSite(m.env.Self.Site, m.env.Self.FailureDomain)
 	}
 }
 
-func mergeNames(a, b []string) []string {
-	names := slices.Concat(a, b)
-	slices.Sort(names)
-	return slices.Compact(names)
+func (m *Membership) handleStateChange(changed []*wire.ClusterEntry) {
+	m.floodTimer.RunWithin(max(0, m.nextFloodAt-m.env.Clock.Now()))
+	m.registerOwnSite()
+	hasKeyPrefix := func(prefix string) bool {
+		return slices.ContainsFunc(changed, func(entry *wire.ClusterEntry) bool { return strings.HasPrefix(entry.Key, prefix) })
+	}
+	if hasKeyPrefix(removalKeyPrefix) {
+		m.removals = listRemovals(m.state)
+		m.applyAdmission()
+		m.onChange()
+	} else if hasKeyPrefix(domainKeyPrefix) {
+		m.applyAdmission()
+	}
 }
 
-func (m *Membership) updateDigest() { m.digest = computeDigest(m.durable) ^ m.entries.digest | 1 }
+func (m *Membership) floodChanges() {
+	m.nextFloodAt = m.env.Clock.Now() + floodInterval
+	for _, peer := range m.overlay.GossipPeers() {
+		peer.SendState()
+	}
+}
 
-func computeDigest(state *wire.ClusterState) uint64 { return xxhash.Sum64(disk.Encode(state)) | 1 }
+func (m *Membership) applyAdmission() {
+	m.overlay.ExcludeNodes(func(node *wire.Node) bool { return m.checkExclusion(node) != nil })
+	m.links.SetAdmission(m.checkAdmission)
+	refusal := m.checkExclusion(m.env.Self)
+	if refusal != nil && m.ownRefusal == nil {
+		m.env.Logger.Error("the cluster refuses this node", "reason", refusal)
+	}
+	m.ownRefusal = refusal
+}
+
+// checkExclusion returns the reason for which the cluster state excludes node, or nil.
+func (m *Membership) checkExclusion(node *wire.Node) error {
+	if err := m.removals.checkNode(node); err != nil {
+		return err
+	}
+	return m.domains.checkRegistered(node)
+}
+
+// checkAdmission returns the reason for which links refuse node, or nil.
+func (m *Membership) checkAdmission(node *wire.Node) error {
+	if err := m.checkExclusion(node); err != nil || m.ClusterID() != 0 {
+		return err
+	}
+	return m.domains.checkRunning(node)
+}

@@ -27,13 +27,18 @@ func checkEachNode(nodes []*overlaytest.Node, isSatisfied func(*overlaytest.Node
 
 func hasClusterID(node *overlaytest.Node) bool { return node.Membership.State().ClusterId == clusterID }
 
-// createCluster starts siteCount sites of 2 nodes on a map that has one more site.
-func createCluster(t *testing.T, siteCount int) *overlaytest.Cluster {
+// startNodes starts siteCount sites of 2 nodes on a map that has one more site.
+func startNodes(t *testing.T, siteCount int) *overlaytest.Cluster {
 	sites, err := geography.LoadBuiltIn().SelectDevelopmentSites(siteCount + 1)
 	require.NoError(t, err)
 	cluster := overlaytest.NewCluster(sites, 1, overlay.Config{})
 	cluster.StartSites(0, siteCount, 2)
 	require.NoError(t, cluster.WaitUntil(10*time.Second, cluster.CheckConverged))
+	return cluster
+}
+
+func createCluster(t *testing.T, siteCount int) *overlaytest.Cluster {
+	cluster := startNodes(t, siteCount)
 	first := cluster.Sites[0][0]
 	first.Do(func() { first.Membership.SetClusterID(clusterID) })
 	require.NoError(t, cluster.WaitUntil(time.Second, checkEachNode(cluster.ListLiveNodes(), hasClusterID)))

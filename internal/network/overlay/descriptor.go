@@ -94,7 +94,7 @@ func (o *Overlay) mergeDescriptors(site *Site, descriptors []*wire.NodeDescripto
 		case known != nil && known == o.self:
 			o.refuteDescriptor(descriptor)
 		case known != nil && descriptor.Version <= known.descriptor.Version:
-		case !o.isLost(&wire.Node{Name: descriptor.Name, Site: site.name}):
+		case !o.isLost(&wire.Node{Name: descriptor.Name, Site: site.name, FailureDomain: site.failureDomain}):
 			o.storeDescriptor(site, descriptor)
 			isChanged = true
 		}

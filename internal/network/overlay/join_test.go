@@ -66,6 +66,37 @@ func TestNodeWaitsForItsSeeds(t *testing.T) {
 	require.NoError(t, cluster.WaitUntil(8*time.Second, cluster.CheckConverged))
 }
 
+func TestNodesFindEachOtherThroughOneBalancedAddress(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, 8, overlay.Config{})
+	cluster.Config.Seeds = []string{"service"}
+	// Each pair first reaches only itself, and so forms its own ring.
+	for siteIndex := range 8 {
+		if node := cluster.StartNode(siteIndex); siteIndex%2 == 0 {
+			cluster.SetLoadBalancer("service", node.Node)
+		}
+		cluster.RunFor(2 * time.Second)
+		for _, node := range cluster.Nodes()[:(siteIndex+1)/2*2] {
+			node.Pause()
+		}
+	}
+	cluster.SetLoadBalancer("service", cluster.Nodes()...)
+	for _, node := range cluster.Nodes() {
+		node.Resume()
+	}
+	require.Error(t, cluster.CheckRing())
+	require.NoError(t, cluster.WaitUntil(10*time.Second, cluster.CheckConverged))
+}
+
+func TestSilentSeedsDoNotDelayTheOneThatAnswers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4, 1, overlay.Config{})
+	cluster.IsUnusedAddressSilent = true
+	cluster.Config.Seeds = []string{"a", "b", "c", "d", "e", "f", cluster.Config.Seeds[0]}
+	cluster.StartSites(0, 4, 2)
+	require.NoError(t, cluster.WaitUntil(10*time.Second, cluster.CheckConverged))
+}
+
 func TestFirstNodeIsJoinedAlone(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1, 1, overlay.Config{})
@@ -161,7 +192,7 @@ func TestRingsMergeAfterPartition(t *testing.T) {
 			timeout := 5 * time.Second
 			if convergenceTime == 0 {
 				// Only the seeds know of the other side.
-				timeout = time.Minute
+				timeout = 10 * time.Second
 			}
 			require.NoError(t, cluster.WaitUntil(timeout, cluster.CheckConverged))
 		})

@@ -67,7 +67,7 @@ type Overlay struct {
 
 	table     table
 	upkeep    upkeep
-	seeds     seedState
+	seeds     *seedDialler
 	announcer announcer
 	saveTimer *host.Timer
 	// nextRefutationAt limits the rate at which two processes with one name refute each other.
@@ -77,7 +77,8 @@ type Overlay struct {
 	statistics         Statistics
 }
 
-// New loads the stored routing table, if there is one, and starts to join the ring.
+// New loads the stored routing table, if there is one, and starts to join the ring through it. The seeds
+// wait for ContactSeeds.
 func New(env *host.Environment, links *link.Manager, config Config, handler Handler) *Overlay {
 	config.Alpha = cmp.Or(config.Alpha, defaultAlpha)
 	config.SiteCacheSize = max(0, cmp.Or(config.SiteCacheSize, defaultSiteCacheSize))
@@ -96,7 +97,7 @@ func New(env *host.Environment, links *link.Manager, config Config, handler Hand
 	o.table.idealIDs = drawIdealIDs(env.Random, o.local.ringID)
 	o.loadState()
 	o.estimator = coordinate.NewEstimator(env.Random, o.local.coordinate)
-	o.initializeSeeds()
+	o.seeds = newSeedDialler(o)
 	o.Refresh()
 	return o
 }
@@ -105,7 +106,7 @@ func New(env *host.Environment, links *link.Manager, config Config, handler Hand
 // first node of a cluster, which has no seed but itself, is joined while it is alone.
 func (o *Overlay) IsJoined() bool { return o.upkeep.isJoined || o.isOnlySite() }
 
-func (o *Overlay) isOnlySite() bool { return len(o.ring) == 1 && len(o.seeds.pending) == 0 }
+func (o *Overlay) isOnlySite() bool { return len(o.ring) == 1 && o.seeds.haveAllAnswered() }
 
 // LocalSite returns this node's site.
 func (o *Overlay) LocalSite() *Site { return o.local }

@@ -226,7 +226,7 @@ func (o *Overlay) queryRandomSite(sites []*Site, kind queryKind) {
 // ends at an unknown site, two rings exist, and the new neighbours' exchanges merge them.
 func (o *Overlay) verifyRingPosition() {
 	var first *link.Peer
-	if seeds := o.seeds.peers; len(seeds) > 0 && o.env.Random.IntN(seedVerificationOdds) == 0 {
+	if seeds := o.seeds.listPeers(); len(seeds) > 0 && o.env.Random.IntN(seedVerificationOdds) == 0 {
 		first = seeds[o.env.Random.IntN(len(seeds))]
 	} else if sites := o.table.byRTT; len(sites) > 0 {
 		first = o.selectExchangePeer(sites[o.env.Random.IntN(len(sites))])

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -76,7 +77,7 @@ func (c *connection) readFrames() error {
 		if _, err := io.ReadFull(c.stream, header[:]); err != nil {
 			return err
 		}
-		frame, err := readFrame(c.stream, int(binary.BigEndian.Uint32(header[:])))
+		frame, err := c.readFrame(int(binary.BigEndian.Uint32(header[:])))
 		if err != nil {
 			return err
 		}
@@ -91,7 +92,7 @@ func checkFrameSize(size int) error {
 	return nil
 }
 
-func readFrame(reader io.Reader, size int) (*wire.Frame, error) {
+func (c *connection) readFrame(size int) (*wire.Frame, error) {
 	if err := checkFrameSize(size); err != nil {
 		return nil, err
 	}
@@ -102,7 +103,7 @@ func readFrame(reader io.Reader, size int) (*wire.Frame, error) {
 	if cap(*buffer) <= maxPooledBytes {
 		defer readBuffers.Put(buffer)
 	}
-	if _, err := io.ReadFull(reader, (*buffer)[:size]); err != nil {
+	if err := c.readBody((*buffer)[:size]); err != nil {
 		return nil, err
 	}
 	frame := &wire.Frame{}
@@ -110,6 +111,26 @@ func readFrame(reader io.Reader, size int) (*wire.Frame, error) {
 		return nil, fmt.Errorf("decode a frame of %d bytes: %w", size, err)
 	}
 	return frame, nil
+}
+
+// readBody fills body. It reports progress, so that the sender can tell a slow connection from a silent one.
+func (c *connection) readBody(body []byte) error {
+	config := &c.transport.config
+	var reportAt time.Duration
+	for len(body) > 0 {
+		count, err := c.stream.Read(body)
+		switch body = body[count:]; {
+		case len(body) == 0:
+		case err != nil:
+			return err
+		case reportAt == 0:
+			reportAt = config.Now() + host.ProgressInterval
+		case config.Now() >= reportAt:
+			reportAt = config.Now() + host.ProgressInterval
+			config.Post(func() { c.transport.handler.HandleProgress(c.id) })
+		}
+	}
+	return nil
 }
 
 func encodeFrame(buffer []byte, frame *wire.Frame) error {

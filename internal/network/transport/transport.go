@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	// handshakeTimeout also bounds how long a silent connection holds one of MaxInboundHandshakes.
+	handshakeTimeout = 6 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 	warningInterval  = 10 * time.Second
 )

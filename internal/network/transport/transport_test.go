@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,17 +28,21 @@ type endpoint struct {
 	credentials *pki.Credentials
 	events      chan func()
 	hidesSocket bool
+	// Each reading of the clock adds clockStep to elapsed.
+	clockStep, elapsed atomic.Int64
 
-	lastID    host.ConnectionID
-	handshake host.Handshake
-	frame     *wire.Frame
-	cause     error
+	lastID        host.ConnectionID
+	handshake     host.Handshake
+	frame         *wire.Frame
+	cause         error
+	progressCount int
 }
 
 func (e *endpoint) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
 	e.lastID, e.handshake = id, handshake
 }
 func (e *endpoint) HandleFrame(_ host.ConnectionID, frame *wire.Frame) { e.frame = frame }
+func (e *endpoint) HandleProgress(host.ConnectionID)                   { e.progressCount++ }
 func (e *endpoint) HandleClose(_ host.ConnectionID, cause error)       { e.cause = cause }
 
 func (e *endpoint) runEvent() { (<-e.events)() }
@@ -66,7 +71,7 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 	e.Transport = transport.New(transport.Config{
 		Listener: listener, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		MaxInboundHandshakes: 2048,
-		Now:                  func() time.Duration { return time.Second },
+		Now:                  func() time.Duration { return time.Second + time.Duration(e.elapsed.Add(e.clockStep.Load())) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if e.hidesSocket {
@@ -125,6 +130,17 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 		a.Close(id)
 		require.Error(t, b.waitForClose())
 	}
+}
+
+func TestSlowFrameReportsProgress(t *testing.T) {
+	a, b := startPair(t)
+	connectEndpoints(a, b)
+	b.clockStep.Store(int64(host.ProgressInterval / 4))
+	a.Send(a.lastID, &wire.Frame{Refusal: strings.Repeat(".", 1<<20)})
+	for b.frame == nil {
+		b.runEvent()
+	}
+	require.Greater(t, b.progressCount, 5)
 }
 
 func TestFullWriteQueueFailsTheConnection(t *testing.T) {

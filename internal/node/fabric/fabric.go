@@ -170,8 +170,10 @@ func (f *Fabric) SetDiskLow(isLow bool) { f.isDiskLow = isLow }
 // Initialize creates the cluster unless it exists.
 func (f *Fabric) Initialize(done func(error)) { f.initializer.Initialize(done) }
 
-// IsReady reports whether the node has joined an initialized cluster.
-func (f *Fabric) IsReady() bool { return f.overlay.IsJoined() && f.membership.ClusterID() != 0 }
+// IsReady reports whether the node has joined an initialized cluster that accepts it.
+func (f *Fabric) IsReady() bool {
+	return f.overlay.IsJoined() && f.membership.ClusterID() != 0 && f.membership.CheckStanding() == nil
+}
 
 // TakeCensus counts the groups of the node. It is safe to stop while AtRiskGroups is 0.
 func (f *Fabric) TakeCensus(done func(repair.Census)) { f.repairer.TakeCensus(done) }

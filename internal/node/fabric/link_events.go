@@ -59,8 +59,6 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.overlay.HandleMessage(from, message)
 	case *wire.Message_OperatorRequest:
 		w.operations.HandleRequest(from, message)
-	case *wire.Message_ClusterState:
-		w.membership.HandleMessage(from, message)
 	default:
 		w.HandleRouted(message, func(reply *wire.Message) { from.Reply(message, reply) })
 	}
@@ -85,7 +83,6 @@ func (w wiring) HandleRouted(message *wire.Message, reply func(*wire.Message)) {
 
 // HandleReset implements link.Handler.
 func (w wiring) HandleReset(peer *link.Peer) {
-	w.membership.HandleReset(peer)
 	w.engine.HandleReset(peer)
 	w.recovery.HandleReset(peer)
 	w.sessions.HandleLinkFailure(peer)
@@ -122,13 +119,12 @@ func (w wiring) HandleRestart(peer *link.Peer) {
 
 // FillPiggyback implements link.Handler.
 func (w wiring) FillPiggyback(to *link.Peer) *wire.Piggyback {
-	return w.membership.FillPiggyback(to, w.overlay.FillPiggyback(to))
+	return w.overlay.FillPiggyback(to)
 }
 
 // HandlePiggyback implements link.Handler.
 func (w wiring) HandlePiggyback(from *link.Peer, piggyback *wire.Piggyback) {
 	w.overlay.HandlePiggyback(from, piggyback)
-	w.membership.HandlePiggyback(from, piggyback)
 }
 
 // HandleRTT implements link.Handler.

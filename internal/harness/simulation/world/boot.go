@@ -30,6 +30,15 @@ type boot struct {
 // isAlive is false once the process is killed. The rest of a turn in progress then has no effect.
 func (b *boot) isAlive() bool { return b.node.boot == b }
 
+func (b *boot) scheduleRestart() {
+	b.node.world.AfterFunc(0, func() {
+		if b.isAlive() {
+			b.node.Crash()
+			b.node.Start()
+		}
+	})
+}
+
 // postAction queues action for the next turn.
 func (b *boot) postAction(action func()) {
 	w := b.node.world

@@ -18,6 +18,8 @@ type packetKind uint8
 const (
 	packetFrame packetKind = iota
 	packetDroppedFrame
+	// packetProgress is a part of a frame whose transmission takes long.
+	packetProgress
 	packetClientHello
 	packetServerHello
 	packetFinished
@@ -63,10 +65,19 @@ func (e *endpoint) transmitPacket(outgoing packet) {
 		delay += time.Duration(float64(delay) * w.config.Jitter * w.Random.Float64())
 	}
 	e.busyUntil = max(e.busyUntil, w.now)
+	startedAt := e.busyUntil
 	if w.config.BytesPerSecond > 0 {
 		e.busyUntil += time.Duration(len(outgoing.data)) * time.Second / time.Duration(w.config.BytesPerSecond)
 	}
+	for sentAt := startedAt + host.ProgressInterval; sentAt < e.busyUntil; sentAt += host.ProgressInterval {
+		e.enqueueAtPeer(packet{kind: packetProgress, arrivesAt: sentAt + delay})
+	}
 	outgoing.arrivesAt = e.busyUntil + delay + e.passUplink(outgoing.kind)
+	e.enqueueAtPeer(outgoing)
+}
+
+func (e *endpoint) enqueueAtPeer(outgoing packet) {
+	w := e.boot.node.world
 	receiver := e.peer
 	if outgoing.kind == packetFrame {
 		receiver.undeliveredFrameCount++
@@ -135,6 +146,8 @@ func (e *endpoint) receivePacket(arrived packet) {
 		e.openConnection()
 	case packetClose:
 		e.failConnection(ErrReset)
+	case packetProgress:
+		e.boot.program.Connections().HandleProgress(e.id)
 	case packetDroppedFrame:
 		e.delayMessages(decodeFrame(arrived.data))
 	case packetFrame:

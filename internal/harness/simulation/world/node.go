@@ -93,6 +93,7 @@ func (n *Node) Start() {
 		Network: b,
 		Disk:    host.NewDisk(n.Disk.openStore(b), clock),
 		Logger:  w.newLogger(n),
+		Restart: b.scheduleRestart,
 	}
 	n.boot, n.isPoweredOff = b, false
 	b.program = n.newProgram(b.environment)

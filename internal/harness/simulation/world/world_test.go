@@ -28,6 +28,8 @@ func (r *recorder) HandleOpen(host.ConnectionID, host.Handshake) {
 	r.openedAt = r.environment.Clock.Now()
 }
 
+func (r *recorder) HandleProgress(host.ConnectionID) {}
+
 func (r *recorder) HandleClose(_ host.ConnectionID, cause error) { r.closeCause = cause }
 
 func (r *recorder) HandleFrame(_ host.ConnectionID, frame *wire.Frame) {

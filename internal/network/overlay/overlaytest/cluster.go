@@ -54,7 +54,11 @@ func (c *Cluster) newProgram(machine *world.Node, env *host.Environment) world.P
 		node = &Node{Node: machine, SiteIndex: c.GetSiteIndex(machine)}
 		c.nodes[machine], c.Sites[node.SiteIndex] = node, append(c.Sites[node.SiteIndex], node)
 	}
-	node.Boot = newBoot(env, c.Config)
+	config := c.Config
+	if node.Seeds != nil {
+		config.Seeds = node.Seeds
+	}
+	node.Boot = newBoot(env, config)
 	return node.Boot
 }
 

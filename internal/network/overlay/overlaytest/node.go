@@ -16,6 +16,8 @@ type Node struct {
 	*world.Node
 	*Boot
 	SiteIndex int
+	// Seeds, if set, replaces those of Cluster.Config in each later start.
+	Seeds []string
 	// ReturnedAt is for tests to record when the node last recovered from a fault.
 	ReturnedAt time.Duration
 }
@@ -63,22 +65,10 @@ func (b *Boot) HandleMessage(from *link.Peer, message *wire.Message) {
 		b.OnMessage(message)
 	}
 	b.Overlay.HandleMessage(from, message)
-	b.Membership.HandleMessage(from, message)
 }
 
 // HandleReset implements link.Handler.
-func (b *Boot) HandleReset(peer *link.Peer) { b.Membership.HandleReset(peer) }
-
-// FillPiggyback implements link.Handler.
-func (b *Boot) FillPiggyback(to *link.Peer) *wire.Piggyback {
-	return b.Membership.FillPiggyback(to, b.Overlay.FillPiggyback(to))
-}
-
-// HandlePiggyback implements link.Handler.
-func (b *Boot) HandlePiggyback(from *link.Peer, piggyback *wire.Piggyback) {
-	b.Overlay.HandlePiggyback(from, piggyback)
-	b.Membership.HandlePiggyback(from, piggyback)
-}
+func (b *Boot) HandleReset(*link.Peer) {}
 
 // HandleRouted implements overlay.Handler.
 func (b *Boot) HandleRouted(_ *wire.Message, reply func(*wire.Message)) {

@@ -1,0 +1,177 @@
+// Package clusterstate stores the entries that every node of a cluster must learn, and keeps the copies
+// at the two ends of a connection in step.
+//
+// Delivery is causal: a node handles a message only when it has every entry that the sender had, or a
+// newer one. An entry can so fence a process, because nobody who has heard from its successor, even
+// indirectly, still accepts it. journal/cluster-state.md compares this with other designs.
+package clusterstate
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+)
+
+// floodDuration is the time in which a change normally reaches every node. An older change is sent
+// only to a peer that asks for it.
+const floodDuration = 2 * time.Second
+
+// Table holds the newest entry of each key. Like any write to the store, a change is visible at once
+// and durable after the next sync.
+type Table struct {
+	clock    *host.Clock
+	disk     *host.Disk
+	onChange func([]*wire.ClusterEntry)
+
+	// rows has the values of rowsByKey in a deterministic order.
+	rows      []*row
+	rowsByKey map[string]*row
+	// digest is the exclusive or of the hashes of all rows.
+	digest digest
+	// sequence counts the changes of this boot, and syncedSequence those that are durable.
+	sequence, syncedSequence uint64
+	// changes ends with change number sequence. It holds at least the last maxSurplusCount changes, and
+	// all that are younger than floodDuration.
+	changes []change
+}
+
+type row struct {
+	entry   *wire.ClusterEntry
+	hash    digest
+	keyHash uint64
+}
+
+type change struct {
+	entry *wire.ClusterEntry
+	// delta is the exclusive or of the table's digests before and after the change.
+	delta digest
+	at    time.Duration
+	// source delivered the entry, and so needs no copy. It is nil for a local change.
+	source *Stream
+}
+
+// Load reads the stored entries. onChange runs at the end of each later merge that changes any.
+func Load(env *host.Environment, onChange func(changed []*wire.ClusterEntry)) *Table {
+	t := &Table{clock: env.Clock, disk: env.Disk, onChange: onChange, rowsByKey: map[string]*row{}}
+	start, end := disk.TableClusterEntry.Bounds()
+	env.Disk.Scan(start, end, func(_, value []byte) bool {
+		t.setRow(disk.Decode[wire.ClusterEntry](value))
+		return true
+	})
+	return t
+}
+
+// CompareEntries orders two entries of one key. A nil entry is the lowest.
+func CompareEntries(a, b *wire.ClusterEntry) int {
+	switch {
+	case a == b:
+		return 0
+	case a == nil:
+		return -1
+	case b == nil:
+		return 1
+	default:
+		return cmp.Or(cmp.Compare(a.Version, b.Version), bytes.Compare(a.Value, b.Value))
+	}
+}
+
+// GetEntry returns the entry of key, or nil. Callers do not modify it.
+func (t *Table) GetEntry(key string) *wire.ClusterEntry {
+	if r := t.rowsByKey[key]; r != nil {
+		return r.entry
+	}
+	return nil
+}
+
+// ListEntries returns the entries whose keys start with keyPrefix, sorted by key.
+func (t *Table) ListEntries(keyPrefix string) []*wire.ClusterEntry {
+	var entries []*wire.ClusterEntry
+	for _, r := range t.rows {
+		if strings.HasPrefix(r.entry.Key, keyPrefix) {
+			entries = append(entries, r.entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b *wire.ClusterEntry) int { return strings.Compare(a.Key, b.Key) })
+	return entries
+}
+
+// MergeEntries writes each entry that is newer than the known one, and starts a sync. It skips nil entries.
+func (t *Table) MergeEntries(entries ...*wire.ClusterEntry) { t.mergeFrom(nil, entries) }
+
+// MergeAfterSync writes entry now, but shows it to this node and to its peers only when it is durable.
+func (t *Table) MergeAfterSync(entry *wire.ClusterEntry) {
+	if CompareEntries(entry, t.GetEntry(entry.Key)) > 0 {
+		t.writeEntry(entry)
+		t.disk.AfterSync(func() { t.MergeEntries(entry) })
+	}
+}
+
+// RunWhenDurable runs callback when every entry so far is durable. That is usually before it returns.
+func (t *Table) RunWhenDurable(callback func()) {
+	if t.syncedSequence == t.sequence {
+		callback()
+	} else {
+		t.disk.AfterSync(callback)
+	}
+}
+
+func (t *Table) mergeFrom(source *Stream, entries []*wire.ClusterEntry) {
+	var changed []*wire.ClusterEntry
+	for _, entry := range entries {
+		if CompareEntries(entry, t.GetEntry(entry.GetKey())) > 0 {
+			t.writeEntry(entry)
+			t.changes = append(t.changes, change{entry, t.setRow(entry), t.clock.Now(), source})
+			changed = append(changed, entry)
+		}
+	}
+	if len(changed) == 0 {
+		return
+	}
+	t.sequence += uint64(len(changed))
+	t.changes = t.changes[max(0, len(t.changes)-max(maxSurplusCount, t.countRecentChanges())):]
+	sequence := t.sequence
+	t.disk.AfterSync(func() { t.syncedSequence = sequence })
+	t.onChange(changed)
+}
+
+func (t *Table) writeEntry(entry *wire.ClusterEntry) {
+	t.disk.Set(disk.TableClusterEntry.Key(entry.Key), disk.Encode(entry))
+}
+
+func (t *Table) setRow(entry *wire.ClusterEntry) (delta digest) {
+	r := t.rowsByKey[entry.Key]
+	if r == nil {
+		r = &row{keyHash: xxhash.Sum64String(entry.Key)}
+		t.rows, t.rowsByKey[entry.Key] = append(t.rows, r), r
+	}
+	hash := hashEntry(entry)
+	delta = r.hash.xor(hash)
+	r.entry, r.hash, t.digest = entry, hash, t.digest.xor(delta)
+	return delta
+}
+
+// countRecentChanges returns the number of changes that are younger than floodDuration.
+func (t *Table) countRecentChanges() int {
+	index, _ := slices.BinarySearchFunc(t.changes, t.clock.Now()-floodDuration, func(c change, since time.Duration) int {
+		return cmp.Compare(c.at, since)
+	})
+	return len(t.changes) - index
+}
+
+// listLastChanges returns the current entries among the last count changes, except those from receiver.
+func (t *Table) listLastChanges(count int, receiver *Stream) (entries []*wire.ClusterEntry) {
+	for _, c := range t.changes[len(t.changes)-count:] {
+		if c.source != receiver && t.GetEntry(c.entry.Key) == c.entry {
+			entries = append(entries, c.entry)
+		}
+	}
+	return entries
+}

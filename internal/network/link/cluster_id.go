@@ -1,0 +1,90 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+var errInquiry = errors.New("the inquiry is answered")
+
+// Joiner decides which cluster a node without one joins. Until then it has links only to other such nodes.
+type Joiner interface {
+	// HandleClusterContact reports a node of the cluster with clusterID, and whether that counts this node
+	// among its members. It may call FoundCluster, and then the connection is accepted.
+	HandleClusterContact(clusterID uint64, isClaim bool)
+	// GetClaimedClusterID returns the cluster of the last claim, or 0.
+	GetClaimedClusterID() uint64
+	// IsMemberSite reports whether the named site belongs to this node's cluster.
+	IsMemberSite(name string) bool
+}
+
+// noJoiner never joins a cluster.
+type noJoiner struct{}
+
+func (noJoiner) HandleClusterContact(uint64, bool) {}
+func (noJoiner) GetClaimedClusterID() uint64       { return 0 }
+func (noJoiner) IsMemberSite(string) bool          { return false }
+
+// SetJoiner must precede the first connection.
+func (m *Manager) SetJoiner(joiner Joiner) { m.joiner = joiner }
+
+// ClusterID returns the ID of this node's cluster, or 0 if it has none.
+func (m *Manager) ClusterID() uint64 { return m.clusterID }
+
+// JoinCluster makes this node a member of an existing cluster. It ends the connections to its present
+// peers, each of which must decide from its own seeds.
+func (m *Manager) JoinCluster(clusterID uint64) {
+	m.clusterID = clusterID
+	reason := fmt.Errorf("node %q now belongs to %s", m.env.Self.Name, describeCluster(clusterID))
+	for _, id := range slices.Sorted(maps.Keys(m.connections)) {
+		if c := m.connections[id]; c != nil {
+			m.closeConnection(c, reason)
+		}
+	}
+}
+
+// FoundCluster makes this node a member of the cluster that it and its present peers have just created.
+func (m *Manager) FoundCluster(clusterID uint64) {
+	m.clusterID = clusterID
+	for _, c := range m.connections {
+		c.predatesCluster = true
+	}
+	m.announceState()
+}
+
+// InquireCluster asks the node at address for its cluster, and exchanges nothing else with it. If that
+// is this node itself, done receives neither an answer nor an error.
+func (m *Manager) InquireCluster(address string, done func(answer *wire.RefusalDetail, err error)) {
+	c := m.newConnection(nil, address)
+	c.isInquiry = true
+	c.seedDone = func(_ *Peer, err error) {
+		if refusal, isRefused := errors.AsType[*remoteRefusalError](err); isRefused && refusal.detail != nil {
+			done(refusal.detail, nil)
+		} else {
+			done(nil, err)
+		}
+	}
+	m.startDial(c, helloTimeout)
+}
+
+func (m *Manager) checkCluster(c *connection, hello *wire.Hello) error {
+	if m.clusterID == 0 && hello.ClusterId != 0 {
+		m.joiner.HandleClusterContact(hello.ClusterId, hello.ReceiverIsMember)
+	}
+	if hello.ClusterId == m.clusterID || hello.ClusterId == 0 && c.predatesCluster {
+		return nil
+	}
+	return fmt.Errorf("node %q belongs to %s, but node %q belongs to %s",
+		hello.Node.Name, describeCluster(hello.ClusterId), m.env.Self.Name, describeCluster(m.clusterID))
+}
+
+func describeCluster(clusterID uint64) string {
+	if clusterID == 0 {
+		return "no cluster yet"
+	}
+	return fmt.Sprintf("cluster %016x", clusterID)
+}

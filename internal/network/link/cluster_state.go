@@ -1,0 +1,79 @@
+package link
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/clusterstate"
+)
+
+// maxHeldFrames bounds the frames that wait, normally for one round trip, for entries of the cluster state.
+const maxHeldFrames = 4096
+
+var errStateMissing = errors.New("peer did not send the requested cluster state")
+
+// State returns the node's copy of the cluster state, which links keep in step with their peers.
+func (m *Manager) State() *clusterstate.Table { return m.state }
+
+// SubscribeState runs onChange after each later change of the cluster state. It precedes the messages that
+// arrived with the change.
+func (m *Manager) SubscribeState(onChange func(changed []*wire.ClusterEntry)) {
+	m.stateSubscribers = append(m.stateSubscribers, onChange)
+}
+
+// SubscribeBoots is SubscribeState for the new boots of nodes.
+func (m *Manager) SubscribeBoots(onBoot func(nodeName string)) {
+	m.SubscribeState(func(changed []*wire.ClusterEntry) {
+		for _, entry := range changed {
+			if name, isBoot := strings.CutPrefix(entry.Key, bootKeyPrefix); isBoot {
+				onBoot(name)
+			}
+		}
+	})
+}
+
+// SendState sends the changes of the cluster state that the peer may lack, without waiting for a message.
+func (p *Peer) SendState() {
+	if p.IsSelf() || p.IsSuspected() && !p.IsConnected() {
+		return
+	}
+	if c := p.ensureControl(); c != nil && c.stream.HasUnsentChanges() {
+		c.needsState = true
+		p.manager.scheduleFrame(c)
+	}
+}
+
+func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
+	for _, entry := range changed {
+		m.standing.applyEntry(entry)
+		name, isBoot := strings.CutPrefix(entry.Key, bootKeyPrefix)
+		if p := m.peersByName[name]; isBoot && p != nil && !p.IsSelf() {
+			p.applyBootEntry(entry)
+		}
+	}
+	for _, onChange := range m.stateSubscribers {
+		m.deferCallback(func() { onChange(changed) })
+	}
+}
+
+// deliverAfterState delivers frame, and any frames before it, once this node has the sender's cluster state.
+func (m *Manager) deliverAfterState(c *connection, frame *wire.Frame) {
+	if c.stream.NeedsFrame(c.acknowledgedNumber) {
+		m.scheduleFrame(c)
+	}
+	if c.stream.IsBehind() {
+		c.heldFrames = append(c.heldFrames, frame)
+		if len(c.heldFrames) > maxHeldFrames {
+			m.closeConnection(c, errStateMissing)
+		}
+		return
+	}
+	for len(c.heldFrames) > 0 {
+		held := c.heldFrames[0]
+		c.heldFrames = c.heldFrames[1:]
+		m.deliverFrame(c, held)
+	}
+	c.heldFrames = nil
+	m.deliverFrame(c, frame)
+}

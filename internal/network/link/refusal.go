@@ -1,0 +1,97 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+const (
+	// refusalLinger is how long a refused connection stays open for the reason to arrive.
+	refusalLinger      = 2 * time.Second
+	refusalLogInterval = 5 * time.Second
+)
+
+// ExclusionError is a refusal that an entry of the cluster state demands, so that every node gives it.
+// The refused node receives the entry, and stops reporting that it is ready.
+type ExclusionError struct {
+	Reason string
+	Entry  *wire.ClusterEntry
+	// isSuccessorRunning is set if Entry is a later boot of the refused node that has answered a probe.
+	isSuccessorRunning bool
+}
+
+func (e *ExclusionError) Error() string { return e.Reason }
+
+// remoteRefusalError is a refusal that the other end of a connection has sent.
+type remoteRefusalError struct {
+	nodeName, reason string
+	detail           *wire.RefusalDetail
+}
+
+func (e *remoteRefusalError) Error() string {
+	return fmt.Sprintf("node %q refused the connection: %s", e.nodeName, e.reason)
+}
+
+func (m *Manager) refuseConnection(c *connection, reason error) {
+	if c.isClosed {
+		return
+	}
+	if !errors.Is(reason, errInquiry) {
+		m.logRefusal("refused a connection", c, reason.Error())
+	}
+	detail := &wire.RefusalDetail{
+		ClusterId: m.clusterID, ClaimedClusterId: m.joiner.GetClaimedClusterID(),
+		ReceiverIsMember: m.joiner.IsMemberSite(c.handshake.Site) && m.HasStarted(c.handshake.Node),
+	}
+	if exclusion, isExcluded := errors.AsType[*ExclusionError](reason); isExcluded {
+		detail.Entry, detail.SuccessorRunning = exclusion.Entry, exclusion.isSuccessorRunning
+	}
+	m.env.Network.Send(c.id, &wire.Frame{Refusal: reason.Error(), RefusalDetail: detail})
+	m.env.Clock.AfterFunc(refusalLinger, func() { m.env.Network.Close(c.id) })
+	m.removeRefusedConnection(c, reason)
+}
+
+func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
+	m.env.Network.Close(c.id)
+	m.removeRefusedConnection(c, &remoteRefusalError{c.handshake.Node, frame.Refusal, frame.RefusalDetail})
+	if c.isInquiry && frame.RefusalDetail != nil {
+		return
+	}
+	m.logRefusal("peer refused the connection", c, frame.Refusal)
+	m.lastRefusal, m.lastRefusalAt = frame.Refusal, m.env.Clock.Now()
+	switch detail, p := frame.RefusalDetail, m.peersByName[c.handshake.Node]; {
+	case detail == nil:
+	case detail.ClusterId == m.clusterID && detail.Entry != nil:
+		m.standing.handleExclusion(m.state, &ExclusionError{frame.Refusal, detail.Entry, detail.SuccessorRunning})
+	case detail.ClusterId != 0 && m.clusterID == 0:
+		m.joiner.HandleClusterContact(detail.ClusterId, false)
+	case detail.ClusterId == 0 && c.peer == nil && p != nil:
+		// A seed with an empty disk and a new address rejoins when this node dials it there by name.
+		p.noteAddress(c.address)
+	}
+}
+
+func (m *Manager) removeRefusedConnection(c *connection, reason error) {
+	if c.peer != nil && c == c.peer.control {
+		c.peer.markSuspected(reason)
+	}
+	m.removeConnection(c, reason)
+}
+
+// RecentRefusal returns the reason for which a peer has refused this node within maxAge, or "".
+func (m *Manager) RecentRefusal(maxAge time.Duration) string {
+	if m.env.Clock.Now()-m.lastRefusalAt > maxAge {
+		return ""
+	}
+	return m.lastRefusal
+}
+
+func (m *Manager) logRefusal(message string, c *connection, reason string) {
+	if now := m.env.Clock.Now(); now >= m.nextRefusalLogAt {
+		m.nextRefusalLogAt = now + refusalLogInterval
+		m.env.Logger.Error(message, "peer", c.handshake.Node, "reason", reason)
+	}
+}

@@ -1,0 +1,61 @@
+package membership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/network/overlay/overlaytest"
+)
+
+func startNodeInDomain(cluster *overlaytest.Cluster, siteIndex int, failureDomain string) *overlaytest.Node {
+	cluster.Map.Sites[siteIndex].FailureDomain = failureDomain
+	return cluster.StartNode(siteIndex)
+}
+
+func TestFailureDomainSurvivesTheRestartOfEveryNode(t *testing.T) {
+	cluster := createCluster(t, 5)
+	members, expected := cluster.ListLiveNodes(), cluster.Map.Sites[4]
+	misconfigured := startNodeInDomain(cluster, 4, "other")
+	cluster.RunFor(5 * time.Second)
+	for _, node := range members {
+		node.CutPower()
+	}
+	restartNodes(members[:8]...)
+	cluster.RunFor(10 * time.Second)
+	restartNodes(members[8:]...)
+	cluster.RunFor(10 * time.Second)
+	require.ErrorContains(t, misconfigured.Membership.CheckStanding(), "of the same site")
+	for _, node := range members {
+		require.NoError(t, node.Membership.CheckStanding())
+		require.True(t, node.IsJoined())
+		require.Equal(t, expected.FailureDomain, node.PeekSite(expected.Name).FailureDomain())
+	}
+}
+
+func TestConfiguredFailureDomainWinsWhenASiteJoinsInAPartition(t *testing.T) {
+	cluster := createCluster(t, 4)
+	name := cluster.Map.Sites[4].Name
+	omitted, configured := startNodeInDomain(cluster, 4, name), startNodeInDomain(cluster, 4, "a-shared-domain")
+	partition := cluster.Isolate(omitted.Node, cluster.Sites[0][0].Node)
+	cluster.RunFor(10 * time.Second)
+	partition.Heal()
+	cluster.RunFor(10 * time.Second)
+	require.ErrorContains(t, omitted.Membership.CheckStanding(), "failure_domain")
+	require.NoError(t, configured.Membership.CheckStanding())
+	require.Equal(t, "a-shared-domain", cluster.Sites[0][0].PeekSite(name).FailureDomain())
+}
+
+func TestClusterIsNotCreatedWhileNodesOfASiteDisagree(t *testing.T) {
+	cluster := startNodes(t, 4)
+	creator := cluster.Sites[0][0].Membership
+	require.NoError(t, creator.CheckFailureDomains())
+	misconfigured := startNodeInDomain(cluster, 3, "other")
+	for range 10 {
+		cluster.RunFor(3 * time.Second)
+		require.ErrorContains(t, creator.CheckFailureDomains(), "of the same site")
+	}
+	misconfigured.Crash()
+	require.NoError(t, cluster.WaitUntil(10*time.Second, creator.CheckFailureDomains))
+}
