@@ -54,6 +54,8 @@ type machine struct {
 	isDestroyed bool
 	// isRemoved is set once the operator has decided to remove the node, which may still run.
 	isRemoved bool
+	// haltedBoot is the last boot that was told to halt.
+	haltedBoot testbed.Connection
 }
 
 func newCluster(config clusterConfig) *cluster {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -36,7 +37,7 @@ var outages = []weighted[fault]{
 	{4, fault{"power_loss", onEachNode((*world.Node).CutPower, (*world.Node).Start)}},
 	{3, pauseFault},
 	{3, isolationFault},
-	{2, fault{"planned_restart", onEachNode(handOver, restartNode)}},
+	{5, fault{"planned_restart", (*injector).stopCleanly}},
 }
 
 // disturbances holds the other faults that lose no synced data.
@@ -89,6 +90,36 @@ func restartNode(node *world.Node) {
 }
 
 func handOver(node *world.Node) { node.Do(func() { getFabric(node).HandOver() }) }
+
+// stopCleanly hands over and halts targets, unless the heal restarts them first. Operators copy the
+// disks of stopped nodes, and such a copy has the token.
+func (n *injector) stopCleanly(targets []*world.Node) func() {
+	return onEachNode(func(node *world.Node) {
+		handOver(node)
+		boot := testbed.ConnectTo(node)
+		n.AfterFunc(n.drawLogUniform(time.Millisecond, time.Second), func() { n.haltBoot(boot) })
+	}, restartNode)(n, targets)
+}
+
+func (n *injector) haltBoot(boot testbed.Connection) {
+	node := boot.Node
+	if !boot.IsOpen() || n.machines[node.Index].haltedBoot == boot {
+		return
+	}
+	n.machines[node.Index].haltedBoot = boot
+	exitProcess := func() {
+		if !boot.IsOpen() {
+			return
+		}
+		n.counters["fault.clean_stop"]++
+		n.tracef("FAULT %s has stopped cleanly", node)
+		node.Crash()
+		if n.DrawBool(0.7) {
+			n.copyDisks()
+		}
+	}
+	node.Do(func() { getFabric(node).Halt(exitProcess) })
+}
 
 func setDraining(node *world.Node, isDraining bool) {
 	node.Do(func() {

@@ -52,7 +52,7 @@ func (n *injector) enableRandomFaults() {
 	n.outages, n.disturbances = drawSubset(n.cluster, outages), drawSubset(n.cluster, listEnabled(disturbances))
 	n.nodeRemovals, n.diskLosses = drawSubset(n.cluster, nodeRemovals), drawSubset(n.cluster, listEnabled(diskLosses))
 	n.IsUnusedAddressSilent = n.DrawBool(0.5)
-	n.monitor.OnConfiguration = n.checkFaultBound
+	n.monitor.OnBoundChange = n.checkFaultBound
 	n.repeatEvery(pollInterval, n.monitor.NoteRepairs)
 }
 

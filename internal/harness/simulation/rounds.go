@@ -23,11 +23,7 @@ func (n *injector) runBurst(clients *workload) {
 		n.scheduleOnTarget(duration, func(*world.Node) { n.copyDisks() })
 	}
 	n.scheduleFaults(slices.Concat(n.outages, n.disturbances), drawOne(n.cluster, 0, 1, 2, 4, 8, 16), duration)
-	lossCount := drawOne(n.cluster, 0, 0, 1, 1, 1, 2, 4)
-	if !isEnabled("several_disk_losses") {
-		lossCount = min(lossCount, 1)
-	}
-	n.scheduleFaults(slices.Concat(n.diskLosses, n.nodeRemovals), lossCount, duration)
+	n.scheduleFaults(slices.Concat(n.diskLosses, n.nodeRemovals), drawOne(n.cluster, 0, 0, 1, 1, 1, 2, 4), duration)
 	n.advanceTime(duration)
 }
 

@@ -104,9 +104,9 @@ func (c *cluster) runRounds() {
 
 func (c *cluster) runRound(clients *workload, injected *injector) {
 	switch choice := c.Random.Float64(); {
-	case choice < 0.3 && isEnabled("sequence"):
+	case choice < 0.3:
 		injected.runSequence(clients)
-	case choice < 0.5 && isEnabled("sequence"):
+	case choice < 0.5:
 		injected.runDegradedBurst(clients)
 	default:
 		injected.runBurst(clients)

@@ -2,6 +2,8 @@ package invariant
 
 import (
 	"cmp"
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -24,7 +26,7 @@ func (m *Monitor) IsWithinFaultBound(planned Losses) bool {
 			return false
 		}
 	}
-	return true
+	return !m.hasExceededTokenBound
 }
 
 // NoteRepairs ends the damage of each replica that is intact and has the committed log now.
@@ -50,7 +52,7 @@ func (m *Monitor) addMembers(group *Group, configuration *wire.Configuration) {
 			group.repairedLossCounts[member.ReplicaId] = len(node.lostDisks)
 		}
 	}
-	m.OnConfiguration()
+	m.OnBoundChange()
 }
 
 // getSoleBootID returns 0 unless the node has one machine, and that runs.
@@ -136,11 +138,11 @@ func (m *Monitor) listDisks(name string, planned Losses) (disks []host.Reader) {
 	return disks
 }
 
-// readShardIndex returns an index up to which store knows that the joint configurations of a home shard have ended.
+// readShardIndex returns the index of the last joint configuration of a home shard whose end store knows of.
 func readShardIndex(store host.Reader, key string) uint64 {
-	record := ReadState(store, key).GetRecord()
-	if pointer, found := store.Get(disk.TableForwarding.Key(key)); found && record == nil {
-		record = disk.Decode[wire.Record](pointer)
+	value, found := store.Get(disk.TableClusterEntry.Key(fmt.Sprint("shard/", location.HomeShardIndex(key))))
+	if !found {
+		return 0
 	}
-	return max(1, record.GetConfiguration().GetIndex()) - 1
+	return binary.BigEndian.Uint64(disk.Decode[wire.ClusterEntry](value).Value)
 }

@@ -102,6 +102,7 @@ func (b *bootHistory) checkRaftMessage(key string, message *wire.RaftMessage) {
 	if messageType == raftpb.MsgAppResp && message.Index == 0 {
 		return // It only tells a stale leader of a later term.
 	}
+	b.monitor.GetGroup(key).notePromise(message)
 	synced := b.node.Disk.Synced()
 	state := ReadState(synced, key)
 	isDurable := state.GetReplicaId() == message.From && state.Term >= message.Term

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
@@ -25,8 +26,8 @@ func (v *Violation) Error() string { return v.Kind + ": " + v.Detail }
 
 // Monitor holds the true history of every group.
 type Monitor struct {
-	// OnConfiguration runs after each commit of a configuration.
-	OnConfiguration func()
+	// OnBoundChange runs when a configuration or a boot, and not a fault, may have exceeded the fault bound.
+	OnBoundChange func()
 
 	report func(*Violation)
 	groups map[string]*Group
@@ -35,6 +36,9 @@ type Monitor struct {
 	boots map[*world.Node]*bootHistory
 	// bootLossCounts holds, by boot ID, the number of disks that the node had lost when that boot started.
 	bootLossCounts map[uint64]int
+	// presentedTokens holds the clean-stop tokens with which a boot has started.
+	presentedTokens       []uint64
+	hasExceededTokenBound bool
 }
 
 // nodeHistory is the history of one name.
@@ -61,7 +65,7 @@ func (n *nodeHistory) hasDisk(matches func(host.Reader) bool) bool {
 // NewMonitor returns a monitor that passes each violation to report.
 func NewMonitor(report func(*Violation)) *Monitor {
 	return &Monitor{
-		OnConfiguration: func() {}, report: report, groups: map[string]*Group{}, nodes: map[string]*nodeHistory{},
+		OnBoundChange: func() {}, report: report, groups: map[string]*Group{}, nodes: map[string]*nodeHistory{},
 		boots: map[*world.Node]*bootHistory{}, bootLossCounts: map[uint64]int{},
 	}
 }
@@ -83,6 +87,7 @@ func (m *Monitor) ObserveBoot(node *world.Node, env *host.Environment) fabric.Ob
 	m.bootLossCounts[env.BootID] = len(history.lostDisks)
 	boot := newBootHistory(m, node, env)
 	m.boots[node], env.Disk.Store = boot, boot
+	boot.noteStopToken()
 	return fabric.Observer{OnElected: boot.checkElection, OnApplied: boot.checkAppliedEntry}
 }
 
@@ -115,7 +120,7 @@ func (m *Monitor) GetGroup(key string) *Group {
 	if group == nil {
 		group = &Group{
 			OnEffect: func(Effect) {}, key: key, leaders: map[uint64]leader{}, clientSeqs: map[string][]uint64{},
-			repairedLossCounts: map[uint64]int{}, partPrefixes: map[uint64][]byte{},
+			repairedLossCounts: map[uint64]int{}, partPrefixes: map[uint64][]byte{}, promises: map[uint64]replication.Position{},
 		}
 		m.groups[key] = group
 	}

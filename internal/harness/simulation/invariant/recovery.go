@@ -36,7 +36,7 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.acceptors, member.Node.Name)
 	}
 	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
-	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.Store, key).Record.Configuration, hasAccepted) {
+	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.Store, key).Record.Configuration, hasAccepted) && b.hasKeptPromises(key) {
 		replica.committed = replication.Position{}
 		return
 	}
