@@ -1,5 +1,6 @@
 /** Starts `bivane dev` for tests. */
 import { execFile, spawn, type ChildProcess } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
@@ -71,6 +72,19 @@ export class DevCluster {
       const response = await fetch(`${node.admin_url}/readyz`).catch(() => undefined);
       return response?.ok;
     });
+  }
+
+  /** Backs up the cluster, and returns the path of the file. `flags` may pass a token. */
+  async createBackup(flags: string[] = []): Promise<string> {
+    const path = join(this.directory, `${randomUUID()}.backup`);
+    await this.runAdminCommand(["backup", path, ...flags]);
+    return path;
+  }
+
+  /** Runs `bivane` with `commandArguments` against the admin port of the first node. */
+  async runAdminCommand(commandArguments: string[]): Promise<void> {
+    const adminUrl = this.nodes[0]!.admin_url;
+    await runCommand(this.binaryPath, [...commandArguments, "--admin-url", adminUrl]);
   }
 
   /** Stops every process and deletes the directory. */

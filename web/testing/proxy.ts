@@ -17,11 +17,12 @@ export class FaultProxy {
     this.handleConnection(socket),
   );
 
-  private constructor(private readonly targetPort: number) {}
+  /** New connections go to `targetUrl`. */
+  private constructor(public targetUrl: string) {}
 
   /** Listens on a free port and forwards to the loopback port of `targetUrl`. */
   static async start(targetUrl: string, rttMs = 0): Promise<FaultProxy> {
-    const proxy = new FaultProxy(Number(new URL(targetUrl).port));
+    const proxy = new FaultProxy(targetUrl);
     await once(proxy.server.listen(0, "127.0.0.1"), "listening");
     proxy.url = `http://127.0.0.1:${(proxy.server.address() as AddressInfo).port}`;
     proxy.rttMs = rttMs;
@@ -42,7 +43,8 @@ export class FaultProxy {
   private handleConnection(client: Socket): void {
     this.connectionTimes.push(performance.now());
     if (this.mode === "refuse") return void client.resetAndDestroy();
-    const node = connect({ host: "127.0.0.1", port: this.targetPort, noDelay: true });
+    const port = Number(new URL(this.targetUrl).port);
+    const node = connect({ host: "127.0.0.1", port, noDelay: true });
     this.forwardBytes(client, node, () => this.mode === "drop-all");
     this.forwardBytes(node, client, () => this.mode.startsWith("drop"));
   }

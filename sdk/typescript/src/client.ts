@@ -6,9 +6,12 @@ import { Emitter } from "./emitter.ts";
 import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
 import type * as protocol from "./protocol.ts";
 import { retryRequest, sendHttpRequest, sendRequest, type RequestOptions } from "./requests.ts";
-import type { SessionOptions } from "./session-types.ts";
-import { Session, type SessionContext } from "./session.ts";
+import type { UploadOptions } from "./resend.ts";
+import type { SessionContext, SessionOptions } from "./session-types.ts";
+import { Session } from "./session.ts";
 import { SiteRanking, type Site } from "./sites.ts";
+import { StoredEdits } from "./stored-edits.ts";
+import { readSubject, validateSubject, type Credentials } from "./subject.ts";
 import { getPageEnd } from "./subscription.ts";
 import { fetchToken, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
@@ -28,6 +31,8 @@ export interface ClientOptions {
   returnIntervalMs?: number;
   /** Required unless the nodes run without authentication. */
   getToken?: TokenSource;
+  /** The signed-in user, so that stored edits return before a token does. Default: its "sub". */
+  subject?: string;
   /** Default: an IndexedDbEditStore in browsers, and null, which is memory only, in Node. */
   store?: EditStore | null;
 }
@@ -44,7 +49,7 @@ export interface ClientEvents {
   connect: Endpoint;
   /** The connection ended. The client reconnects by itself. */
   disconnect: BivaneError;
-  /** No known node accepted a connection. The client tries again with backoff. */
+  /** No node accepted a connection, or stored edits could not be sent. The client tries again. */
   warning: Error;
 }
 
@@ -54,7 +59,9 @@ export interface ReadOptions extends RequestOptions {
   after?: number;
   /** The most edits to return. Default: as many as fit a page. */
   limit?: number;
-  /** The `seq` of a page that this read continues. It is faster, and need not be linearizable. */
+  /** The `historyId` of the page that this request follows. Another gives "history_changed". */
+  historyId?: number;
+  /** @deprecated Every read is linearizable, so this has no effect. */
   knownSeq?: number;
 }
 
@@ -67,18 +74,27 @@ export class Client extends Emitter<ClientEvents> {
   constructor(options: ClientOptions) {
     super();
     const { urls = [], sites, documentId, getToken, store = createDefaultStore() } = options;
-    const { returnIntervalMs = DEFAULT_RETURN_INTERVAL_MS } = options;
+    const { subject, returnIntervalMs = DEFAULT_RETURN_INTERVAL_MS } = options;
     validation.validateInteger("returnIntervalMs", returnIntervalMs, 1);
     if (!Array.isArray(urls) || (sites ? urls.length > 0 : urls.length === 0)) {
       throw new BivaneError("invalid_request", "expected either urls, a non-empty array, or sites");
     }
     this.ranking = new SiteRanking(urls.map(validation.normalizeUrl), documentId);
     const connector = new Connector(this.ranking, returnIntervalMs, {
-      handleConnect: (connection) => this.emit("connect", getEndpoint(connection)),
+      handleConnect: (connection) => {
+        void this.context.storedEdits?.sendInBackground(connection.signal);
+        this.emit("connect", getEndpoint(connection));
+      },
       handleDisconnect: (error) => this.emit("disconnect", error),
       handleDialFailure: (error) => this.emit("warning", error),
     });
-    this.context = { connector, getToken, store };
+    this.context = {
+      connector,
+      fetchCredentials: (id) => this.fetchCredentials(getToken, id, subject),
+      subject: subject ?? (getToken ? undefined : ""),
+      storedEdits: store ? this.createStoredEdits(store) : undefined,
+      url: this.ranking.seedUrls[0],
+    };
     if (sites) this.setSites(sites);
   }
 
@@ -90,19 +106,28 @@ export class Client extends Emitter<ClientEvents> {
 
   /** Opens a document, and creates it unless the session is read-only. No event is synchronous. */
   open(documentId: string, options: SessionOptions = {}): Session {
+    return this.openSession(documentId, options, {});
+  }
+
+  /** @internal Like open, for a session whose context has `overrides`. */
+  openSession(
+    documentId: string,
+    options: SessionOptions,
+    overrides: Partial<SessionContext>,
+  ): Session {
     this.context.connector.expediteReconnect();
-    const session = new Session(this.context, documentId, options);
+    const session = new Session({ ...this.context, ...overrides }, documentId, options);
     if (!options.readOnly) this.ranking.documentId ??= documentId;
     return session;
   }
 
   /** Reads one page, linearizably. More edits exist if the page ends before its `seq`. */
   async read(documentId: string, options: ReadOptions = {}): Promise<protocol.Page> {
-    const { after = 0, limit, knownSeq = 0 } = options;
+    const { after = 0, limit, historyId = 0 } = options;
     validation.validateInteger("after", after);
     validation.validateInteger("limit", limit ?? 0);
-    validation.validateInteger("knownSeq", knownSeq);
-    const read = { after, knownSeq, historyId: 0, limit: limit && Math.min(limit, MAX_UINT32) };
+    validation.validateInteger("historyId", historyId);
+    const read = { after, historyId, knownSeq: 0, limit: limit && Math.min(limit, MAX_UINT32) };
     return (await this.runOperation(documentId, { read }, options)).page!;
   }
 
@@ -114,7 +139,7 @@ export class Client extends Emitter<ClientEvents> {
     const result = await this.read(documentId, options);
     let after = getPageEnd(result, options.after ?? 0);
     while (after < result.seq) {
-      const page = await this.read(documentId, { ...options, after, knownSeq: result.seq });
+      const page = await this.read(documentId, { ...options, after, historyId: result.historyId });
       after = getPageEnd(page, after);
       if (page.snapshot) Object.assign(result, { snapshot: page.snapshot, edits: [] });
       for (const edit of page.edits) result.edits.push(edit);
@@ -149,6 +174,7 @@ export class Client extends Emitter<ClientEvents> {
     await this.runOperation(documentId, { delete: {} }, options).catch((error: unknown) => {
       if (!hasErrorCode(error, "deleted")) throw error;
     });
+    await this.context.storedEdits?.eraseDocument(documentId);
   }
 
   /** Replaces the edits up to `seq` with `data`. Needs the "snapshot" permission. */
@@ -156,28 +182,50 @@ export class Client extends Emitter<ClientEvents> {
     documentId: string,
     seq: number,
     data: Uint8Array,
-    options: RequestOptions = {},
+    options: Pick<ReadOptions, "signal" | "historyId"> = {},
   ): Promise<void> {
     validation.validateInteger("seq", seq);
     validation.validateBytes(data, validation.MAX_DOCUMENT_BYTES, "document_too_large");
     const body = new Uint8Array(data);
-    await this.runRequest(documentId, options, (connection, token, signal) => {
-      const path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?seq=${seq}`;
+    await this.runRequest(documentId, options, (connection, { token }, signal) => {
+      const path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?${formatQuery({ seq }, options)}`;
       return sendHttpRequest(connection, { method: "PUT", path, token, body }, signal);
     });
   }
 
-  /** Has a node replace the edits of a Yjs document with a snapshot. YjsProvider calls it. */
-  async compactYjsDocument(documentId: string, options: RequestOptions = {}): Promise<void> {
-    await this.runRequest(documentId, options, (connection, token, signal) => {
+  /** Has a node replace the edits of a Yjs document with a snapshot, and returns its size. */
+  async compactYjsDocument(
+    documentId: string,
+    options: RequestOptions = {},
+  ): Promise<{ snapshotBytes: number }> {
+    const reply = await this.runRequest(documentId, options, (connection, { token }, signal) => {
       const path = `/yjs/${encodeURIComponent(documentId)}`;
       return sendHttpRequest(connection, { method: "POST", path, token }, signal);
+    });
+    return { snapshotBytes: (JSON.parse(reply) as { snapshot_bytes: number }).snapshot_bytes };
+  }
+
+  /** @internal Stores the new part of a Yjs update of any size, atomically. */
+  async uploadYjsUpdate(
+    documentId: string,
+    update: Uint8Array,
+    options: UploadOptions,
+  ): Promise<void> {
+    const query = formatQuery(options.keepDeleted ? { gc: false } : {}, options);
+    const path = `/yjs/${encodeURIComponent(documentId)}?${query}`;
+    const body = update as Uint8Array<ArrayBuffer>;
+    // A browser reports the early refusal of an upload as a network failure, which is retried.
+    validation.validateBytes(body, validation.MAX_UPLOAD_BYTES, "document_too_large");
+    await this.runRequest(documentId, options, (connection, { token, subject }, signal) => {
+      validateSubject(subject, options.author);
+      return sendHttpRequest(connection, { method: "PATCH", path, token, body }, signal);
     });
   }
 
   /** Reconnects to `sites`, nearest first, and ends discovery. Empty takes the client offline. */
   setSites(sites: Site[]): void {
     this.context.connector.setSites(sites.map(validation.normalizeSite));
+    this.context.url ??= this.ranking.sites[0]?.urls[0];
   }
 
   /** Resolves when the client is connected. */
@@ -192,12 +240,34 @@ export class Client extends Emitter<ClientEvents> {
     this.context.connector.close();
   }
 
+  private async fetchCredentials(
+    getToken: TokenSource | undefined,
+    documentId: string,
+    defaultSubject = "",
+  ): Promise<Credentials> {
+    const token = await fetchToken(getToken, documentId);
+    const subject = readSubject(token) || defaultSubject;
+    this.context.storedEdits?.recordSubject(subject);
+    return { token, subject };
+  }
+
+  private createStoredEdits(store: EditStore): StoredEdits {
+    return new StoredEdits(store, {
+      fetchSubject: async (documentId) => (await this.context.fetchCredentials(documentId)).subject,
+      listUrls: () => [...this.ranking.seedUrls, ...this.ranking.sites.flatMap(({ urls }) => urls)],
+      openSession: (documentId, options, overrides) =>
+        new Session({ ...this.context, ...overrides, storedEdits: undefined }, documentId, options),
+      uploadYjsUpdate: (...parameters) => this.uploadYjsUpdate(...parameters),
+      reportWarning: (error) => this.emit("warning", error),
+    });
+  }
+
   private runOperation(
     documentId: string,
     operation: Partial<protocol.Request>,
     options: RequestOptions,
   ): Promise<protocol.Response> {
-    return this.runRequest(documentId, options, (connection, token, signal) =>
+    return this.runRequest(documentId, options, (connection, { token }, signal) =>
       sendRequest(connection, { ...operation, documentId, token }, signal),
     );
   }
@@ -205,22 +275,29 @@ export class Client extends Emitter<ClientEvents> {
   private runRequest<T>(
     documentId: string,
     options: RequestOptions,
-    send: (connection: Connection, token: string, signal: AbortSignal) => Promise<T>,
+    send: (connection: Connection, credentials: Credentials, signal: AbortSignal) => Promise<T>,
   ): Promise<T> {
     validation.validateDocumentId(documentId);
-    const { connector, getToken } = this.context;
-    return retryRequest(options, async (signal) => {
+    const { connector } = this.context;
+    const attempt = async (signal: AbortSignal) => {
       connector.throwIfClosed();
       connector.expediteReconnect();
-      const token = await fetchToken(getToken, documentId);
+      const credentials = await this.context.fetchCredentials(documentId);
       const connection = await connector.waitConnected(signal);
-      return send(connection, token, signal).catch((error: BivaneError) => {
+      return send(connection, credentials, signal).catch((error: BivaneError) => {
         // The next attempt uses another connection, so this node's retryAfterMs does not apply.
         const hasLeftNode = error === connection.closeReason && error.retryable;
         throw hasLeftNode ? createRetryableError(error.code, error.message) : error;
       });
-    });
+    };
+    return retryRequest(options, attempt, () => connector.connection?.isTransferring ?? false);
   }
+}
+
+/** Returns the query string of `parameters` and, unless it is absent or 0, of `historyId`. */
+function formatQuery(parameters: object, { historyId }: { historyId?: number }): string {
+  const entries = Object.entries(historyId ? { ...parameters, history_id: historyId } : parameters);
+  return String(new URLSearchParams(entries));
 }
 
 function getEndpoint({ hello, url }: Connection): Endpoint {

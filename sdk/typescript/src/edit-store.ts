@@ -6,16 +6,52 @@ export interface EditStore {
   createQueue(documentId: string, clientId: string): EditQueue;
   /** Locks and returns the unlocked queues of `documentId` that have edits, oldest first. */
   claimQueues(documentId: string): Promise<ClaimedQueue[]>;
+  /**
+   * Lists the unlocked queues that have edits. A connected client calls it every few seconds, and
+   * sends those edits although no session of their document is open.
+   */
+  listQueues?(): Promise<QueueName[]>;
+  /**
+   * Receives the subject of each token. A store that several users share attributes edits without
+   * QueueMetadata.subject to the last one.
+   */
+  recordSubject?(subject: string): Promise<void>;
+}
+
+/** The arguments with which a queue was created. */
+export interface QueueName {
+  documentId: string;
+  clientId: string;
 }
 
 /** The stored edits of one session. Operations take effect in the order of their calls. */
 export interface EditQueue {
-  /** Stores at least one edit. */
-  addEdits(edits: PendingEdit[]): Promise<void>;
+  /** Stores at least one edit, and replaces the queue's metadata. */
+  addEdits(edits: PendingEdit[], metadata: QueueMetadata): Promise<void>;
+  /** Replaces the metadata of a queue that has edits. */
+  setMetadata?(metadata: QueueMetadata): Promise<void>;
   /** Deletes the edits up to and including `clientSeq`. Keeping some of them is harmless. */
   deleteEdits(clientSeq: number): Promise<void>;
   /** Unlocks the queue. Its edits stay stored. */
   release(): void;
+}
+
+/** Says who may send a queue's edits, how, and to which cluster. It can be stored as JSON. */
+export interface QueueMetadata {
+  /** The author: "" if tokens have no subject, and absent until the session has had a token. */
+  subject?: string;
+  /** Present if the edits are the updates of a YjsProvider. */
+  yjs?: YjsSettings;
+  /** The first URL that the client was configured with. */
+  url?: string;
+  /** The history that the session saw, if it was ever opened. */
+  historyId?: number;
+}
+
+/** How nodes treat a Yjs document. */
+export interface YjsSettings {
+  /** Compaction keeps deleted content, as a Y.Doc with `gc: false` does. */
+  keepDeleted: boolean;
 }
 
 /** A queue whose session ended before its edits had acks. */
@@ -24,4 +60,6 @@ export interface ClaimedQueue {
   clientId: string;
   /** At least one, in order. */
   edits: PendingEdit[];
+  /** Without it, the edits belong to no user, and any client sends them. */
+  metadata?: QueueMetadata;
 }

@@ -23,7 +23,7 @@ export class Emitter<Events> {
 }
 
 /** Calls `callback`. Its exception is reported as uncaught, and never interrupts the caller. */
-function callIsolated(callback: () => void): void {
+export function callIsolated(callback: () => void): void {
   try {
     callback();
   } catch (error) {

@@ -1,6 +1,6 @@
 export { Client } from "./client.ts";
 export type { ClientEvents, ClientOptions, Endpoint, ReadOptions } from "./client.ts";
-export type { ClaimedQueue, EditQueue, EditStore } from "./edit-store.ts";
+export type { ClaimedQueue, EditQueue, EditStore, QueueMetadata, QueueName } from "./edit-store.ts";
 export { BivaneError, hasErrorCode } from "./errors.ts";
 export { IndexedDbEditStore } from "./indexeddb-store.ts";
 export type { Ack, PendingEdit } from "./outbox.ts";

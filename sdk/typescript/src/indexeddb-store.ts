@@ -1,19 +1,24 @@
 import { openDB, type DBSchema, type IDBPDatabase } from "idb";
 import { Deferred } from "./async.ts";
-import type { ClaimedQueue, EditQueue, EditStore } from "./edit-store.ts";
+import type { ClaimedQueue, EditQueue, EditStore, QueueMetadata, QueueName } from "./edit-store.ts";
 import { BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
 import { UnloadBackup } from "./unload-backup.ts";
 
+/** An open tab blocks a change of version, so the schema only gains optional fields and keys. */
 const SCHEMA_VERSION = 1;
 /** A page that is unloading releases its locks within this time. */
 const LOCK_TIMEOUT_MS = 1000;
+/** The key of the last token's subject. A string sorts before every BatchKey. */
+const SUBJECT_KEY = "subject";
 
 type QueueKey = [documentId: string, createdAt: number, clientId: string];
 type BatchKey = [QueueKey, lastClientSeq: number];
+/** The last edit of a batch carries the metadata, and that of a queue's last batch is current. */
+type Batch = (PendingEdit & { metadata?: QueueMetadata })[];
 
 interface Schema extends DBSchema {
-  edits: { key: BatchKey; value: PendingEdit[] };
+  edits: { key: BatchKey | typeof SUBJECT_KEY; value: Batch | string };
 }
 
 /**
@@ -24,9 +29,11 @@ export class IndexedDbEditStore implements EditStore {
   private database?: Promise<IDBPDatabase<Schema>>;
   /** Settles when every released queue has finished its operations. */
   private releases: Promise<unknown> = Promise.resolve();
+  /** The lock names of the created queues that are not released. A claim need not wait for them. */
+  private readonly liveLockNames = new Set<string>();
   private readonly backup: UnloadBackup<BatchKey>;
 
-  /** Use one `name` for each cluster and signed-in user: stored edits are sent with any token. */
+  /** `name` names the database. Clusters that share document IDs need separate ones. */
   constructor(private readonly name = "bivane-edits") {
     if (!globalThis.isSecureContext) {
       throw new BivaneError(
@@ -40,40 +47,88 @@ export class IndexedDbEditStore implements EditStore {
   createQueue(documentId: string, clientId: string): EditQueue {
     const key: QueueKey = [documentId, Date.now(), clientId];
     const released = new Deferred();
+    this.liveLockNames.add(this.getLockName(key));
     return this.openQueue(key, this.acquireLock(key, released.promise), released);
   }
 
   async claimQueues(documentId: string): Promise<ClaimedQueue[]> {
-    await this.releases;
-    await this.backup.restoreCopies((key, edits) => this.writeBatch(key, edits));
-    const range = IDBKeyRange.bound([[documentId]], [[documentId, []]]);
-    const batchKeys = await (await this.openDatabase()).getAllKeys("edits", range);
-    const queueKeys = new Map(batchKeys.map(([key]) => [JSON.stringify(key), key])).values();
-    const claims = await Promise.all(Array.from(queueKeys, (key) => this.claimQueue(key)));
+    const keys = await this.listQueueKeys(IDBKeyRange.bound([[documentId]], [[documentId, []]]));
+    const claims = await Promise.all(keys.map((key) => this.claimQueue(key)));
     return claims.filter((claim) => claim !== undefined);
   }
 
+  async listQueues(): Promise<QueueName[]> {
+    const keys = await this.listQueueKeys(IDBKeyRange.lowerBound([]));
+    const { held = [] } = await navigator.locks.query();
+    const lockNames = new Set(held.map(({ name }) => name));
+    return keys
+      .filter((key) => !lockNames.has(this.getLockName(key)))
+      .map(([documentId, , clientId]) => ({ documentId, clientId }));
+  }
+
+  async recordSubject(subject: string): Promise<void> {
+    if (subject === (await this.readSubject())) return;
+    // A copy without a subject belongs to the previous user.
+    await this.restoreCopies();
+    await this.writeRecord(SUBJECT_KEY, subject);
+  }
+
+  private async readSubject(): Promise<string> {
+    return ((await (await this.openDatabase()).get("edits", SUBJECT_KEY)) ?? "") as string;
+  }
+
+  private restoreCopies(): Promise<void> {
+    return this.backup.restoreCopies((key, batch) => this.writeBatch(key, batch));
+  }
+
+  private async listQueueKeys(range: IDBKeyRange): Promise<QueueKey[]> {
+    await this.releases;
+    await this.restoreCopies();
+    const batchKeys = (await (await this.openDatabase()).getAllKeys("edits", range)) as BatchKey[];
+    return [...new Map(batchKeys.map(([key]) => [JSON.stringify(key), key])).values()];
+  }
+
   private async claimQueue(key: QueueKey): Promise<ClaimedQueue | undefined> {
+    if (this.liveLockNames.has(this.getLockName(key))) return undefined;
     const released = new Deferred();
     const locked = this.acquireLock(key, released.promise, AbortSignal.timeout(LOCK_TIMEOUT_MS));
     if (!(await locked)) return undefined;
-    let edits: PendingEdit[] = [];
+    let batch: Batch = [];
     try {
-      edits = (
-        await (await this.openDatabase()).getAll("edits", getEditRange(key, Infinity))
-      ).flat();
+      // The lock's previous holder may have unloaded during the wait.
+      await this.restoreCopies();
+      const database = await this.openDatabase();
+      batch = ((await database.getAll("edits", getEditRange(key, Infinity))) as Batch[]).flat();
     } finally {
-      if (edits.length === 0) released.resolve();
+      if (batch.length === 0) released.resolve();
     }
-    const queue = this.openQueue(key, locked, released);
-    return edits.length > 0 ? { queue, clientId: key[2], edits } : undefined;
+    if (batch.length === 0) return undefined;
+    return {
+      queue: this.openQueue(key, locked, released),
+      clientId: key[2],
+      edits: batch.map(({ clientSeq, data }) => ({ clientSeq, data })),
+      metadata: batch.at(-1)!.metadata,
+    };
   }
 
   private openDatabase(): Promise<IDBPDatabase<Schema>> {
-    return (this.database ??= openDB<Schema>(this.name, SCHEMA_VERSION, {
-      upgrade: (database) => void database.createObjectStore("edits"),
-      terminated: () => (this.database = undefined),
-    }));
+    if (this.database) return this.database;
+    const discardDatabase = () => (this.database = undefined);
+    const database = openDB<Schema>(this.name, SCHEMA_VERSION, {
+      upgrade: (created) => void created.createObjectStore("edits"),
+      // The application is deleting the database, for example at sign-out.
+      blocking: (_version, _nextVersion, event) => {
+        (event.target as IDBDatabase).close();
+        discardDatabase();
+      },
+      terminated: discardDatabase,
+    });
+    database.catch(discardDatabase);
+    return (this.database = database);
+  }
+
+  private getLockName(key: QueueKey): string {
+    return JSON.stringify([this.name, key]);
   }
 
   /** Resolves with whether it got the lock of `key`, which it then holds until `released`. */
@@ -88,33 +143,56 @@ export class IndexedDbEditStore implements EditStore {
         return released;
       };
       navigator.locks
-        .request(JSON.stringify([this.name, key]), { signal }, holdLock)
+        .request(this.getLockName(key), { signal }, holdLock)
         .catch(() => resolve(false));
     });
   }
 
   private openQueue(key: QueueKey, locked: Promise<unknown>, released: Deferred): EditQueue {
-    let lastOperation = locked;
-    const runOperation = (operation: () => Promise<void>) =>
-      (lastOperation = locked.then<void>(operation));
+    let operations = locked;
+    const runOperation = (after: Promise<unknown>, operation: () => Promise<void>) => {
+      const result = after.then(operation);
+      operations = Promise.allSettled([operations, result]).then(() => {});
+      return result;
+    };
     return {
-      addEdits: (edits) => {
+      // Batches have distinct keys, so a write need not wait for the disk sync of the one before.
+      addEdits: (edits, metadata) => {
         const batchKey: BatchKey = [key, edits.at(-1)!.clientSeq];
-        const write = runOperation(() => this.writeBatch(batchKey, edits));
-        return this.backup.guardWrite(batchKey, edits, write);
+        const batch = attachMetadata(edits, metadata);
+        const write = runOperation(locked, () => this.writeBatch(batchKey, batch));
+        return this.backup.guardWrite(batchKey, batch, write);
       },
-      deleteEdits: (clientSeq) => runOperation(() => this.deleteBatches(key, clientSeq)),
+      setMetadata: (metadata) => runOperation(operations, () => this.writeMetadata(key, metadata)),
+      deleteEdits: (clientSeq) =>
+        runOperation(operations, () => this.deleteBatches(key, clientSeq)),
       release: () => {
-        this.releases = Promise.allSettled([this.releases, lastOperation]).then(() =>
-          released.resolve(),
-        );
+        this.liveLockNames.delete(this.getLockName(key));
+        this.releases = Promise.all([this.releases, operations]).then(() => released.resolve());
       },
     };
   }
 
-  private async writeBatch(key: BatchKey, edits: PendingEdit[]): Promise<void> {
-    const transaction = (await this.openDatabase()).transaction("edits", "readwrite");
-    const written = transaction.store.put(edits, key);
+  private async writeBatch(key: BatchKey, batch: Batch): Promise<void> {
+    const { metadata } = batch.at(-1)!;
+    if (metadata && metadata.subject === undefined) {
+      batch = attachMetadata(batch, { ...metadata, subject: await this.readSubject() });
+    }
+    await this.writeRecord(key, batch);
+  }
+
+  private async writeMetadata(key: QueueKey, metadata: QueueMetadata): Promise<void> {
+    const { store } = (await this.openDatabase()).transaction("edits");
+    const last = await store.openCursor(getEditRange(key, Infinity), "prev");
+    if (!last) return;
+    await this.writeBatch(last.key as BatchKey, attachMetadata(last.value as Batch, metadata));
+  }
+
+  private async writeRecord(key: Schema["edits"]["key"], value: Batch | string): Promise<void> {
+    const database = await this.openDatabase();
+    // By default, a browser completes a transaction without syncing it to disk.
+    const transaction = database.transaction("edits", "readwrite", { durability: "strict" });
+    const written = transaction.store.put(value, key);
     // An explicit commit needs no further task of this page.
     transaction.commit();
     await Promise.all([written, transaction.done]);
@@ -123,6 +201,10 @@ export class IndexedDbEditStore implements EditStore {
   private async deleteBatches(key: QueueKey, lastClientSeq: number): Promise<void> {
     await (await this.openDatabase()).delete("edits", getEditRange(key, lastClientSeq));
   }
+}
+
+function attachMetadata(edits: Batch, metadata: QueueMetadata): Batch {
+  return edits.with(-1, { ...edits.at(-1)!, metadata });
 }
 
 function getEditRange(key: QueueKey, lastClientSeq: number): IDBKeyRange {

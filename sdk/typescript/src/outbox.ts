@@ -1,7 +1,7 @@
 import { coalesceCalls, type Deferred } from "./async.ts";
 import { Backoff } from "./backoff.ts";
 import { FRAME_TARGET_BYTES } from "./connection.ts";
-import { BivaneError, decodeError } from "./errors.ts";
+import { BivaneError, decodeError, markOutcomeUnknown } from "./errors.ts";
 import type * as protocol from "./protocol.ts";
 import { MAX_DOCUMENT_BYTES } from "./validation.ts";
 
@@ -30,6 +30,7 @@ export interface PendingEdit {
 
 interface Entry extends PendingEdit {
   submittedAt: number;
+  sendCount: number;
   expectedSeq?: number;
   result?: Deferred<Ack>;
   ack?: Omit<Ack, "latencyMs">;
@@ -41,7 +42,7 @@ export interface OutboxListener {
   /** Called in order, once for each edit. */
   handleAck(ack: Ack): void;
   handleRetry(error: BivaneError): void;
-  /** The first pending edit can never be applied. */
+  /** The first pending edit got a terminal error. */
   handleFailure(error: BivaneError): void;
 }
 
@@ -104,6 +105,7 @@ export class Outbox {
       expectedSeq,
       result,
       submittedAt: performance.now(),
+      sendCount: 0,
     });
     this.pendingBytes += data.length + EDIT_OVERHEAD_BYTES;
     this.scheduleSend();
@@ -178,11 +180,15 @@ export class Outbox {
     const entry = this.getEntry(this.firstClientSeq);
     if (!entry.error) throw new Error(`client_seq ${entry.clientSeq} has no ack and no error`);
     const error = decodeError(entry.error);
+    const isMismatch = error.code === "expected_seq_mismatch" && entry.expectedSeq !== undefined;
     if (error.retryable) {
       const delayMs = this.backoff.takeDelayMs(error.retryAfterMs);
       attachment.retryTimer = setTimeout(() => this.resumeSending(attachment), delayMs);
       this.listener.handleRetry(error);
-    } else if (error.code === "expected_seq_mismatch" && entry.expectedSeq !== undefined) {
+    } else if (entry.sendCount > 1 && !(isMismatch && entry.expectedSeq! < error.seq)) {
+      // Another node may hold an earlier copy. Only a seq that the document has passed stops that.
+      this.listener.handleFailure(markOutcomeUnknown(error));
+    } else if (isMismatch) {
       this.removeEntry(entry);
       this.resumeSending(attachment);
       entry.result?.reject(error);
@@ -202,7 +208,8 @@ export class Outbox {
     for (const entry of this.entries.values()) entry.ack = entry.error = undefined;
   }
 
-  private sendAppends(): void {
+  /** Sends the edits that the window allows. Otherwise addEdit does that in a microtask. */
+  sendAppends(): void {
     const attachment = this.attachment;
     if (!attachment || attachment.isPaused) return;
     const endClientSeq = this.firstClientSeq + Math.min(this.entries.size, attachment.windowSize);
@@ -216,12 +223,14 @@ export class Outbox {
 
   private buildAppend(firstClientSeq: number, endClientSeq: number): protocol.Append {
     const first = this.getEntry(firstClientSeq);
+    first.sendCount++;
     const edits = [first.data];
     let byteCount = first.data.length;
     for (let clientSeq = firstClientSeq + 1; clientSeq < endClientSeq; clientSeq++) {
       const entry = this.getEntry(clientSeq);
       byteCount += entry.data.length;
       if (byteCount > FRAME_TARGET_BYTES || entry.expectedSeq !== undefined) break;
+      entry.sendCount++;
       edits.push(entry.data);
     }
     return { firstClientSeq, edits, expectedSeq: first.expectedSeq };

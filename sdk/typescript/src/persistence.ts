@@ -1,12 +1,12 @@
-import { coalesceCalls } from "./async.ts";
-import type { ClaimedQueue, EditQueue, EditStore } from "./edit-store.ts";
-import { BivaneError, hasErrorCode } from "./errors.ts";
+import { coalesceCalls, Deferred, raceAbort } from "./async.ts";
+import type { ClaimedQueue, EditQueue, QueueMetadata, QueueName } from "./edit-store.ts";
+import type { BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
+import { createStoreError, type StoredEdits } from "./stored-edits.ts";
+import { canSendEdits } from "./subject.ts";
 
 /** A store that does not answer within this time no longer delays the session's own edits. */
 const CLAIM_TIMEOUT_MS = 2000;
-/** No later attempt can apply edits that got these errors, so they are reported once and deleted. */
-const PERMANENT_REFUSALS = ["deleted", "client_seq_gap", "client_seq_reused"];
 
 /** Edits that an earlier session of the document stored and never got an ack for. */
 export interface RestoredEdits {
@@ -16,9 +16,8 @@ export interface RestoredEdits {
 
 /** The session that a Persistence works for. */
 export interface PersistenceListener {
-  /** Sends `restored` under its original IDs, and resolves when every edit has an ack. */
-  resendEdits(restored: RestoredEdits, signal: AbortSignal): Promise<void>;
-  handleRestored(restored: RestoredEdits): void;
+  /** If the session sends `restored` itself, it returns a promise that resolves when it is saved. */
+  handleRestored(restored: RestoredEdits): Promise<void> | undefined;
   /** `isBlocking` or `isRestoring` changed. */
   handleProgress(): void;
   handleStoreFailure(error: BivaneError): void;
@@ -26,32 +25,36 @@ export interface PersistenceListener {
   handleRefusal(error: BivaneError): void;
 }
 
-/** Stores the pending edits of one session, and sends those that earlier sessions left. */
+/** Stores the pending edits of one session, and sends those that its user's earlier sessions left. */
 export class Persistence {
   /** Restored edits are older than the session's own, which must wait. */
   isBlocking = true;
   /** The store may hold edits of earlier sessions that have no ack. */
   isRestoring = true;
+  /** The number of restored edits that this object is sending. */
   restoredCount = 0;
-  private readonly queue: EditQueue;
+  private queue?: EditQueue;
   private readonly controller = new AbortController();
+  private readonly subjectKnown = new Deferred();
   private readonly unwrittenEdits: PendingEdit[] = [];
   /** Set while edits up to it have acks and are still stored. */
   private acknowledgedClientSeq?: number;
   private readonly scheduleFlush = coalesceCalls(() => this.flushQueue());
 
   constructor(
-    store: EditStore,
-    documentId: string,
-    clientId: string,
+    private readonly storedEdits: StoredEdits,
+    private readonly name: QueueName,
+    private metadata: QueueMetadata,
     private readonly listener: PersistenceListener,
   ) {
-    this.queue = store.createQueue(documentId, clientId);
-    const claim = store.claimQueues(documentId);
+    this.openQueue();
+    if (metadata.subject !== undefined) this.subjectKnown.resolve();
+    const claim = storedEdits.claimQueues(name.documentId);
     this.reportFailure(claim);
     void this.restoreQueues(claim.catch(() => []));
   }
 
+  /** Stores `edit`. After close, it starts a new queue, which the next close releases. */
   recordEdit(edit: PendingEdit): void {
     this.unwrittenEdits.push(edit);
     this.scheduleFlush();
@@ -62,30 +65,54 @@ export class Persistence {
     this.scheduleFlush();
   }
 
-  close(reason: BivaneError): void {
+  setMetadata<Key extends keyof QueueMetadata>(key: Key, value: QueueMetadata[Key]): void {
+    if (this.metadata[key] === value) return;
+    this.metadata = { ...this.metadata, [key]: value };
+    if (key === "subject") this.subjectKnown.resolve();
+    this.reportFailure(this.queue?.setMetadata?.(this.metadata));
+  }
+
+  /** Releases the queues. If their author is unknown, it first waits for `tokenRequest`. */
+  close(reason: BivaneError, tokenRequest?: Promise<unknown>): void {
+    const { documentId } = this.name;
     this.controller.abort(reason);
     this.flushQueue();
-    this.queue.release();
+    void this.storedEdits.runInOrder(documentId, async () => {
+      if (this.metadata.subject === undefined) await tokenRequest?.catch(() => {});
+      this.queue?.release();
+      this.queue = undefined;
+    });
+  }
+
+  private openQueue(): EditQueue {
+    const { documentId, clientId } = this.name;
+    return (this.queue ??= this.storedEdits.store.createQueue(documentId, clientId));
   }
 
   private flushQueue(): void {
-    const { queue, unwrittenEdits, acknowledgedClientSeq } = this;
+    const { unwrittenEdits, acknowledgedClientSeq } = this;
     this.acknowledgedClientSeq = undefined;
-    if (unwrittenEdits.length > 0) this.reportFailure(queue.addEdits(unwrittenEdits.splice(0)));
-    if (acknowledgedClientSeq) this.reportFailure(queue.deleteEdits(acknowledgedClientSeq));
+    if (unwrittenEdits.length > 0) {
+      this.reportFailure(this.openQueue().addEdits(unwrittenEdits.splice(0), this.metadata));
+    }
+    if (acknowledgedClientSeq) this.reportFailure(this.queue?.deleteEdits(acknowledgedClientSeq));
   }
 
   private async restoreQueues(claim: Promise<ClaimedQueue[]>): Promise<void> {
+    const { signal } = this.controller;
     const timer = setTimeout(() => this.stopBlocking(), CLAIM_TIMEOUT_MS);
-    const claimedQueues = await claim;
+    const claimedQueues = new Set(await claim);
     clearTimeout(timer);
     try {
-      this.controller.signal.throwIfAborted();
-      for (const { clientId, edits } of claimedQueues) {
-        this.restoredCount += edits.length;
-        this.listener.handleRestored({ clientId, edits });
+      for (const claimed of claimedQueues) {
+        const author = claimed.metadata?.subject;
+        if (author) await raceAbort(this.subjectKnown.promise, signal);
+        if (canSendEdits(this.metadata.subject, author)) continue;
+        claimedQueues.delete(claimed);
+        claimed.queue.release();
       }
-      for (const claimed of claimedQueues) await this.restoreQueue(claimed);
+      signal.throwIfAborted();
+      await this.sendQueues([...claimedQueues], signal);
       this.isRestoring = false;
       this.stopBlocking();
     } catch (error) {
@@ -95,25 +122,24 @@ export class Persistence {
     }
   }
 
-  private async restoreQueue({ queue, clientId, edits }: ClaimedQueue): Promise<void> {
-    let remaining = edits;
-    while (remaining.length > 0) {
-      try {
-        // A failed write leaves a gap in the store, and each edit must keep its client_seq.
-        const firstClientSeq = remaining[0]!.clientSeq;
-        const run = remaining.filter((edit, index) => edit.clientSeq === firstClientSeq + index);
-        await this.listener.resendEdits({ clientId, edits: run }, this.controller.signal);
-        remaining = remaining.slice(run.length);
-      } catch (error) {
-        if (hasErrorCode(error, ...PERMANENT_REFUSALS))
-          this.reportFailure(queue.deleteEdits(Infinity));
-        if (!hasErrorCode(error, "already_applied")) throw error;
-        // The earlier session ended after these acks and before their deletion from the store.
-        remaining = remaining.slice(1).filter((edit) => edit.clientSeq >= error.nextClientSeq);
-      }
+  private async sendQueues(claimedQueues: ClaimedQueue[], signal: AbortSignal): Promise<void> {
+    const adoptedQueues = new Map<EditQueue, Promise<void>>();
+    for (const { queue, clientId, edits } of claimedQueues) {
+      const saved = this.listener.handleRestored({ clientId, edits });
+      if (saved) adoptedQueues.set(queue, saved);
+      else this.restoredCount += edits.length;
+      this.listener.handleProgress();
     }
-    this.restoredCount -= edits.length;
-    this.reportFailure(queue.deleteEdits(Infinity));
+    for (const claimed of claimedQueues.filter(({ queue }) => !adoptedQueues.has(queue))) {
+      await this.storedEdits.resendQueue(this.name.documentId, claimed, signal);
+      this.restoredCount -= claimed.edits.length;
+      this.reportFailure(claimed.queue.deleteEdits(Infinity));
+    }
+    this.stopBlocking();
+    for (const [queue, saved] of adoptedQueues) {
+      await raceAbort(saved, signal);
+      this.reportFailure(queue.deleteEdits(Infinity));
+    }
   }
 
   private stopBlocking(): void {
@@ -121,10 +147,7 @@ export class Persistence {
     this.listener.handleProgress();
   }
 
-  private reportFailure(operation: Promise<unknown>): void {
-    operation.catch((cause: unknown) => {
-      const message = `the store of pending edits failed: ${String(cause)}`;
-      this.listener.handleStoreFailure(new BivaneError("store_failed", message, { cause }));
-    });
+  private reportFailure(operation?: Promise<unknown>): void {
+    operation?.catch((cause: unknown) => this.listener.handleStoreFailure(createStoreError(cause)));
   }
 }

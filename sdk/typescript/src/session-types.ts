@@ -1,8 +1,12 @@
+import type { Connector } from "./connector.ts";
+import type { YjsSettings } from "./edit-store.ts";
 import type { BivaneError } from "./errors.ts";
 import type { Ack } from "./outbox.ts";
 import type { RestoredEdits } from "./persistence.ts";
 import type { Opened, Page, Presence } from "./protocol.ts";
 import type { SessionState } from "./state.ts";
+import type { StoredEdits } from "./stored-edits.ts";
+import type { Credentials } from "./subject.ts";
 
 /** The options of Client.open. */
 export interface SessionOptions {
@@ -10,12 +14,39 @@ export interface SessionOptions {
   readOnly?: boolean;
   /** The last seq that the application already has. Default: 0. */
   after?: number;
+  /** The `historyId` that `after` belongs to. Another history ends the session with "history_lost". */
+  historyId?: number;
   /** Start at the document's last seq, and ignore `after`. */
   skipHistory?: boolean;
   /** Default: random. Two live sessions of one document must not share it. */
   clientId?: string;
   /** The client_seq of the first edit, when `clientId` was used before. Default: 1. */
   nextClientSeq?: number;
+}
+
+/** What a Session uses of its Client. */
+export interface SessionContext {
+  connector: Connector;
+  fetchCredentials(documentId: string): Promise<Credentials>;
+  /** The session's user, if that is known before its first token. */
+  subject?: string;
+  storedEdits?: StoredEdits;
+  /** See QueueMetadata.url. */
+  url?: string;
+  /** Present if the edits are Yjs updates. */
+  yjs?: YjsSettings;
+  source?: EditSource;
+}
+
+/**
+ * Derives a session's edits from a state of its own, so it can derive them again. It decides what
+ * is stored locally, and the session restarts after failures that would end another.
+ */
+export interface EditSource {
+  /** Takes over `restored` if it can, and then returns a promise that resolves when it is saved. */
+  adoptEdits(restored: RestoredEdits): Promise<void> | undefined;
+  /** The session has dropped its pending edits. After "history_lost", pages start from seq 0. */
+  handleRestart(reason: BivaneError): void;
 }
 
 /** The events of a Session. */

@@ -1,33 +1,37 @@
-import { Deferred, raceAbort } from "./async.ts";
-import type { Connector } from "./connector.ts";
-import type { EditStore } from "./edit-store.ts";
-import { BivaneError } from "./errors.ts";
+import { Deferred } from "./async.ts";
+import { BivaneError, hasErrorCode } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import { Outbox, type Ack, type PendingEdit } from "./outbox.ts";
-import { Persistence, type RestoredEdits } from "./persistence.ts";
+import { Persistence } from "./persistence.ts";
 import type * as protocol from "./protocol.ts";
 import { SessionStream } from "./session-stream.ts";
-import type { SessionEvents, SessionOptions } from "./session-types.ts";
+import type { SessionContext, SessionEvents, SessionOptions } from "./session-types.ts";
 import { StateEmitter, type SessionState } from "./state.ts";
+import type { StoredEdits } from "./stored-edits.ts";
+import { validateSubject } from "./subject.ts";
 import { Subscription } from "./subscription.ts";
-import { fetchToken, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
 
-/** What a Session uses of its Client. */
-export interface SessionContext {
-  connector: Connector;
-  getToken?: TokenSource;
-  store: EditStore | null;
-}
+/** After these refusals of an edit, the document can still accept others under a new client ID. */
+const RECOVERABLE_REFUSALS = [
+  "document_too_large",
+  "client_seq_gap",
+  "client_seq_reused",
+  "already_applied",
+];
 
 /** One open document. It outlives connections: edits are sent again, and pages continue. */
 export class Session extends StateEmitter<SessionEvents> {
-  readonly clientId: string;
   readonly readOnly: boolean;
-  private readonly subscription: Subscription;
-  private readonly outbox: Outbox;
-  private readonly stream: SessionStream;
-  private readonly persistence?: Persistence;
+  /** @internal */
+  readonly persistence?: Persistence;
+  /** @internal The session's user, once that is known. */
+  subject?: string;
+  private currentClientId: string;
+  private subscription: Subscription;
+  private outbox: Outbox;
+  private stream: SessionStream;
+  private tokenRequest?: Promise<string>;
   /** Set from an Open until the outbox attaches to its stream. */
   private unusedLimits?: protocol.Limits;
   private ownPresence = new Uint8Array();
@@ -40,17 +44,31 @@ export class Session extends StateEmitter<SessionEvents> {
     options: SessionOptions,
   ) {
     super();
-    const { clientId = generateClientId(), after = 0, nextClientSeq = 1 } = options;
+    const { clientId = generateClientId(), after = 0, nextClientSeq = 1, historyId = 0 } = options;
     validation.validateDocumentId(documentId);
     validation.validateClientId(clientId);
     validation.validateInteger("after", after);
+    validation.validateInteger("historyId", historyId);
     validation.validateInteger("nextClientSeq", nextClientSeq, 1);
-    this.clientId = clientId;
+    this.currentClientId = clientId;
     this.readOnly = options.readOnly ?? false;
-    this.subscription = new Subscription(after, options.skipHistory ?? false);
+    this.subject = context.subject;
+    this.subscription = new Subscription(after, options.skipHistory ?? false, historyId);
     this.outbox = this.createOutbox(nextClientSeq);
     this.stream = this.createStream();
-    if (context.store && !this.readOnly) this.persistence = this.createPersistence(context.store);
+    if (context.storedEdits && !this.readOnly) {
+      this.persistence = this.createPersistence(context.storedEdits);
+    }
+  }
+
+  /** Names the author of the session's edits. Only the session of a YjsProvider ever changes it. */
+  get clientId(): string {
+    return this.currentClientId;
+  }
+
+  /** Names the history that `lastSeq` belongs to, or is 0. A restore or a revival starts another. */
+  get historyId(): number {
+    return this.subscription.historyId;
   }
 
   get state(): SessionState {
@@ -111,8 +129,11 @@ export class Session extends StateEmitter<SessionEvents> {
     return this.outbox.listPendingEdits();
   }
 
-  /** Ends the session at once. Pending edits may still be applied, and stay in the store. */
+  /** Ends the session at once. Pending edits stay in the store, from which the client sends them. */
   close(): void {
+    this.outbox.sendAppends();
+    // An EditSource may have stored more edits since the session ended.
+    if (this.error) this.persistence?.close(this.error);
     this.endSession(new BivaneError("closed", "the session is closed"));
   }
 
@@ -122,7 +143,7 @@ export class Session extends StateEmitter<SessionEvents> {
     validation.validateBytes(data, validation.MAX_EDIT_BYTES, "edit_too_large");
     const edit = this.outbox.addEdit(data, expectedSeq, result);
     this.context.connector.expediteReconnect();
-    if (expectedSeq === undefined) this.persistence?.recordEdit(edit);
+    if (expectedSeq === undefined && !this.context.source) this.persistence?.recordEdit(edit);
     this.emitState();
     return edit.clientSeq;
   }
@@ -130,37 +151,56 @@ export class Session extends StateEmitter<SessionEvents> {
   private createOutbox(nextClientSeq: number): Outbox {
     return new Outbox(nextClientSeq, {
       handleAck: (ack) => {
-        this.persistence?.recordAck(ack.clientSeq);
+        if (!this.context.source) this.persistence?.recordAck(ack.clientSeq);
         this.emit("ack", ack);
       },
       handleRetry: (error) => this.emit("warning", error),
-      handleFailure: (error) => this.endSession(error),
+      handleFailure: (error) =>
+        this.handleFailure(error, hasErrorCode(error, ...RECOVERABLE_REFUSALS)),
     });
   }
 
   private createStream(): SessionStream {
-    const { documentId, clientId, subscription } = this;
-    return new SessionStream(this.context.connector, {
-      fetchToken: () => fetchToken(this.context.getToken, documentId),
-      buildOpen: () => {
-        const { lastSeq: after, skipHistory } = subscription;
-        return { documentId, clientId, editor: !this.readOnly, after, skipHistory, historyId: 0 };
-      },
+    const stream: SessionStream = new SessionStream(this.context.connector, {
+      fetchToken: () => (this.tokenRequest = this.fetchToken()),
+      buildOpen: () => ({
+        documentId: this.documentId,
+        clientId: this.clientId,
+        editor: !this.readOnly,
+        after: this.lastSeq,
+        skipHistory: this.subscription.skipHistory,
+        historyId: this.historyId,
+        yjs: !!this.context.yjs,
+        keepDeleted: !this.readOnly && !!this.context.yjs?.keepDeleted,
+      }),
       getExpectation: () => this.getExpectation(),
       handleAttach: (limits) => this.handleAttach(limits),
       handleMessage: (message) => this.handleMessage(message),
       handleDetach: () => this.handleDetach(),
       handleRetry: (error) => this.emit("warning", error),
-      handleFailure: (error) => this.endSession(error),
+      handleFailure: (error) => {
+        if (stream === this.stream) this.handleFailure(error);
+      },
     });
+    return stream;
   }
 
-  private createPersistence(store: EditStore): Persistence {
-    return new Persistence(store, this.documentId, this.clientId, {
-      resendEdits: (restored, signal) => this.resendEdits(restored, signal),
+  private async fetchToken(): Promise<string> {
+    const { token, subject } = await this.context.fetchCredentials(this.documentId);
+    validateSubject(subject, this.subject);
+    this.subject = subject;
+    this.persistence?.setMetadata("subject", subject);
+    return token;
+  }
+
+  private createPersistence(storedEdits: StoredEdits): Persistence {
+    const { documentId, clientId } = this;
+    const { subject, yjs, url, source } = this.context;
+    const metadata = { subject, yjs, url };
+    return new Persistence(storedEdits, { documentId, clientId }, metadata, {
       handleRestored: (restored) => {
         this.emit("restore", restored);
-        this.emitState();
+        return source?.adoptEdits(restored);
       },
       handleProgress: () => {
         this.attachOutbox();
@@ -169,20 +209,6 @@ export class Session extends StateEmitter<SessionEvents> {
       handleStoreFailure: (error) => this.emit("warning", error),
       handleRefusal: (error) => this.endSession(error),
     });
-  }
-
-  private async resendEdits(
-    { clientId, edits }: RestoredEdits,
-    signal: AbortSignal,
-  ): Promise<void> {
-    const options = { clientId, nextClientSeq: edits[0]!.clientSeq, skipHistory: true };
-    const session = new Session({ ...this.context, store: null }, this.documentId, options);
-    try {
-      for (const edit of edits) session.submit(edit.data);
-      await raceAbort(session.waitSaved(), signal);
-    } finally {
-      session.close();
-    }
   }
 
   private getExpectation(): Expectation {
@@ -205,6 +231,7 @@ export class Session extends StateEmitter<SessionEvents> {
 
   private handleMessage({ opened, page, appendResult, presence }: protocol.ServerMessage): void {
     if (appendResult) {
+      this.subscription.handleAcks(appendResult.acks);
       this.outbox.handleResult(appendResult);
     } else if (page) {
       this.subscription.handlePage(page);
@@ -222,9 +249,10 @@ export class Session extends StateEmitter<SessionEvents> {
     const { knownSeq } = this.subscription;
     if (opened.seq < knownSeq) {
       const message = `the document's last seq is ${opened.seq}, and the session's is ${knownSeq}`;
-      return this.endSession(new BivaneError("history_lost", message));
+      return this.handleFailure(new BivaneError("history_changed", message));
     }
     this.subscription.handleOpened(opened);
+    this.persistence?.setMetadata("historyId", opened.historyId);
     this.emit("open", opened);
   }
 
@@ -236,11 +264,37 @@ export class Session extends StateEmitter<SessionEvents> {
     this.emitState();
   }
 
+  private handleFailure(error: BivaneError, isRecoverable = false): void {
+    if (error.code === "history_changed") {
+      this.handleFailure(new BivaneError("history_lost", error.message), true);
+    } else if (isRecoverable && this.context.source) {
+      this.restartSession(error);
+    } else {
+      this.endSession(error);
+    }
+  }
+
+  /** A dropped edit may still be on its way, so its client ID is never used again. */
+  private restartSession(reason: BivaneError): void {
+    const { outbox } = this;
+    outbox.detach();
+    outbox.rejectAll(reason);
+    this.currentClientId = generateClientId();
+    this.outbox = this.createOutbox(1);
+    this.subscription.restart(reason.code === "history_lost");
+    this.context.source?.handleRestart(reason);
+    this.stream.close(reason);
+    // A listener may have closed the session.
+    if (!this.error) this.stream = this.createStream();
+    this.emitState();
+  }
+
   private endSession(error: BivaneError): void {
     if (this.error) return;
     this.error = error;
     this.stream.close(error);
-    this.persistence?.close(error);
+    this.persistence?.close(error, this.tokenRequest);
+    if (error.code === "deleted") void this.context.storedEdits?.eraseDocument(this.documentId);
     this.outbox.rejectAll(error);
     this.emitState();
     if (error.code !== "closed") this.emit("error", error);

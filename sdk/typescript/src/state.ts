@@ -9,6 +9,8 @@ export interface SessionState {
   isSaved: boolean;
   /** The number of submitted or restored edits without an ack. */
   pendingCount: number;
+  /** Why a YjsProvider cannot save its changes now. It keeps them, and tries again. */
+  refusal?: BivaneError;
   /** Why the session has ended. Its code is "closed" if the application closed it. */
   error?: BivaneError;
 }

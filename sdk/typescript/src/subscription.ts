@@ -19,6 +19,8 @@ export class Subscription {
   constructor(
     public lastSeq: number,
     public skipHistory: boolean,
+    /** 0 until the session has seen a history. */
+    public historyId: number,
   ) {}
 
   get isSynced(): boolean {
@@ -30,7 +32,13 @@ export class Subscription {
     return this.skipHistory ? 0 : this.lastSeq;
   }
 
-  handleOpened({ seq }: protocol.Opened): void {
+  /** An ack can precede Opened, and is valid only in its own history. */
+  handleAcks(acks: protocol.Ack[]): void {
+    this.historyId ||= acks[0]?.placement?.historyId ?? 0;
+  }
+
+  handleOpened({ seq, historyId }: protocol.Opened): void {
+    this.historyId = historyId;
     this.openedSeq = seq;
     if (this.skipHistory) this.lastSeq = seq;
     this.skipHistory = false;
@@ -45,6 +53,12 @@ export class Subscription {
       if (removed) this.presence.delete(clientId);
       else this.presence.set(clientId, data.slice());
     }
+  }
+
+  /** Waits for a new Opened, and for every edit of its history if `isHistoryLost`. */
+  restart(isHistoryLost: boolean): void {
+    this.openedSeq = undefined;
+    if (isHistoryLost) this.lastSeq = this.historyId = 0;
   }
 
   /** Ends the current stream, and returns the removal of each presence. */

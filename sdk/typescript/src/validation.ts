@@ -5,6 +5,8 @@ import type { Site } from "./sites.ts";
 export const MAX_ID_BYTES = 256;
 export const MAX_EDIT_BYTES = 4 << 20;
 export const MAX_DOCUMENT_BYTES = 128 << 20;
+/** A Yjs update may be larger than its document, which holds it after a compaction. */
+export const MAX_UPLOAD_BYTES = 192 << 20;
 export const MAX_PRESENCE_BYTES = 16 << 10;
 const MAX_TOKEN_BYTES = 8 << 10;
 

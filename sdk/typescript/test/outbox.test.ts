@@ -5,7 +5,7 @@ import type * as protocol from "../src/protocol.ts";
 import { MAX_EDIT_BYTES } from "../src/validation.ts";
 
 const WINDOW_SIZE = 4;
-const PLACEMENT = { epoch: 1, owner: "paris", storedAt: ["paris", "london"] };
+const PLACEMENT = { epoch: 1, owner: "paris", storedAt: ["paris", "london"], historyId: 1 };
 const ACTIONS = [
   "submit",
   "apply",
@@ -132,3 +132,27 @@ test("copies an edit, so that a resend has the same bytes", () => {
   data[0] = 2;
   expect(outbox.listPendingEdits()).toEqual([{ clientSeq: 1, data: Uint8Array.of(1) }]);
 });
+
+test.each([
+  ["document_too_large", undefined, 1, [false]],
+  ["document_too_large", undefined, 2, [true]],
+  ["expected_seq_mismatch", 4, 2, []],
+  ["expected_seq_mismatch", 6, 1, []],
+  ["expected_seq_mismatch", 6, 2, [true]],
+])(
+  "%s at seq 5, with expectedSeq %s and %i copies sent",
+  (code, expectedSeq, sendCount, expected) => {
+    const unknownOutcomes: boolean[] = [];
+    const outbox = new Outbox(1, {
+      handleAck: () => expect.unreachable(),
+      handleRetry: () => expect.unreachable(),
+      handleFailure: (error) => unknownOutcomes.push(error.isOutcomeUnknown),
+    });
+    outbox.addEdit(Uint8Array.of(1), expectedSeq);
+    for (let index = 0; index < sendCount; index++) outbox.attach(() => {}, WINDOW_SIZE);
+    const error = { ...createError(code), seq: 5 };
+    outbox.handleResult({ firstClientSeq: 1, acks: [], error, route: undefined });
+    expect(unknownOutcomes).toEqual(expected);
+    expect(outbox.pendingCount).toBe(expected.length);
+  },
+);

@@ -1,7 +1,10 @@
 import * as decoding from "lib0/decoding";
+import * as encoding from "lib0/encoding";
+import { setIfUndefined } from "lib0/map";
 import {
   applyAwarenessUpdate,
   encodeAwarenessUpdate,
+  outdatedTimeout,
   removeAwarenessStates,
   type Awareness,
 } from "y-protocols/awareness";
@@ -9,12 +12,26 @@ import { BivaneError } from "../errors.ts";
 import type { Presence } from "../protocol.ts";
 import type { Session } from "../session.ts";
 
+/** Peers renew their states every 18 s or less, so an answer to them precedes their timeout. */
+const RENEWAL_AGE_MS = outdatedTimeout / 3;
+
 type AwarenessChanges = Record<"added" | "updated" | "removed", number[]>;
+
+/** The state that one session announces for one awareness ID. */
+interface Announcement {
+  subject: string;
+  /** An awareness update with only this state. */
+  update: Uint8Array;
+}
 
 /** Carries Yjs awareness as presence, in the encoding that nodes use for y-websocket clients. */
 export class AwarenessBinding {
   /** The awareness IDs that each session has last announced, by client ID. */
   private readonly announcedIds = new Map<string, number[]>();
+  /** By awareness ID and client ID. A client that reconnects has two sessions for a while. */
+  private readonly announcements = new Map<number, Map<string, Announcement>>();
+  /** The subject that each awareness ID belongs to, while any session announces that ID. */
+  private readonly owners = new Map<number, string>();
 
   constructor(
     private readonly session: Session,
@@ -22,13 +39,17 @@ export class AwarenessBinding {
     private readonly reportWarning: (error: BivaneError) => void,
   ) {
     awareness.on("update", this.handleUpdate);
-    session.on("presence", (changes) => changes.forEach((change) => this.applyPresence(change)));
+    session.on("presence", (changes) => this.handlePresence(changes));
     // A peer that has removed this state ignores it until its clock rises.
-    session.on("open", () => awareness.setLocalState(awareness.getLocalState()));
+    session.on("open", () => this.renewLocalState());
   }
 
   destroy(): void {
     this.awareness.off("update", this.handleUpdate);
+  }
+
+  private renewLocalState(): void {
+    this.awareness.setLocalState(this.awareness.getLocalState());
   }
 
   private readonly handleUpdate = ({ added, updated, removed }: AwarenessChanges): void => {
@@ -39,44 +60,73 @@ export class AwarenessBinding {
     try {
       this.session.setPresence(data);
     } catch (error) {
+      // The previous state is out of date.
+      this.session.setPresence(null);
       this.reportWarning(error as BivaneError);
     }
   };
 
-  private applyPresence({ clientId, data, removed }: Presence): void {
-    const previousIds = this.announcedIds.get(clientId) ?? [];
-    this.announcedIds.delete(clientId);
-    const ids = removed ? [] : this.decodeIds(clientId, data);
-    if (ids.length > 0) {
-      this.announcedIds.set(clientId, ids);
-      applyAwarenessUpdate(this.awareness, data, this);
-    }
-    for (const id of previousIds) if (!ids.includes(id)) this.removeState(id);
+  private handlePresence(changes: Presence[]): void {
+    const changedIds = new Set(changes.flatMap((change) => this.recordPresence(change)));
+    changedIds.delete(this.awareness.clientID);
+    for (const id of changedIds) this.applyAnnouncements(id);
+    // A browser delays the timer with which a hidden tab renews its state, but not its messages.
+    const { lastUpdated = 0 } = this.awareness.meta.get(this.awareness.clientID) ?? {};
+    if (Date.now() - lastUpdated > RENEWAL_AGE_MS) this.renewLocalState();
   }
 
-  private decodeIds(clientId: string, update: Uint8Array): number[] {
+  /** Replaces the announcements of one session, and returns the awareness IDs that this affects. */
+  private recordPresence({ clientId, subject, data, removed }: Presence): number[] {
+    const previousIds = this.announcedIds.get(clientId) ?? [];
+    this.announcedIds.delete(clientId);
+    for (const id of previousIds) this.announcements.get(id)?.delete(clientId);
+    if (removed) return previousIds;
+    const updates = this.splitUpdate(clientId, data);
+    this.announcedIds.set(clientId, [...updates.keys()]);
+    for (const [id, update] of updates) {
+      const bySession = setIfUndefined(this.announcements, id, () => new Map());
+      bySession.set(clientId, { subject, update });
+    }
+    return [...previousIds, ...updates.keys()];
+  }
+
+  /** Returns one awareness update for each ID in `data`. */
+  private splitUpdate(clientId: string, data: Uint8Array): Map<number, Uint8Array> {
+    const updates = new Map<number, Uint8Array>();
     try {
-      const decoder = decoding.createDecoder(new Uint8Array(update));
-      const ids: number[] = [];
+      const decoder = decoding.createDecoder(new Uint8Array(data));
       for (let count = decoding.readVarUint(decoder); count > 0; count--) {
-        ids.push(decoding.readVarUint(decoder));
+        const start = decoder.pos;
+        const id = decoding.readVarUint(decoder);
         decoding.readVarUint(decoder); // The clock.
         JSON.parse(decoding.readVarString(decoder));
+        const encoder = encoding.createEncoder();
+        encoding.writeVarUint(encoder, 1);
+        encoding.writeUint8Array(encoder, data.subarray(start, decoder.pos));
+        updates.set(id, encoding.toUint8Array(encoder));
       }
-      return ids;
     } catch (cause) {
       const message = `the presence of client ${clientId} is not a Yjs awareness update`;
       this.reportWarning(new BivaneError("invalid_presence", message, { cause }));
-      return [];
+      updates.clear();
     }
+    return updates;
   }
 
-  private removeState(id: number): void {
-    // A y-websocket client that reconnects announces its ID in a new session before the old ends.
-    const isAnnounced = [...this.announcedIds.values()].some((ids) => ids.includes(id));
-    if (isAnnounced || id === this.awareness.clientID) return;
+  /** Shows what the owner of the awareness ID `id` announces, and nothing that another user does. */
+  private applyAnnouncements(id: number): void {
+    const announcements = [...(this.announcements.get(id)?.values() ?? [])];
+    const subjects = new Set(announcements.map(({ subject }) => subject));
+    // If two users announce an ID before this client connects, neither is known to own it.
+    if (!this.owners.has(id) && subjects.size === 1) this.owners.set(id, announcements[0]!.subject);
+    const accepted = announcements.filter(({ subject }) => subject === this.owners.get(id));
+    for (const { update } of accepted) applyAwarenessUpdate(this.awareness, update, this);
+    if (accepted.length > 0) return;
     removeAwarenessStates(this.awareness, [id], this);
     // Without its clock, the same state is accepted again after this client reconnects.
     this.awareness.meta.delete(id);
+    if (announcements.length > 0) return;
+    this.announcements.delete(id);
+    this.owners.delete(id);
   }
 }

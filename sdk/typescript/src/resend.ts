@@ -1,0 +1,102 @@
+/** Sends the edits of a claimed queue through sessions of their own. */
+import { toBase64UrlEncoded } from "lib0/buffer";
+import { digest } from "lib0/hash/sha256";
+import { raceAbort } from "./async.ts";
+import type { ClaimedQueue, YjsSettings } from "./edit-store.ts";
+import { hasErrorCode } from "./errors.ts";
+import type { PendingEdit } from "./outbox.ts";
+import type { SessionContext, SessionOptions } from "./session-types.ts";
+import type { Session } from "./session.ts";
+import { MAX_EDIT_BYTES } from "./validation.ts";
+
+/** The options of Client.uploadYjsUpdate. */
+export interface UploadOptions extends YjsSettings {
+  signal: AbortSignal;
+  /** The user who wrote the update. */
+  author: string | undefined;
+  historyId?: number;
+}
+
+/** What resendQueue uses of a Client. */
+export interface ResendContext {
+  /** Opens a session that has no store. */
+  openSession(
+    documentId: string,
+    options: SessionOptions,
+    overrides: Pick<SessionContext, "subject" | "yjs">,
+  ): Session;
+  uploadYjsUpdate(documentId: string, update: Uint8Array, options: UploadOptions): Promise<void>;
+}
+
+/** A queue to send, with tokens of its author only. */
+export interface ResendJob extends ClaimedQueue {
+  context: ResendContext;
+  documentId: string;
+  signal: AbortSignal;
+}
+
+/** Resolves when every edit of `job` is stored in the document. */
+export function resendQueue(job: ResendJob): Promise<void> {
+  const yjs = job.metadata?.yjs;
+  return yjs ? resendUpdates(job, yjs) : resendEdits(job);
+}
+
+/** Sends opaque edits under their original IDs, so that the owner applies each only once. */
+async function resendEdits(job: ResendJob): Promise<void> {
+  let { clientId, edits } = job;
+  while (edits.length > 0) {
+    // A failed write leaves a gap in the store, and each edit must keep its client_seq.
+    const nextClientSeq = edits[0]!.clientSeq;
+    const run = edits.filter((edit, index) => edit.clientSeq === nextClientSeq + index);
+    const { savedCount, error } = await sendRun(job, run, { clientId, nextClientSeq });
+    edits = edits.slice(savedCount);
+    if (hasErrorCode(error, "already_applied")) {
+      // The earlier session ended after these acks and before their deletion from the store.
+      edits = edits.slice(1).filter((edit) => edit.clientSeq >= error.nextClientSeq);
+    } else if (hasErrorCode(error, "client_seq_gap", "client_seq_reused")) {
+      // These edits can never be applied under this ID, as when a restore has lost earlier ones.
+      // Every attempt derives the same new ID, so an interrupted attempt duplicates nothing.
+      const seed = new TextEncoder().encode(`${edits[0]!.clientSeq}/${clientId}`);
+      clientId = toBase64UrlEncoded(digest(seed).slice(0, 12));
+      edits = edits.map(({ data }, index) => ({ clientSeq: index + 1, data }));
+    } else if (error) {
+      throw error;
+    }
+  }
+}
+
+/** Sends Yjs updates, which are idempotent and may have any size. */
+async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<void> {
+  const { context, documentId, queue, signal } = job;
+  const options = { ...yjs, author: job.metadata?.subject, signal };
+  let { edits } = job;
+  while (edits.length > 0) {
+    let byteCount = 0;
+    const run = edits.filter(({ data }) => (byteCount += data.length) <= MAX_EDIT_BYTES);
+    const result = run.length > 0 ? await sendRun(job, run, {}) : { savedCount: 0 };
+    if (result.error && !hasErrorCode(result.error, "document_too_large")) throw result.error;
+    // An upload has no limit of its own, and the node compacts a full document for it.
+    if (result.savedCount === 0) await context.uploadYjsUpdate(documentId, edits[0]!.data, options);
+    const savedCount = Math.max(result.savedCount, 1);
+    await queue.deleteEdits(edits[savedCount - 1]!.clientSeq);
+    edits = edits.slice(savedCount);
+  }
+}
+
+/** Returns how many edits of `run` got an ack, and the terminal error of the next. */
+async function sendRun(
+  { context, documentId, metadata: { subject, yjs } = {}, signal }: ResendJob,
+  run: PendingEdit[],
+  options: SessionOptions,
+): Promise<{ savedCount: number; error?: Error }> {
+  const sessionOptions = { ...options, skipHistory: true };
+  const session = context.openSession(documentId, sessionOptions, { subject, yjs });
+  try {
+    for (const edit of run) session.submit(edit.data);
+    await raceAbort(Promise.allSettled([session.waitSaved()]), signal);
+    const { pendingCount, error } = session.state;
+    return { savedCount: run.length - pendingCount, error };
+  } finally {
+    session.close();
+  }
+}

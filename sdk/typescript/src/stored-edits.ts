@@ -1,0 +1,162 @@
+import { raceAbort, sleep } from "./async.ts";
+import type { ClaimedQueue, EditStore } from "./edit-store.ts";
+import { BivaneError, hasErrorCode } from "./errors.ts";
+import { resendQueue, type ResendContext } from "./resend.ts";
+import { canSendEdits } from "./subject.ts";
+
+/** Another tab can close at any time, and nothing tells this one. */
+const SCAN_INTERVAL_MS = 2000;
+/** A queue that could not be sent is tried again at doubling intervals, up to this one. */
+const MAX_RETRY_INTERVAL_MS = 600_000;
+
+/** What StoredEdits uses of its Client. */
+export interface StoredEditsContext extends ResendContext {
+  fetchSubject(documentId: string): Promise<string>;
+  /** Returns the URLs of the nodes that the client knows. */
+  listUrls(): string[];
+  reportWarning(error: Error): void;
+}
+
+/** Describes the failure `cause` of an EditStore. */
+export function createStoreError(cause: unknown): BivaneError {
+  const message = `the store of pending edits failed: ${String(cause)}`;
+  return new BivaneError("store_failed", message, { cause });
+}
+
+/** Shares an EditStore among a client's sessions, and sends the edits that no session holds. */
+export class StoredEdits {
+  /** The last operation on each document's queues, while one is running. */
+  private readonly operations = new Map<string, Promise<unknown>>();
+  /** The documents whose edits are being sent in the background. */
+  private readonly jobs = new Map<string, AbortController>();
+  /** When each queue of the last scan may be tried again. */
+  private retries = new Map<string, { dueAt: number; intervalMs: number }>();
+  private lastSubject?: string;
+
+  constructor(
+    readonly store: EditStore,
+    private readonly context: StoredEditsContext,
+  ) {}
+
+  /** Sends stored edits until `signal` aborts. Call it for each connection. */
+  async sendInBackground(signal: AbortSignal): Promise<void> {
+    let hasFailed = false;
+    while (!signal.aborted && this.store.listQueues) {
+      await this.scanStore(signal).catch((cause: unknown) => {
+        if (!hasFailed) this.context.reportWarning(createStoreError(cause));
+        hasFailed = true;
+      });
+      await sleep(SCAN_INTERVAL_MS, signal).catch(() => {});
+    }
+  }
+
+  /** Claims the queues of `documentId` for a session, which has priority over the background. */
+  claimQueues(documentId: string): Promise<ClaimedQueue[]> {
+    this.jobs.get(documentId)?.abort();
+    return this.runInOrder(documentId, () => this.store.claimQueues(documentId));
+  }
+
+  /** Resolves when every edit of `claimed` is stored, with tokens of its author only. */
+  resendQueue(documentId: string, claimed: ClaimedQueue, signal: AbortSignal): Promise<void> {
+    return resendQueue({ ...claimed, context: this.context, documentId, signal });
+  }
+
+  /** Erases every user's edits of the deleted document `documentId`. */
+  eraseDocument(documentId: string): Promise<void> {
+    return this.runInOrder(documentId, async () => {
+      const erasures = (await this.store.claimQueues(documentId)).map(({ queue }) =>
+        queue.deleteEdits(Infinity).finally(() => queue.release()),
+      );
+      await Promise.all(erasures);
+    }).catch((cause: unknown) => this.context.reportWarning(createStoreError(cause)));
+  }
+
+  /** Takes note of the subject of a new token. */
+  recordSubject(subject: string): void {
+    if (subject !== (this.lastSubject ?? subject)) this.retries.clear();
+    this.lastSubject = subject;
+    this.store
+      .recordSubject?.(subject)
+      .catch((cause: unknown) => this.context.reportWarning(createStoreError(cause)));
+  }
+
+  /** Runs `operation` after the earlier ones on `documentId`, so that they do not race for locks. */
+  runInOrder<T>(documentId: string, operation: () => Promise<T>): Promise<T> {
+    const result = this.operations.get(documentId)?.then(operation) ?? operation();
+    const settled = Promise.allSettled([result]).then(() => {
+      if (this.operations.get(documentId) === settled) this.operations.delete(documentId);
+    });
+    this.operations.set(documentId, settled);
+    return result;
+  }
+
+  private async scanStore(signal: AbortSignal): Promise<void> {
+    const queues = await this.store.listQueues!();
+    if (signal.aborted) return;
+    const previousRetries = this.retries;
+    this.retries = new Map();
+    const now = performance.now();
+    const dueDocumentIds = new Set<string>();
+    for (const { documentId, clientId } of queues) {
+      const key = JSON.stringify([documentId, clientId]);
+      const retry = previousRetries.get(key) ?? { dueAt: now, intervalMs: SCAN_INTERVAL_MS };
+      this.retries.set(key, retry);
+      if (retry.dueAt > now || this.jobs.has(documentId)) continue;
+      retry.dueAt = now + retry.intervalMs;
+      retry.intervalMs = Math.min(2 * retry.intervalMs, MAX_RETRY_INTERVAL_MS);
+      dueDocumentIds.add(documentId);
+    }
+    for (const documentId of dueDocumentIds) void this.runJob(documentId, signal);
+  }
+
+  private async runJob(documentId: string, connectionSignal: AbortSignal): Promise<void> {
+    const controller = new AbortController();
+    const { signal } = controller;
+    // A disconnected client releases the queues, because another tab may still be connected.
+    connectionSignal.addEventListener("abort", () => controller.abort(), { signal });
+    this.jobs.set(documentId, controller);
+    try {
+      await this.runInOrder(documentId, () => this.sendDocument(documentId, signal));
+    } catch (error) {
+      if (hasErrorCode(error, "deleted")) await this.eraseDocument(documentId);
+      else if (!signal.aborted) this.context.reportWarning(error as Error);
+    } finally {
+      this.jobs.delete(documentId);
+      controller.abort();
+    }
+  }
+
+  private async sendDocument(documentId: string, signal: AbortSignal): Promise<void> {
+    const subject = await raceAbort(this.context.fetchSubject(documentId), signal);
+    const claimedQueues = await this.store.claimQueues(documentId);
+    try {
+      for (const claimed of claimedQueues) {
+        const { subject: author, url, historyId } = claimed.metadata ?? {};
+        const isOwn = canSendEdits(subject, author);
+        // Clients of several clusters may share a store, and none may take another's edits.
+        if (!isOwn || (url && !this.context.listUrls().includes(url))) {
+          const currentHistoryId = await this.fetchHistoryId(documentId, signal);
+          if (!isOwn || currentHistoryId !== historyId) continue;
+        }
+        signal.throwIfAborted();
+        await this.resendQueue(documentId, claimed, signal);
+        await claimed.queue.deleteEdits(Infinity);
+      }
+    } finally {
+      for (const { queue } of claimedQueues) queue.release();
+    }
+  }
+
+  /** Returns 0 if `documentId` cannot be opened, and throws if it was deleted. */
+  private async fetchHistoryId(documentId: string, signal: AbortSignal): Promise<number> {
+    const session = this.context.openSession(documentId, { readOnly: true, skipHistory: true }, {});
+    try {
+      await raceAbort(session.waitSynced(), signal);
+    } catch (error) {
+      if (hasErrorCode(error, "deleted")) throw error;
+    } finally {
+      session.close();
+    }
+    return session.historyId;
+  }
+}

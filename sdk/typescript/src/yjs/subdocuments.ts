@@ -1,0 +1,149 @@
+import type * as Y from "yjs";
+import { Backoff } from "../backoff.ts";
+import { BivaneError } from "../errors.ts";
+import type { SessionState } from "../state.ts";
+import { DocumentSync, type SyncContext } from "./document-sync.ts";
+
+const IDLE_STATE: SessionState = { isSynced: true, isSaved: true, pendingCount: 0 };
+
+/** Synchronises the subdocuments of a Y.Doc, at any depth, once they are loaded or changed. */
+export class Subdocuments {
+  private readonly children = new Map<Y.Doc, Subdocument>();
+  /** The children that are not both synced and saved. A keystroke visits only these. */
+  private readonly busyChildren = new Set<Subdocument>();
+
+  constructor(
+    private readonly context: SyncContext,
+    private readonly rootDocumentId: string,
+    private readonly root: Y.Doc,
+    private readonly handleChange: () => void,
+  ) {
+    this.watchDocument(root);
+  }
+
+  /** Returns the state of the root document and all subdocuments together. */
+  mergeState(rootState: SessionState): SessionState {
+    const merged = { ...rootState };
+    for (const { state } of this.busyChildren) {
+      merged.isSynced &&= state.isSynced;
+      merged.isSaved &&= state.isSaved;
+      merged.pendingCount += state.pendingCount;
+      merged.refusal ??= state.refusal;
+      merged.error ??= state.error;
+    }
+    return merged;
+  }
+
+  destroy(): void {
+    for (const doc of [this.root, ...this.children.keys()]) doc.off("subdocs", this.handleSubdocs);
+    for (const child of this.children.values()) child.destroy();
+  }
+
+  private watchDocument(doc: Y.Doc): void {
+    doc.on("subdocs", this.handleSubdocs);
+    for (const subdoc of doc.subdocs) this.addChild(subdoc, subdoc.shouldLoad);
+  }
+
+  private readonly handleSubdocs = ({ added, loaded }: Record<"added" | "loaded", Set<Y.Doc>>) => {
+    for (const doc of new Set([...added, ...loaded])) this.addChild(doc, loaded.has(doc));
+    this.handleChange();
+  };
+
+  private addChild(doc: Y.Doc, isLoaded: boolean): void {
+    if (!this.children.has(doc)) {
+      const documentId = `${this.rootDocumentId}/${doc.guid}`;
+      const child: Subdocument = new Subdocument(this.context, documentId, doc, () => {
+        this.updateChild(child);
+        this.handleChange();
+      });
+      this.children.set(doc, child);
+      this.watchDocument(doc);
+    }
+    const child = this.children.get(doc)!;
+    if (isLoaded || doc.store.clients.size > 0) child.startSync();
+    this.updateChild(child);
+  }
+
+  private updateChild(child: Subdocument): void {
+    const { isSynced, isSaved } = child.state;
+    // The last changes of a subdocument that was unloaded or removed are still sent.
+    const isFinished = child.isUnloaded && (isSaved || this.context.readOnly);
+    if (isFinished || (isSynced && isSaved)) this.busyChildren.delete(child);
+    else this.busyChildren.add(child);
+    if (isFinished && this.children.delete(child.doc)) child.destroy();
+  }
+}
+
+/** One subdocument. Its failure is an error only while it has changes that are not stored. */
+class Subdocument {
+  isUnloaded = false;
+  private sync?: DocumentSync;
+  /** Why `sync` could not be created, or has ended. */
+  private failure?: BivaneError;
+  private readonly backoff = new Backoff();
+  private retryTimer?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    private readonly context: SyncContext,
+    private readonly documentId: string,
+    readonly doc: Y.Doc,
+    private readonly handleChange: () => void,
+  ) {
+    doc.on("beforeTransaction", this.startSync);
+    doc.on("afterTransaction", handleChange);
+    doc.on("destroy", this.handleUnload);
+  }
+
+  get state(): SessionState {
+    const { sync, failure } = this;
+    const state = sync?.state ?? { ...IDLE_STATE, isSaved: this.doc.store.clients.size === 0 };
+    if (!failure) return state;
+    const isError = !state.isSaved && failure.code !== "not_found";
+    return { ...state, isSynced: true, error: isError ? failure : undefined };
+  }
+
+  readonly startSync = (): void => {
+    if (!this.sync && !this.failure) this.createSync();
+  };
+
+  destroy(): void {
+    clearTimeout(this.retryTimer);
+    this.doc.off("beforeTransaction", this.startSync);
+    this.doc.off("afterTransaction", this.handleChange);
+    this.doc.off("destroy", this.handleUnload);
+    this.sync?.destroy();
+  }
+
+  private readonly handleUnload = (): void => {
+    this.isUnloaded = true;
+    this.handleChange();
+  };
+
+  private createSync(): void {
+    this.sync?.destroy();
+    try {
+      this.sync = new DocumentSync(this.context, this.documentId, this.doc, this.handleSyncChange);
+    } catch (error) {
+      this.handleFailure(error as BivaneError);
+    }
+  }
+
+  private readonly handleSyncChange = (): void => {
+    const { doc } = this;
+    const { isSynced, error } = this.sync!.state;
+    if (isSynced) this.failure = undefined;
+    if (error && error.code !== "closed" && error !== this.failure?.cause)
+      this.handleFailure(error);
+    // This event resolves doc.whenLoaded.
+    if (isSynced !== doc.isSynced) doc.emit("sync", [isSynced, doc]);
+    this.handleChange();
+  };
+
+  private handleFailure(cause: BivaneError): void {
+    const message = `subdocument "${this.documentId}": ${cause.message}`;
+    this.failure = new BivaneError(cause.code, message, { cause });
+    // A viewer can learn of a subdocument before its author has created the document for it.
+    if (cause.code !== "not_found") this.context.reportWarning(this.failure);
+    else this.retryTimer = setTimeout(() => this.createSync(), this.backoff.takeDelayMs());
+  }
+}

@@ -1,0 +1,128 @@
+import { setIfUndefined } from "lib0/map";
+import * as Y from "yjs";
+import { BivaneError } from "../errors.ts";
+import type { Changes, IdSet } from "./id-set.ts";
+import { iterateStructs } from "./updates.ts";
+
+const SURROGATE_RUNS = /[\ud800-\udfff]+/g;
+const UNPAIRED_SURROGATES = /\p{Surrogate}/gu;
+
+/** Consecutive surrogates, and the clock of the first. */
+interface Run {
+  clock: number;
+  text: string;
+}
+
+/**
+ * Keeps an editor's text equal to the stored text when a change divides a surrogate pair, as
+ * CodeMirror's does when an input method replaces one emoji by another. Yjs turns both halves of a
+ * divided pair into U+FFFD without telling the editor, and UTF-8 does the same to an inserted half.
+ * This class remembers the original halves, and inserts each pair that they now form as a whole.
+ */
+export class SurrogateRepair {
+  /** Every run of surrogates that was inserted, by client and in the order of clocks. */
+  private readonly runs = new Map<number, Run[]>();
+
+  constructor(
+    private readonly doc: Y.Doc,
+    private readonly reportWarning: (error: BivaneError) => void,
+  ) {}
+
+  /** Remembers the surrogates among `insertions`, and returns the IDs of the unpaired ones. */
+  recordInsertions(insertions: IdSet): Y.ID[] {
+    const unpairedIds: Y.ID[] = [];
+    for (const [struct, start, end] of iterateStructs(this.doc, insertions)) {
+      const { id } = struct;
+      const inserted = getContent(struct)?.str.slice(start - id.clock, end - id.clock) ?? "";
+      for (const { 0: text, index: offset } of inserted.matchAll(SURROGATE_RUNS)) {
+        const clock = start + offset;
+        setIfUndefined(this.runs, id.client, (): Run[] => []).push({ clock, text });
+        for (const { index } of text.matchAll(UNPAIRED_SURROGATES)) {
+          unpairedIds.push(Y.createID(id.client, clock + index));
+        }
+      }
+    }
+    return unpairedIds;
+  }
+
+  /** Records and repairs the changes of a local transaction with `origin`. */
+  repairChanges({ insertions, deletions }: Changes, origin: unknown): void {
+    const ids = this.recordInsertions(insertions);
+    for (const [client, ...boundaries] of deletions) {
+      for (const clock of boundaries) {
+        const halves = [Y.createID(client, clock - 1), Y.createID(client, clock)];
+        if (!this.getOriginalPair(halves)) continue;
+        ids.push(...halves);
+        for (const id of halves) this.restoreCodeUnit(id);
+      }
+    }
+    if (ids.length === 0) return;
+    // The editor already shows these pairs, and ignores a transaction with its own origin.
+    this.doc.transact(() => ids.forEach((id) => this.joinPair(id)), origin);
+    // It must show U+FFFD for what is left, but cannot take a change while it is making one.
+    queueMicrotask(() => this.doc.transact(() => ids.forEach((id) => this.replaceHalf(id)), this));
+  }
+
+  private joinPair(id: Y.ID): void {
+    const { text, index = 0 } = this.locateCodeUnit(id) ?? {};
+    if (!text) return;
+    for (const start of [index, Math.max(0, index - 1)]) {
+      const getId = (at: number) => Y.createRelativePositionFromTypeIndex(text, at).item;
+      const halves = [getId(start), getId(start + 1)].filter((half) => half !== null);
+      const pair = this.getOriginalPair(halves);
+      if (!pair) continue;
+      replaceText(text, start, pair);
+      return halves.forEach((half) => this.restoreCodeUnit(half));
+    }
+  }
+
+  private replaceHalf(id: Y.ID): void {
+    const { text, index = 0 } = this.locateCodeUnit(id) ?? {};
+    if (!text) return;
+    replaceText(text, index, "\ufffd");
+    const message = `replaced an unpaired surrogate at index ${index} with U+FFFD`;
+    this.reportWarning(new BivaneError("invalid_text", message));
+  }
+
+  /** Returns the position of the code unit `id`, unless it is deleted. */
+  private locateCodeUnit(id: Y.ID): { text: Y.Text; index: number } | undefined {
+    const { deleted, parent } = Y.getItem(this.doc.store, id);
+    if (deleted || !(parent instanceof Y.Text)) return undefined;
+    const position = new Y.RelativePosition(null, null, id);
+    const { index } = Y.createAbsolutePositionFromRelativePosition(position, this.doc)!;
+    return { text: parent, index };
+  }
+
+  /** An undo inserts a copy of deleted content, so a deleted half must not stay U+FFFD. */
+  private restoreCodeUnit(id: Y.ID): void {
+    const item = Y.getItem(this.doc.store, id);
+    const content = getContent(item);
+    if (!content) return;
+    const { str } = content;
+    const offset = id.clock - item.id.clock;
+    content.str = str.slice(0, offset) + this.getOriginal(id) + str.slice(offset + 1);
+  }
+
+  /** Returns the surrogate pair that the code units `ids` were inserted as, if they form one. */
+  private getOriginalPair(ids: Y.ID[]): string | undefined {
+    const pair = ids.map((id) => this.getOriginal(id)).join("");
+    return pair.codePointAt(0)! > 0xffff ? pair : undefined;
+  }
+
+  /** Returns the surrogate that was inserted as `id`, or "" for other content. */
+  private getOriginal({ client, clock }: Y.ID): string {
+    const run = this.runs.get(client)?.findLast((candidate) => candidate.clock <= clock);
+    return run?.text[clock - run.clock] ?? "";
+  }
+}
+
+/** Overwrites as many code units as `replacement` has, and keeps their formatting. */
+function replaceText(text: Y.Text, index: number, replacement: string): void {
+  text.insert(index + replacement.length, replacement);
+  text.delete(index, replacement.length);
+}
+
+function getContent(struct: Y.Item | Y.GC): Y.ContentString | undefined {
+  const { content } = struct as Partial<Y.Item>;
+  return content instanceof Y.ContentString ? content : undefined;
+}

@@ -1,0 +1,169 @@
+import * as Y from "yjs";
+import { hasErrorCode, type BivaneError } from "../errors.ts";
+import type { Session } from "../session.ts";
+import type { ChangeTracker } from "./change-tracker.ts";
+import { Changes } from "./id-set.ts";
+import { encodeChanges, hasIntegrated, type Update } from "./updates.ts";
+
+/** A full document is tried again when deletions have paused for this long. It costs a compaction. */
+const DELETION_DEBOUNCE_MS = 1000;
+/** It is also tried at this interval, because a subscriber is not told of snapshots. */
+const FULL_RETRY_INTERVAL_MS = 300_000;
+
+/**
+ * "appending": each update is an edit of the session.
+ * "upload-due" and "uploading": the queue is too large for that, or the document had no room for an
+ * edit, so all of the queue goes in one request, and later updates wait.
+ * "full": the upload did not fit either. Only deletions are sent, which make room.
+ */
+type Phase = "appending" | "upload-due" | "uploading" | "full";
+
+/** The provider that an UpdateSender works for. */
+export interface UpdateSenderListener {
+  uploadUpdate(data: Uint8Array, signal: AbortSignal): Promise<void>;
+  /** An update of `byteCount` bytes is stored. */
+  handleStored(byteCount: number): void;
+  /** An upload has ended, with `refusal` if it failed. */
+  handleUploadResult(refusal?: BivaneError): void;
+}
+
+/** Sends the queue of a ChangeTracker. No failure removes anything from that queue. */
+export class UpdateSender {
+  /** Why the last upload failed, until the queue has been sent. */
+  refusal?: BivaneError;
+  private phase: Phase = "appending";
+  /** The index of the first queued update that was neither sent nor skipped. */
+  private nextIndex = 0;
+  /** The updates of the session's pending edits, by client_seq. */
+  private readonly appendedUpdates = new Map<number, Update>();
+  private deletionCount = 0;
+  private uploadController?: AbortController;
+  private retryTimer?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    private readonly doc: Y.Doc,
+    private readonly session: Session,
+    private readonly tracker: ChangeTracker,
+    private readonly listener: UpdateSenderListener,
+  ) {
+    session.on("ack", ({ clientSeq }) => {
+      const update = this.appendedUpdates.get(clientSeq);
+      this.appendedUpdates.delete(clientSeq);
+      if (update) this.recordStored(update);
+    });
+  }
+
+  /** Sends what the phase allows. The session's "state" event calls it again from within. */
+  sendUpdates(): void {
+    const { doc, tracker, session } = this;
+    this.nextIndex = Math.max(this.nextIndex, tracker.savedCount);
+    if (this.phase === "full" && tracker.isSaved) this.setPhase("appending");
+    for (let update; !session.state.error && (update = tracker.getUpdate(this.nextIndex));) {
+      if (this.phase === "full") {
+        this.nextIndex++;
+        const changes = tracker.omitStored(update.changes);
+        if (changes.insertions.isEmpty)
+          this.appendUpdate({ data: encodeChanges(doc, changes), changes });
+      } else if (this.phase === "appending" && update.isNew) {
+        this.nextIndex++;
+        this.appendUpdate(update);
+      } else if (this.phase === "appending" && session.state.isSynced) {
+        // Only the sync shows which part of a cache or of restored edits the document lacks.
+        this.appendUpdate(this.mergeQueue(this.nextIndex));
+      } else {
+        break;
+      }
+    }
+    if (this.phase === "upload-due" && session.state.isSynced) void this.uploadQueue();
+  }
+
+  /** Takes note that content was deleted, here or by another editor. */
+  handleDeletion(): void {
+    this.deletionCount++;
+    if (this.phase === "full" && !this.session.state.error)
+      this.scheduleRetry(DELETION_DEBOUNCE_MS);
+  }
+
+  /** See EditSource.handleRestart. */
+  handleRestart(reason: BivaneError): void {
+    this.appendedUpdates.clear();
+    if (reason.code !== "document_too_large") {
+      this.nextIndex = 0;
+      this.setPhase("appending");
+    } else if (this.phase === "appending") {
+      this.setPhase("upload-due");
+    }
+  }
+
+  stop(): void {
+    this.uploadController?.abort();
+    clearTimeout(this.retryTimer);
+  }
+
+  private setPhase(phase: Phase): void {
+    this.stop();
+    this.phase = phase;
+    if (phase === "appending") this.refusal = undefined;
+  }
+
+  private appendUpdate({ data, changes }: Update): void {
+    if (changes.isEmpty) return;
+    try {
+      this.appendedUpdates.set(this.session.submit(data), { data, changes });
+    } catch (error) {
+      if (!hasErrorCode(error, "edit_too_large", "too_many_pending_edits")) throw error;
+      this.setPhase("upload-due");
+    }
+  }
+
+  /** Returns what the document lacks of the updates from `firstIndex` on, and marks them as sent. */
+  private mergeQueue(firstIndex: number): Update {
+    const { tracker, doc } = this;
+    const [changes, integrated] = [new Changes(), new Changes()];
+    const parts: Uint8Array[] = [];
+    for (let index = firstIndex, update; (update = tracker.getUpdate(index)); index++) {
+      const missing = tracker.omitStored(update.changes);
+      changes.addAll(missing);
+      // A restored update whose dependency was lost is not in the Y.Doc. Another client may have it.
+      if (hasIntegrated(doc, missing.insertions)) integrated.addAll(missing);
+      else parts.push(update.data);
+    }
+    this.nextIndex = tracker.queuedCount;
+    return { data: Y.mergeUpdates([encodeChanges(doc, integrated), ...parts]), changes };
+  }
+
+  private async uploadQueue(): Promise<void> {
+    this.setPhase("uploading");
+    const { signal } = (this.uploadController = new AbortController());
+    const update = this.mergeQueue(this.tracker.savedCount);
+    const { deletionCount } = this;
+    try {
+      if (!update.changes.isEmpty) await this.listener.uploadUpdate(update.data, signal);
+      if (signal.aborted) return;
+      this.recordStored(update);
+      this.setPhase("appending");
+    } catch (error) {
+      if (signal.aborted) return;
+      this.setPhase("full");
+      this.nextIndex = 0;
+      this.refusal = error as BivaneError;
+      const hasShrunk = this.deletionCount > deletionCount;
+      this.scheduleRetry(hasShrunk ? DELETION_DEBOUNCE_MS : FULL_RETRY_INTERVAL_MS);
+    }
+    this.listener.handleUploadResult(this.refusal);
+  }
+
+  private scheduleRetry(delayMs: number): void {
+    clearTimeout(this.retryTimer);
+    this.retryTimer = setTimeout(() => {
+      this.setPhase("upload-due");
+      this.sendUpdates();
+    }, delayMs);
+  }
+
+  private recordStored({ data, changes }: Update): void {
+    this.tracker.recordStored(changes);
+    this.tracker.releaseSavedUpdates();
+    this.listener.handleStored(data.length);
+  }
+}

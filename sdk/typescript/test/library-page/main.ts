@@ -1,0 +1,52 @@
+import * as Y from "yjs";
+import { Client, type ClientOptions } from "../../src/index.ts";
+import { YjsProvider } from "../../src/yjs/index.ts";
+
+/** An application whose every step a test decides. */
+class Application {
+  client!: Client;
+  provider!: YjsProvider;
+  /** The result of getToken, which fails while this is undefined. */
+  token?: string = "";
+  readonly warningCodes: string[] = [];
+
+  get text(): Y.Text {
+    return this.provider.doc.getText();
+  }
+
+  createClient(options: ClientOptions): void {
+    const getToken = () => this.token ?? Promise.reject(new Error("the backend is unreachable"));
+    this.client = new Client({ ...options, getToken });
+    this.client.on("warning", (warning) =>
+      this.warningCodes.push(String(Reflect.get(warning, "code"))),
+    );
+  }
+
+  openDocument(documentId: string, initialText = ""): void {
+    const doc = new Y.Doc();
+    doc.getText().insert(0, initialText);
+    this.provider = new YjsProvider(this.client, documentId, doc);
+    this.provider.on("warning", ({ code }) => this.warningCodes.push(code));
+  }
+
+  /** Opens the default store's database as the first release does. */
+  async openDatabase(): Promise<IDBDatabase> {
+    const request = indexedDB.open("bivane-edits", 1);
+    request.onupgradeneeded = () => request.result.createObjectStore("edits");
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    return request.result;
+  }
+
+  async countBatches(): Promise<number> {
+    const store = (await this.openDatabase()).transaction("edits").objectStore("edits");
+    const request = store.count(IDBKeyRange.lowerBound([]));
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    return request.result;
+  }
+}
+
+declare global {
+  var app: Application;
+}
+
+globalThis.app = new Application();

@@ -1,0 +1,93 @@
+/** Clients that have seen edits which a restore from a backup loses. */
+import { beforeEach, expect, test } from "vitest";
+import type { DevCluster } from "../../../web/testing/cluster.ts";
+import type { ClaimedQueue, Client, EditQueue, EditStore } from "../src/index.ts";
+import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { useYjsDocument } from "./yjs-fixtures.ts";
+
+const [getOldCluster, getNewCluster] = [useCluster(), useCluster()];
+let cluster: DevCluster;
+beforeEach(() => void (cluster = getOldCluster()));
+const { getDocumentId, openEditor, readStoredText } = useYjsDocument(() => cluster);
+
+/** Takes `client` offline, and restores the document to the cluster that the test then uses. */
+async function restoreDocument(client: Client, backupPath: string): Promise<void> {
+  client.setSites([]);
+  cluster = getNewCluster();
+  await cluster.runAdminCommand(["restore", backupPath, "--document", getDocumentId()]);
+}
+
+test.each([0, 5])(
+  "a provider sends what was lost, after %i edits of the new history",
+  async (count) => {
+    const { client, provider, text } = openEditor();
+    text.insert(0, "removed kept");
+    await provider.waitSaved();
+    const backupPath = await cluster.createBackup();
+    text.delete(0, 8);
+    text.insert(4, " lost");
+    await provider.waitSaved();
+    await restoreDocument(client, backupPath);
+    const other = openEditor();
+    await other.provider.waitSynced();
+    for (let index = 0; index < count; index++) other.text.insert(0, "+");
+    await other.provider.waitSaved();
+
+    const codes: string[] = [];
+    provider.on("warning", ({ code }) => codes.push(code));
+    text.insert(text.length, " typed");
+    client.setSites(selectSite(cluster));
+    await provider.waitSaved();
+    const expected = `${"+".repeat(count)}kept lost typed`;
+    expect([await readStoredText(), text.toJSON()]).toEqual([expected, expected]);
+    expect(codes).toContain("history_lost");
+  },
+);
+
+test("an idle provider creates a document that the backup lacks", async () => {
+  const { client, provider, text } = openEditor();
+  text.insert(0, "recent");
+  await provider.waitSaved();
+  client.setSites(selectSite((cluster = getNewCluster())));
+  await provider.waitSynced();
+  await provider.waitSaved();
+  expect(await readStoredText()).toBe("recent");
+});
+
+test("a session reports the loss, and its pending edits are applied once", async () => {
+  const client = createClient({ sites: selectSite(cluster) });
+  const session = client.open(getDocumentId());
+  await session.append(Buffer.from("kept"));
+  const backupPath = await cluster.createBackup();
+  await session.append(Buffer.from("lost"));
+  await restoreDocument(client, backupPath);
+  const sites = selectSite(cluster);
+  await createClient({ sites }).open(getDocumentId()).append(Buffer.from("other"));
+
+  session.submit(Buffer.from("pending"));
+  client.setSites(sites);
+  await expect(session.waitSaved()).rejects.toHaveProperty("code", "history_lost");
+  const resumed = client.open(getDocumentId(), { after: 1, historyId: session.historyId });
+  await expect(resumed.waitSynced()).rejects.toHaveProperty("code", "history_lost");
+
+  // This store never deletes, like one whose page closes right after each ack.
+  const queue: EditQueue = { addEdits: async () => {}, deleteEdits: async () => {}, release() {} };
+  const claimed: ClaimedQueue = {
+    queue,
+    clientId: session.clientId,
+    edits: session.listPendingEdits(),
+  };
+  const store: EditStore = {
+    createQueue: () => queue,
+    claimQueues: () => Promise.resolve([claimed]),
+  };
+  for (let attempt = 0; attempt < 2; attempt++) {
+    await createClient({ sites, store }).open(getDocumentId()).waitSaved();
+  }
+  const { edits } = await client.readAll(getDocumentId());
+  expect(edits.map(({ data }) => Buffer.from(data).toString())).toEqual([
+    "kept",
+    "other",
+    "pending",
+  ]);
+});

@@ -1,0 +1,27 @@
+import { randomUUID } from "node:crypto";
+import { beforeEach, onTestFinished } from "vitest";
+import * as Y from "yjs";
+import type { DevCluster } from "../../../web/testing/cluster.ts";
+import { YjsProvider, type YjsProviderOptions } from "../src/yjs/index.ts";
+import { createClient, selectSite } from "./fixtures.ts";
+
+/** Gives each test of the current file a new document, and returns functions that access it. */
+export function useYjsDocument(getCluster: () => DevCluster) {
+  let documentId: string;
+  beforeEach(() => void (documentId = randomUUID()));
+
+  const openEditor = (site = "paris", doc = new Y.Doc(), options?: YjsProviderOptions) => {
+    const client = createClient({ sites: selectSite(getCluster(), site) });
+    const provider = new YjsProvider(client, documentId, doc, options);
+    onTestFinished(() => doc.destroy());
+    return { client, provider, doc, text: doc.getText() };
+  };
+
+  const readStoredText = async (): Promise<string> => {
+    const { client, provider, text } = openEditor("frankfurt", undefined, { readOnly: true });
+    await provider.waitSynced().finally(() => client.close());
+    return text.toJSON();
+  };
+
+  return { getDocumentId: () => documentId, openEditor, readStoredText };
+}

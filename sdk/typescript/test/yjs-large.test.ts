@@ -1,0 +1,69 @@
+/** No refusal of a change may keep later typing from being saved. */
+import { expect, test } from "vitest";
+import * as Y from "yjs";
+import { MAX_DOCUMENT_BYTES } from "../src/validation.ts";
+import { useCluster } from "./fixtures.ts";
+import { useYjsDocument } from "./yjs-fixtures.ts";
+
+const MIB = 1 << 20;
+const { getDocumentId, openEditor, readStoredText } = useYjsDocument(useCluster());
+
+test("saves the typing after a paste above the edit limit and its undo", async () => {
+  const { provider, text } = openEditor();
+  await provider.waitSynced();
+  const undoManager = new Y.UndoManager(text);
+  text.insert(0, "x".repeat(4_500_000));
+  undoManager.undo();
+  text.insert(0, "later");
+  await provider.waitSaved();
+  expect(await readStoredText()).toBe("later");
+});
+
+test("saves the undo of a deletion above the edit limit", async () => {
+  const { provider, text } = openEditor();
+  text.insert(0, "x".repeat(6_000_000));
+  await provider.waitSaved();
+  const undoManager = new Y.UndoManager(text);
+  text.delete(0, text.length);
+  undoManager.undo();
+  text.insert(0, "later");
+  await provider.waitSaved();
+  expect((await readStoredText()) === `later${"x".repeat(6_000_000)}`).toBe(true);
+});
+
+test("imports a document above the edit limit, and sends nothing when its cache loads", async () => {
+  const source = new Y.Doc();
+  source.getText().insert(0, "x".repeat(5 * MIB));
+  const seqs: number[] = [];
+  for (const origin of [undefined, "cache"]) {
+    const { client, provider, doc } = openEditor();
+    Y.applyUpdate(doc, Y.encodeStateAsUpdate(source), origin);
+    await provider.waitSaved();
+    seqs.push((await client.read(getDocumentId())).seq);
+  }
+  expect(seqs).toEqual([1, 1]);
+  expect(await readStoredText()).toHaveLength(5 * MIB);
+});
+
+test(
+  "a full document takes deletions, and then what it refused",
+  { timeout: 600_000 },
+  async () => {
+    const { provider, text } = openEditor();
+    const waitLong = { timeout: 300_000 };
+    text.insert(0, "x".repeat(MAX_DOCUMENT_BYTES - MIB));
+    await provider.waitSaved();
+    text.insert(0, "y".repeat(2 * MIB));
+    text.insert(0, "later");
+    await expect.poll(() => provider.state.refusal?.code, waitLong).toBe("document_too_large");
+
+    const acknowledged = new Promise((resolve) => provider.session.on("ack", resolve));
+    text.delete(text.length - 1, 1);
+    await acknowledged;
+    expect(provider.state).toMatchObject({ isSaved: false, error: undefined });
+    text.delete(7, text.length - 8);
+    await provider.waitSaved();
+    expect(await readStoredText()).toBe("lateryyx");
+    expect(provider.state.refusal).toBeUndefined();
+  },
+);
