@@ -9,6 +9,7 @@ import * as Y from "yjs";
 export class Editor {
   private readonly view: EditorView;
   private readonly readOnly = new Compartment();
+  private readonly undoManager: Y.UndoManager;
 
   constructor(
     parent: HTMLElement,
@@ -16,6 +17,7 @@ export class Editor {
     private readonly text: Y.Text,
     private readonly awareness: Awareness,
   ) {
+    this.undoManager = new Y.UndoManager(text);
     this.view = new EditorView({
       parent,
       extensions: [
@@ -26,12 +28,14 @@ export class Editor {
         EditorView.darkTheme.of(true),
         EditorView.contentAttributes.of({ "aria-label": label }),
         this.readOnly.of([]),
-        yCollab(text, awareness),
+        yCollab(text, awareness, { undoManager: this.undoManager }),
       ],
     });
   }
 
   setReadOnly(isReadOnly: boolean): void {
+    // The binding undoes changes even in a read-only editor.
+    if (isReadOnly) this.undoManager.clear();
     this.view.dispatch({ effects: this.readOnly.reconfigure(EditorState.readOnly.of(isReadOnly)) });
   }
 

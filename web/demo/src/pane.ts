@@ -159,7 +159,8 @@ function appendPaneElement(name: string, { index, sites, siteName }: PaneOptions
 }
 
 function describeState(state: SessionState, isConnected: boolean): [level: string, text: string] {
-  if (state.error) return ["error", state.error.message];
+  const failure = state.error ?? state.refusal;
+  if (failure) return ["error", failure.message];
   if (state.pendingCount > 0) return ["pending", `${state.pendingCount} pending`];
   if (!isConnected) return ["idle", "Offline"];
   return state.isSynced && state.isSaved ? ["saved", "Saved"] : ["idle", "Syncing"];

@@ -102,6 +102,31 @@ test("offline edits are pending, and survive a reload", async () => {
   }
 });
 
+test("stores the emoji that an input method ends with", async () => {
+  const { page, left, right } = await openDemo();
+  const initialText = await readDocument(left);
+  await typeText(left, "");
+  const devtools = await page.context().newCDPSession(page);
+  for (const text of ["かお", "😀", "😁", "🐁", "🐁🐀", "😀"]) {
+    const selection = { selectionStart: text.length, selectionEnd: text.length };
+    await devtools.send("Input.imeSetComposition", { text, ...selection });
+    await expect.poll(() => readDocument(right)).toBe(initialText + text);
+  }
+  await devtools.send("Input.insertText", { text: "😁" });
+  await pollText(left, ".status").toBe("Saved");
+  expect(await readDocument(left)).toBe(`${initialText}😁`);
+  await page.reload();
+  await expect.poll(() => readDocument(right)).toBe(`${initialText}😁`);
+});
+
+test("a view-only pane does not undo", async () => {
+  const { left } = await openDemo();
+  await typeText(left, "typed");
+  await left.getByRole("button", { name: "View only" }).click();
+  await left.getByRole("textbox").press("ControlOrMeta+z");
+  expect(await readDocument(left)).toContain("typed");
+});
+
 test("fits a phone's width", async () => {
   const { page, left } = await openDemo("?a=unknown");
   await page.setViewportSize({ width: 390, height: 800 });
