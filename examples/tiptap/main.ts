@@ -1,0 +1,65 @@
+import { Client, type SessionState } from "@bivane/client";
+import { YjsProvider } from "@bivane/client/yjs";
+import { Editor } from "@tiptap/core";
+import { Collaboration } from "@tiptap/extension-collaboration";
+import { CollaborationCaret } from "@tiptap/extension-collaboration-caret";
+import { StarterKit } from "@tiptap/starter-kit";
+import { IndexeddbPersistence } from "y-indexeddb";
+import * as Y from "yjs";
+
+declare global {
+  interface Window {
+    /** For the browser's console and the test. */
+    example: { editor: Editor; provider: YjsProvider };
+  }
+}
+
+const parameters = new URLSearchParams(location.search);
+const urls = parameters.has("url") ? parameters.getAll("url") : ["http://127.0.0.1:7400"];
+const documentId = parameters.get("doc") ?? "tiptap-example";
+const user = parameters.get("user") ?? "Guest";
+const tokenUrl = parameters.get("tokenUrl");
+
+const doc = new Y.Doc();
+// The provider sends whatever the cache holds, so users who share a browser need their own caches.
+const cache = new IndexeddbPersistence(JSON.stringify([user, documentId]), doc);
+const client = new Client({ urls, subject: user, getToken: tokenUrl ? fetchToken : undefined });
+const provider = new YjsProvider(client, documentId, doc);
+
+provider.on("state", (state) => {
+  document.querySelector("output")!.textContent = describeState(state);
+});
+provider.on("warning", (warning) => console.warn(warning.code, warning.message));
+provider.on("error", ({ code }) => {
+  if (code === "deleted") void cache.clearData();
+});
+addEventListener("beforeunload", (event) => {
+  if (!provider.state.isSaved) event.preventDefault();
+});
+
+await cache.whenSynced;
+const editor = new Editor({
+  element: document.querySelector("main"),
+  editorProps: { attributes: { role: "textbox", "aria-label": "Document" } },
+  extensions: [
+    // Collaboration has its own history, which undoes only this user's changes. A trailing
+    // paragraph that follows a remote change would be in the editor, but not in the Y.Doc.
+    StarterKit.configure({ undoRedo: false, trailingNode: false }),
+    Collaboration.configure({ document: doc }),
+    CollaborationCaret.configure({ provider, user: { name: user, color: "#0369a1" } }),
+  ],
+});
+window.example = { editor, provider };
+
+async function fetchToken(id: string): Promise<string> {
+  const response = await fetch(`${tokenUrl}?${new URLSearchParams({ document: id, user })}`);
+  if (!response.ok) throw new Error(`${tokenUrl} returned status ${response.status}`);
+  return response.text();
+}
+
+function describeState({ isSynced, isSaved, refusal, error }: SessionState): string {
+  const failure = error ?? refusal;
+  if (failure) return `Not saved: ${failure.message}`;
+  if (!isSynced) return isSaved ? "Connecting…" : "Connecting, with unsaved changes…";
+  return isSaved ? "Saved" : "Saving…";
+}
