@@ -20,7 +20,7 @@ distance model for 300 public points of presence ("model") and on measured RTTs 
 
 The square has the best tail. It puts a 2:1 document a third of the way toward the minority, which misses the bound on
 the mean: 75.2 against 73.8 here, and 76.2 against 72.3 with seed 15. The even blend meets it in every group, on both
-maps and both seeds, so it is the default. `--score` selects the others.
+maps and both seeds, so it is the default. The others were removed; 4039bb0 and every commit up to 51a40c3 have them as `replay --score`.
 
 A first comparison on 43 sites showed almost no difference, because such a map has few sites between regions. It does
 show Koala's rule. `scenarios/ping-pong.toml --scale 0.5`, 200 documents, 150 s, seed 11, model and then measured:

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -12,7 +11,7 @@ import (
 )
 
 func newReplayCommand() *cobra.Command {
-	flags, score := &runFlags{}, placement.ScoreBlended
+	flags := &runFlags{}
 	command := &cobra.Command{
 		Use:   "replay SCENARIO.toml --out DIR",
 		Short: "Run a scenario's editors and moves in simulated time",
@@ -21,16 +20,14 @@ func newReplayCommand() *cobra.Command {
 		Example: "  bivane-bench replay scenarios/ping-pong-long.toml --out out/ping-pong-long",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := errors.Join(flags.validateFlags(),
-				checkChoice("score", score, placement.ScoreBlended, placement.ScoreMean,
-					placement.ScoreSquared, placement.ScoreCentroid)); err != nil {
+			if err := flags.validateFlags(); err != nil {
 				return err
 			}
 			loaded, err := flags.loadScenario(command, arguments[0])
 			if err != nil {
 				return err
 			}
-			run, err := replay.Run(command.Context(), loaded, placement.Config{Mode: placement.Mode(flags.Placement), Score: score})
+			run, err := replay.Run(command.Context(), loaded, placement.Config{Mode: placement.Mode(flags.Placement)})
 			if err != nil {
 				return err
 			}
@@ -42,7 +39,5 @@ func newReplayCommand() *cobra.Command {
 	for _, name := range []string{"out", "seed", "scale", "rate-scale", "sites-file", "rtt-file", "placement"} {
 		command.Flags().AddFlag(runFlagSet.Lookup(name))
 	}
-	command.Flags().StringVar((*string)(&score), "score", string(score),
-		"placement score: blended, or one of the alternatives mean, squared and centroid")
 	return command
 }

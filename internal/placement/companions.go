@@ -74,7 +74,7 @@ func (t *tracker) reviewCompanions() {
 	}
 	t.replicaSaving += gain * time.Duration(editCount)
 	// A move of the owner, which is being paid for, would choose other companions again.
-	if t.replicaSaving >= t.ownerSaving+t.computeMovePrice(p.overlay.LocalSite()) {
+	if t.replicaSaving >= t.ownerSaving+t.computeMoveCost(p.overlay.LocalSite()) {
 		t.runPlan(migration.Plan{Voters: append([]*wire.Node{p.env.Self}, best...)}, gain)
 	}
 }

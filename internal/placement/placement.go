@@ -2,7 +2,7 @@
 //
 // A document's owner weighs its entry sites by their editors and scores other sites by the ack
 // latency that those editors would see. If no editor would lose, the document moves at once.
-// Otherwise it moves when the latency that edits would have saved exceeds the price of the move.
+// Otherwise it moves when the latency that edits would have saved exceeds the cost of the move.
 package placement
 
 import (
@@ -34,7 +34,6 @@ type Config struct {
 	Mode Mode
 	// CentralSite owns every document in ModeCentral.
 	CentralSite string
-	Score       Score
 }
 
 // EditorSource reports the connected editors of an owned document.
@@ -64,7 +63,6 @@ func New(
 	env *host.Environment, links *link.Manager, ring *overlay.Overlay, migrator *migration.Migrator,
 	editors EditorSource, config Config, replicaCount int,
 ) *Placer {
-	config.Score = cmp.Or(config.Score, ScoreBlended)
 	p := &Placer{env: env, links: links, overlay: ring, migrator: migrator, editors: editors, config: config, replicaCount: replicaCount}
 	p.trackers = map[*replication.Replica]*tracker{}
 	// NewLRU fails only for a size below 1.

@@ -38,10 +38,10 @@ const (
 	expectedEditsPerEditor = 32
 	openPeriod             = 2 * time.Second
 
-	// The price of a move, in the latency that it must already have been able to save.
-	baseMovePrice    = 50 * time.Millisecond
-	movePriceRTTs    = 2
-	movePricePerByte = 250 * time.Nanosecond
+	// The cost of a move, in the latency that it must already have been able to save.
+	baseMoveCost    = 50 * time.Millisecond
+	moveCostRTTs    = 2
+	moveCostPerByte = 250 * time.Nanosecond
 
 	busyRetryDelay    = 250 * time.Millisecond
 	maxCongestedDelay = 10 * time.Second
@@ -61,8 +61,6 @@ func (t *tracker) reviewPlacement() {
 		t.scheduleReview(reviewInterval)
 	case p.config.Mode == ModeCentral:
 		t.returnToCentralSite()
-	case p.config.Score == ScoreCentroid:
-		t.moveToCentroid()
 	default:
 		t.isStable = true
 		t.reviewOwner()
@@ -76,7 +74,7 @@ func (t *tracker) reviewPlacement() {
 }
 
 // reviewOwner moves the document at once if its editors have left, and otherwise once the latency
-// that a better site would have saved reaches the price of the move.
+// that a better site would have saved reaches the cost of the move.
 func (t *tracker) reviewOwner() {
 	p, entries := t.placer, t.weighEntries()
 	if len(entries) == 0 || len(entries) == 1 && entries[0].Site == p.overlay.LocalSite() {
@@ -105,7 +103,7 @@ func (t *tracker) reviewOwner() {
 	t.isStable = false
 	gain := localCost - target.cost
 	t.ownerSaving += gain * time.Duration(t.countGainingEdits(entries, target.site))
-	if t.surveyCount == 0 && hasDemand && t.ownerSaving+gain*time.Duration(expectedEditCount) >= t.computeMovePrice(target.site) {
+	if t.surveyCount == 0 && hasDemand && t.ownerSaving+gain*time.Duration(expectedEditCount) >= t.computeMoveCost(target.site) {
 		t.startMove(target.site, wire.MoveReason_MOVE_REASON_SAVING, gain)
 	}
 }
@@ -190,7 +188,7 @@ func (t *tracker) canReturnTo(site *overlay.Site) bool {
 	return !isRecovering
 }
 
-// justifiesOwnerMove reports whether gain is large enough to count toward the price of a move.
+// justifiesOwnerMove reports whether gain is large enough to count toward the cost of a move.
 func (t *tracker) justifiesOwnerMove(gain, cost time.Duration) bool {
 	isSettled := t.hasSessions() && t.placer.env.Clock.Now()-t.changedAt > settledPeriod
 	return t.isSignificant(gain, cost) && (!isSettled || float64(gain) >= minSettledGain*float64(cost))
@@ -211,9 +209,9 @@ func (t *tracker) countGainingEdits(entries []weightedSite, target *overlay.Site
 	return count
 }
 
-func (t *tracker) computeMovePrice(target *overlay.Site) time.Duration {
+func (t *tracker) computeMoveCost(target *overlay.Site) time.Duration {
 	ring := t.placer.overlay
-	price := baseMovePrice + movePriceRTTs*ring.EstimateRTT(ring.LocalSite(), target) +
-		movePricePerByte*time.Duration(t.replica.StateMachine().SizeBytes())
-	return time.Duration(float64(price) * math.Pow(reversalBase, t.countReversals()))
+	cost := baseMoveCost + moveCostRTTs*ring.EstimateRTT(ring.LocalSite(), target) +
+		moveCostPerByte*time.Duration(t.replica.StateMachine().SizeBytes())
+	return time.Duration(float64(cost) * math.Pow(reversalBase, t.countReversals()))
 }

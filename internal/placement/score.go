@@ -9,27 +9,8 @@ import (
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
-// Score selects how candidate owner sites are compared. journal/placement-score.md has the figures.
-type Score string
-
 const (
-	// ScoreBlended is the default: the average of the mean latency and its root mean square. The
-	// first keeps a document with a majority, and the second breaks the tie between equal regions.
-	// A bounded penalty prefers a site at which no editor waits more than about 150 ms.
-	ScoreBlended Score = "blended"
-	// ScoreMean gives the lowest mean latency. It is not the default because its tail is longer; use
-	// it if only the mean matters.
-	ScoreMean Score = "mean"
-	// ScoreSquared gives the shortest tail. It is not the default because a minority of editors
-	// pulls a document away from the majority; use it if only the slowest editor matters.
-	ScoreSquared Score = "squared"
-	// ScoreCentroid is Koala's rule: every 100 edits, move to their centroid. It moves documents
-	// without end, and exists only as a baseline.
-	ScoreCentroid Score = "centroid"
-)
-
-const (
-	// ScoreBlended adds penaltySlope of the latency between penaltyStart and penaltyEnd. The upper
+	// The score adds penaltySlope of the latency between penaltyStart and penaltyEnd. The upper
 	// limit bounds how much of the mean a very distant minority can cost.
 	penaltyStart = 130 * time.Millisecond
 	penaltyEnd   = 160 * time.Millisecond
@@ -51,25 +32,20 @@ type candidate struct {
 	cost time.Duration
 }
 
-// computeCost combines the ack latencies of the entry sites into one duration.
-func (s Score) computeCost(entries []weightedSite, getLatency func(entry *overlay.Site) time.Duration) time.Duration {
+// scoreSite combines the ack latencies of the entry sites into the average of their mean and their
+// root mean square. The first keeps a document with a majority, and the second breaks the tie between
+// equal regions. A bounded penalty prefers a site at which no editor waits more than about 150 ms.
+func (p *Placer) scoreSite(entries []weightedSite, owner *overlay.Site) time.Duration {
 	var totalWeight, sum, squareSum, penaltySum float64
 	for _, entry := range entries {
-		latency := float64(getLatency(entry.Site))
+		latency := float64(p.estimateLatency(entry.Site, owner))
 		totalWeight += entry.weight
 		sum += entry.weight * latency
 		squareSum += entry.weight * latency * latency
 		penaltySum += entry.weight * max(0, min(latency, float64(penaltyEnd))-float64(penaltyStart))
 	}
 	mean, rootMeanSquare := sum/totalWeight, math.Sqrt(squareSum/totalWeight)
-	switch s {
-	case ScoreBlended:
-		return time.Duration((mean+rootMeanSquare)/2 + penaltySlope*penaltySum/totalWeight)
-	case ScoreMean:
-		return time.Duration(mean)
-	default:
-		return time.Duration(rootMeanSquare)
-	}
+	return time.Duration((mean+rootMeanSquare)/2 + penaltySlope*penaltySum/totalWeight)
 }
 
 func (p *Placer) estimateLatency(entry, owner *overlay.Site) time.Duration {
@@ -80,10 +56,6 @@ func (p *Placer) estimateLatency(entry, owner *overlay.Site) time.Duration {
 // estimateGain returns how much sooner the edits of entry are acknowledged by target than by this site.
 func (p *Placer) estimateGain(entry, target *overlay.Site) time.Duration {
 	return p.estimateLatency(entry, p.overlay.LocalSite()) - p.estimateLatency(entry, target)
-}
-
-func (p *Placer) scoreSite(entries []weightedSite, owner *overlay.Site) time.Duration {
-	return p.config.Score.computeCost(entries, func(entry *overlay.Site) time.Duration { return p.estimateLatency(entry, owner) })
 }
 
 // rankCandidates returns the other sites that can own a document, the best first.
