@@ -71,11 +71,15 @@ func (s *Split) executeAfterFence(request *wire.Request, reply func(*wire.Respon
 		counts.Others++
 	}
 	state.FenceCounts, s.reserveBatch(editOverheadBytes).FenceCounts = counts, counts
-	s.awaitPipeline(waiterFunc(func(isApplied bool) {
-		if isApplied && s.pipeline != nil && !s.log.Configuration().Deleted {
-			execute(reply)
-		} else {
-			reply(replication.NewRedirect())
-		}
+	fenced := s.pipeline
+	s.awaitPipeline(waiterFunc(func(bool) {
+		// A move proposes a configuration, which the replica does not allow while it applies an entry.
+		s.clock.AfterFunc(0, func() {
+			if s.pipeline == fenced && !s.log.Configuration().Deleted {
+				execute(reply)
+			} else {
+				reply(replication.NewRedirect())
+			}
+		})
 	}))
 }
