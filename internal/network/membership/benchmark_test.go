@@ -34,7 +34,9 @@ func measureStateBytes(frame *wire.Frame) int {
 // between strangers while 1,000 nodes an hour restart.
 func BenchmarkClusterState(b *testing.B) {
 	for b.Loop() {
-		cluster := overlaytest.NewCluster(geography.LoadBuiltIn(), *seedFlag, overlay.Config{})
+		sites, err := geography.LoadBuiltIn().Sample(geography.SampleOptions{EdgeSites: *sitesFlag, Seed: 1})
+		require.NoError(b, err)
+		cluster := overlaytest.NewCluster(sites, *seedFlag, overlay.Config{})
 		var sent traffic
 		cluster.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
 			sent = traffic{sent.stateBytes + measureStateBytes(frame), sent.totalBytes + frame.SizeVT()}

@@ -114,7 +114,8 @@ func findFirstViolation(binary string, runCount int) (string, error) {
 
 func listFailedTests(overlay string) (names []string) {
 	// A failure is the expected result.
-	output, _ := exec.Command("go", "test", "-overlay", overlay, "-skip", "Seed|Churn", "./internal/harness/simulation", "./internal/consensus/...", "./internal/node/fabric").Output()
+	output, _ := exec.Command("go", "test", "-overlay", overlay, "-skip", "Seed|Churn", "./internal/harness/simulation", "./internal/consensus/...", "./internal/node/fabric",
+		"./internal/network/link", "./internal/network/membership").Output()
 	for _, match := range failedTestPattern.FindAllStringSubmatch(string(output), -1) {
 		names = append(names, match[1])
 	}
