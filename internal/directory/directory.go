@@ -45,12 +45,11 @@ func New(
 }
 
 // FindRegistered returns the record of key in this node's replica of its home shard, or nil.
-func (d *Directory) FindRegistered(key string) *wire.Record {
-	replica := d.engine.Load(location.HomeShardKey(key))
-	if replica == nil {
-		return nil
+func (d *Directory) FindRegistered(key string) (record *wire.Record) {
+	if replica := d.engine.Load(location.HomeShardKey(key)); replica != nil {
+		replica.TryRead(func() { record = replica.StateMachine().(*Shard).FindHint(key) })
 	}
-	return replica.StateMachine().(*Shard).FindHint(key)
+	return record
 }
 
 // ReadHomeShard reads the registered record of key, linearizably. It is nil if there is none. For

@@ -93,16 +93,18 @@ func (s *Split) needsParts(request *wire.Read) bool {
 func (s *Split) continueAssembly(p *pipeline, current *assembly) {
 	waiters := p.assemblyWaiters
 	if s.pipeline != p {
-		for _, waiter := range waiters {
-			waiter.reply(replication.NewRedirect())
-		}
+		p.redirectAssemblyWaiters()
 		return
 	}
 	if first := waiters[0].request; s.needsParts(first) {
 		current = s.refreshAssembly(current, s.getAssemblyID(first))
 		if len(current.unreadParts) > 0 {
 			s.readNextPart(current)
-			s.clock.AfterFunc(host.NextTurnDelay, func() { s.continueAssembly(p, current) })
+			s.clock.AfterFunc(host.NextTurnDelay, func() {
+				if !s.log.TryRead(func() { s.continueAssembly(p, current) }) {
+					p.redirectAssemblyWaiters()
+				}
+			})
 			return
 		}
 	}
@@ -113,5 +115,11 @@ func (s *Split) continueAssembly(p *pipeline, current *assembly) {
 		} else {
 			s.prepareRead(waiter)
 		}
+	}
+}
+
+func (p *pipeline) redirectAssemblyWaiters() {
+	for _, waiter := range p.assemblyWaiters {
+		waiter.reply(replication.NewRedirect())
 	}
 }

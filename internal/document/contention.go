@@ -158,7 +158,7 @@ func (s *Split) recordOutcome(arrival arrivedAppend, failure *wire.Error) {
 	}
 	if c == nil {
 		c = &contention{split: s, conflicts: map[string]conflict{}}
-		c.timer, s.pipeline.contention = s.clock.NewTimer(c.releaseHeld), c
+		c.timer, s.pipeline.contention = s.clock.NewTimer(func() { s.log.TryRead(c.releaseHeld) }), c
 	}
 	now := s.clock.Now()
 	if len(c.conflicts) >= maxConflictCount {

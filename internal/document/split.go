@@ -35,6 +35,7 @@ type Log interface {
 	AppliedRange() (first, last uint64)
 	ScanCommands(start uint64, visit func(*wire.Entry) bool)
 	TruncateLog(index uint64)
+	TryRead(operation func()) bool
 }
 
 // Split is one replica's copy of a document. Its request methods are for the owner only.

@@ -84,11 +84,16 @@ func (s *sender) queueChunk() {
 }
 
 func (s *sender) sendChunk() {
-	if s.export == nil {
-		s.export = s.replica.NewExport(s.replicaID)
-	}
 	chunk := &wire.Chunk{TransferId: s.id, Number: s.sentCount, Priority: s.priority}
-	chunk.Pairs, s.isSent = s.export.ReadPairs(chunkBytes)
+	if !s.replica.TryRead(func() {
+		if s.export == nil {
+			s.export = s.replica.NewExport(s.replicaID)
+		}
+		chunk.Pairs, s.isSent = s.export.ReadPairs(chunkBytes)
+	}) {
+		s.stopTransfer()
+		return
+	}
 	if s.isSent {
 		chunk.Header = s.export.Header
 	}

@@ -69,10 +69,12 @@ func (r round) isFenced(current *fences) bool {
 
 // hasLossSince reports whether a replica that answered in the earlier round is now lost. A node that
 // gives up a damaged replica keeps its boot, but has forgotten as much as after a restart on an empty disk.
+// A learner that had no state in the earlier round may have had some in between.
 func (r round) hasLossSince(earlier round) bool {
 	return slices.ContainsFunc(earlier, func(before *answer) bool {
 		after := r.findAnswer(before.member.ReplicaId)
-		return after != nil && after.isLost() && !before.isMissing() && !before.isLost()
+		return after != nil && after.isLost() && !before.isMissing() &&
+			(!before.isLost() || after.report.Quarantined && !before.report.Quarantined)
 	})
 }
 

@@ -15,10 +15,13 @@ func (r *Replica) applyPendingChanges() {
 	}
 	r.isApplying = true
 	previous, previousTerm := r.state.Record, r.log.applied.Term
-	for r.log.applied.Index < r.state.Commit {
-		r.applyEntries()
+	for isReadable := true; isReadable && r.log.applied.Index < r.state.Commit; {
+		isReadable = r.TryRead(r.applyEntries)
 	}
 	r.isApplying = false
+	if r.isDamaged {
+		return
+	}
 	if r.state.Record != previous || r.log.applied.Term != previousTerm {
 		r.reportProgress(previous)
 	}
@@ -30,7 +33,7 @@ func (r *Replica) applyEntries() {
 		r.updateStoredAt(r.state.Commit)
 	}
 	hasReconfigured := false
-	for r.log.applied.Index < r.state.Commit {
+	for r.log.applied.Index < r.state.Commit && !r.isDamaged {
 		entry := r.log.takeNextUnapplied()
 		r.engine.handler.HandleApply(r, entry)
 		if entry.IsConfiguration {

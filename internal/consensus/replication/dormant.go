@@ -82,7 +82,7 @@ func (e *Engine) StartDormant(key string, groupID uint64) bool {
 // isKeyOccupied reports whether a replica or a forwarding pointer of key forbids this node's replica
 // of the new group with record. A pointer to an earlier generation does not.
 func (e *Engine) isKeyOccupied(key string, record *wire.Record) bool {
-	if e.FindState(key) != nil {
+	if e.FindState(key) != nil || e.quarantine.forbidsReplica(key, record.Configuration.GroupId, e.findOwnMember(record).ReplicaId) {
 		return true
 	}
 	known := e.readForwardingPointer(key).GetConfiguration()

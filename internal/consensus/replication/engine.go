@@ -61,12 +61,16 @@ type Handler interface {
 	HandleUnrepairedLoss(peer *link.Peer)
 	// HandleUnload reports that an idle replica has left memory.
 	HandleUnload(state *wire.ReplicaState)
+	// ReadHomeShard reads the registered record of key, linearizably.
+	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 }
 
 // Statistics counts a node's replicas and elections.
 type Statistics struct {
 	StoredReplicas, LoadedReplicas, RecoveringReplicas, OwnedGroups int
-	Elections                                                       uint64
+	// QuarantinedReplicas have damaged data and await their repair. They are not among StoredReplicas.
+	QuarantinedReplicas int
+	Elections           uint64
 }
 
 // Engine holds the replicas of one node. A node has at most one started replica for each key.
@@ -96,6 +100,9 @@ type Engine struct {
 	// sharedCounts is the number of stored replicas that have a member on each peer.
 	sharedCounts link.WatchCounts
 	spareQueues  map[*link.Peer]*spareQueue
+	damage       damageScan
+	quarantine   *quarantine
+	orphans      *orphanCollector
 	isStopping   bool
 	statistics   Statistics
 	encodeBuffer [16 << 10]byte
@@ -112,6 +119,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 	engine.states = newStateCache(env.Clock)
 	engine.linkEvents = env.Clock.NewPacer(linkStepsPerMillisecond)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
+	engine.applyStoredDamage()
 	engine.discardIncompleteTransfers()
 	engine.ScanStates("", func(_ string, state *wire.ReplicaState) bool {
 		engine.countReplica(state, 1)
@@ -123,7 +131,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 // Find returns the replica of key if it is loaded, or nil.
 func (e *Engine) Find(key string) *Replica { return e.replicas[key] }
 
-// Load returns the replica of key, loading it if needed, or nil if the node holds none.
+// Load returns the replica of key, loading it if needed, or nil if the node holds no readable one.
 func (e *Engine) Load(key string) *Replica {
 	if replica := e.replicas[key]; replica != nil {
 		return replica
@@ -150,6 +158,7 @@ func (e *Engine) Statistics() Statistics {
 
 // Flush runs the work that replicas batched during this turn, and reports whether there was any.
 func (e *Engine) Flush() bool {
+	e.damage.checkStore()
 	defer e.syncResponses()
 	if len(e.flushQueue) == 0 {
 		return false

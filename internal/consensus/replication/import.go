@@ -17,13 +17,15 @@ type Import struct {
 	engine *Engine
 	key    string
 	id     storageID
+	// earlierDamageCount is the number of damaged ranges that were acknowledged before the import began.
+	earlierDamageCount int
 }
 
 // NewImport starts an empty import for the group of key.
 func (e *Engine) NewImport(key string) *Import {
 	id := e.env.NewID()
 	e.env.Disk.Set(disk.TableIncomplete.NumericKey(id), []byte(key))
-	return &Import{e, key, storageID(id)}
+	return &Import{e, key, storageID(id), len(e.damage.acknowledged)}
 }
 
 // WritePairs stores pairs.
@@ -43,7 +45,7 @@ func (e *Engine) discardIncompleteTransfers() {
 	var imports []Import
 	start, end := disk.TableIncomplete.Bounds()
 	e.env.Disk.Scan(start, end, func(storeKey, groupKey []byte) bool {
-		imports = append(imports, Import{e, string(groupKey), storageID(binary.BigEndian.Uint64(storeKey[1:]))})
+		imports = append(imports, Import{engine: e, key: string(groupKey), id: storageID(binary.BigEndian.Uint64(storeKey[1:]))})
 		return true
 	})
 	for _, incomplete := range imports {
@@ -60,7 +62,7 @@ func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 		engine.HandleRemoval(key, header.Record)
 	}
 	replica := engine.Load(key)
-	if err := engine.checkInstall(key, replica, header); err != nil {
+	if err := i.checkInstall(replica, header); err != nil {
 		i.Discard()
 		return err
 	}
@@ -78,8 +80,11 @@ func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 	return nil
 }
 
-func (e *Engine) checkInstall(key string, replica *Replica, header *wire.TransferHeader) error {
-	configuration := header.Record.Configuration
+func (i *Import) checkInstall(replica *Replica, header *wire.TransferHeader) error {
+	e, key, configuration := i.engine, i.key, header.Record.Configuration
+	if i.isDamaged() || e.quarantine.forbidsReplica(key, configuration.GroupId, header.ReplicaId) {
+		return errors.New("the replica or the transferred state is damaged")
+	}
 	if replica == nil {
 		known := e.readForwardingPointer(key).GetConfiguration()
 		if known.GetDeleted() || location.IsRemoved(known, header.ReplicaId) {

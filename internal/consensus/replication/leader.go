@@ -61,11 +61,15 @@ func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 	}
 	message := newOutgoingMessage(raftpb.MsgApp, r.state.Term)
 	message.Index = progress.Next - 1
-	message.LogTerm = r.log.getTerm(progress.Next - 1)
 	message.Commit = r.state.Commit
 	var sizeBytes uint64
-	if hasEntries {
-		message.Entries, sizeBytes = r.log.readEntries(message.Entries, progress.Next, r.log.last.Index+1, maxMessageBytes)
+	if !r.TryRead(func() {
+		message.LogTerm = r.log.getTerm(progress.Next - 1)
+		if hasEntries {
+			message.Entries, sizeBytes = r.log.readEntries(message.Entries, progress.Next, r.log.last.Index+1, maxMessageBytes)
+		}
+	}) {
+		return false
 	}
 	if progress.State == tracker.StateProbe && link.IsLarge(int(sizeBytes)) {
 		// A probe is repeated for each answered heartbeat, so it omits large entries. The library pauses
@@ -133,7 +137,7 @@ func (r *Replica) handleFollowerMessage(sender *contact, message *wire.RaftMessa
 func (r *Replica) handleRejection(sender *contact, rejection *wire.RaftMessage) {
 	probeIndex := rejection.RejectHint
 	if rejection.LogTerm > 0 {
-		probeIndex = r.log.findPossibleMatch(Position{rejection.LogTerm, rejection.RejectHint}).Index
+		r.TryRead(func() { probeIndex = r.log.findPossibleMatch(Position{rejection.LogTerm, rejection.RejectHint}).Index })
 	}
 	if progress := sender.progress; progress.MaybeDecrTo(rejection.Index, probeIndex) {
 		if progress.State == tracker.StateReplicate {

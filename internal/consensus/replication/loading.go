@@ -20,8 +20,13 @@ const (
 )
 
 func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
+	var log replicaLog
+	if id := storageID(state.StorageId); !id.catchDamage(func() { log = openLog(e.env.Disk, state) }) {
+		e.quarantine.addReplica(key, id)
+		return nil
+	}
 	replica := &Replica{
-		engine: e, key: key, state: state, log: openLog(e.env.Disk, state),
+		engine: e, key: key, state: state, log: log,
 		loadedIndex: len(e.loaded), lastUsedAt: e.getTime(),
 	}
 	e.states.Remove(key)

@@ -31,8 +31,12 @@ func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *R
 		return nil
 	}
 	if replica == nil || replica.ID() != message.GetTo() {
+		kind := wire.SignalKind_SIGNAL_KIND_ABSENT
+		if e.quarantine.forbidsReplica(key, message.GetGroupId(), message.GetTo()) {
+			kind = wire.SignalKind_SIGNAL_KIND_QUARANTINED
+		}
 		from.Send(&wire.Message{Key: key, Body: &wire.Message_Signal{Signal: &wire.Signal{
-			Kind: wire.SignalKind_SIGNAL_KIND_ABSENT, GroupId: message.GetGroupId(), From: message.GetTo(), To: message.GetFrom(),
+			Kind: kind, GroupId: message.GetGroupId(), From: message.GetTo(), To: message.GetFrom(),
 		}}})
 		return nil
 	}

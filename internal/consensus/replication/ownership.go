@@ -78,6 +78,9 @@ func (r *Replica) markChanged() {
 
 func (r *Replica) flushBatches() {
 	r.isFlushDue = false
+	if r.isDamaged {
+		return
+	}
 	if !r.IsOwner() {
 		if r.IsLeader() {
 			r.engine.handler.HandleLeaderChange(r)
@@ -85,7 +88,9 @@ func (r *Replica) flushBatches() {
 		return
 	}
 	leadership := r.leadership
-	r.StateMachine().Flush()
+	if !r.TryRead(r.StateMachine().Flush) {
+		return
+	}
 	if len(leadership.queuedReads) > 0 {
 		r.sendQueuedReads(leadership)
 	}
@@ -111,6 +116,8 @@ func (r *Replica) startLeading() {
 		}
 	}
 	r.appendEntry(&wire.Entry{})
+	// The packages above use a leader's state machine freely, so its load must not fail there.
+	r.TryRead(func() { r.StateMachine() })
 	r.engine.handler.HandleElected(r)
 }
 

@@ -10,8 +10,9 @@ import (
 // this call, so that what build reads is linearizable (I3). If the ownership ends first, it redirects.
 func (r *Replica) ReplyWhenConfirmed(reply func(*wire.Response), build func() *wire.Response) {
 	done := func(isOwner bool) {
-		if isOwner {
-			reply(build())
+		var response *wire.Response
+		if isOwner && r.TryRead(func() { response = build() }) {
+			reply(response)
 		} else {
 			reply(NewRedirect())
 		}

@@ -38,6 +38,7 @@ func (e *Engine) announceRemoval(key string, record *wire.Record, member *wire.M
 func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	configuration := record.GetConfiguration()
 	e.StartDormant(key, configuration.GetGroupId())
+	e.quarantine.releaseReplicas(key, record)
 	state := e.FindState(key)
 	if configuration.GetDeleted() {
 		e.eraseReleasedStorage(key)

@@ -44,6 +44,8 @@ type Replica struct {
 	// These are set while the replica is in Engine.flushQueue and in Engine.monitored.
 	isFlushDue, isMonitored bool
 	isUnloaded              bool
+	// isDamaged is set from a failed TryRead until the quarantine, in the same turn.
+	isDamaged bool
 	// uncheckpointedBytes is the size of the commands applied since the last checkpoint.
 	uncheckpointedBytes int
 
@@ -165,6 +167,9 @@ func (r *Replica) writeEntries(entries []*wire.Entry) {
 
 // writeCheckpoint stores the applied state, so that a load applies only later entries.
 func (r *Replica) writeCheckpoint() {
+	if r.isDamaged {
+		return
+	}
 	if r.machine != nil {
 		r.machine.Checkpoint()
 	}

@@ -58,8 +58,16 @@ func (r *Replica) handleDeferred() {
 	}
 }
 
-// InspectLog returns the last position and the unapplied configurations of the replica with state.
-func (e *Engine) InspectLog(key string, state *wire.ReplicaState) (Position, []*wire.Configuration) {
+// InspectLog returns the last position and the unapplied configurations of the replica with state. If
+// the log is damaged, it understates them, and the replica is quarantined before the turn ends.
+func (e *Engine) InspectLog(key string, state *wire.ReplicaState) (last Position, pending []*wire.Configuration) {
+	if id := storageID(state.StorageId); !id.catchDamage(func() { last, pending = e.readTail(key, state) }) {
+		e.scheduleQuarantine(key, id)
+	}
+	return last, pending
+}
+
+func (e *Engine) readTail(key string, state *wire.ReplicaState) (Position, []*wire.Configuration) {
 	if replica := e.replicas[key]; replica != nil {
 		return replica.log.last, replica.log.listPendingConfigurations()
 	}
@@ -82,6 +90,12 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 		// No sweep has seen the replica, which may have to recover or may have been replaced.
 		e.env.Clock.AfterFunc(0, func() { e.handler.HandleRecoveryDemand(query.Key) })
 	}
+	if id := storageID(state.GetStorageId()); state != nil && !id.catchDamage(func() { e.readTail(query.Key, state) }) {
+		e.quarantine.addReplica(query.Key, id)
+	}
+	if e.quarantine.forbidsReplica(query.Key, query.GroupId, query.ReplicaId) {
+		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST, Quarantined: true}
+	}
 	record := state.GetRecord()
 	if state == nil {
 		record = e.readForwardingPointer(query.Key)
@@ -99,7 +113,7 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	if e.NeedsNewTerm(asker, query) {
 		replica.campaignWithoutPreVote()
 	}
-	last, pending := e.InspectLog(query.Key, state)
+	last, pending := e.readTail(query.Key, state)
 	report := &wire.Report{Term: state.Term, LastTerm: last.Term, LastIndex: last.Index, Pending: pending}
 	report.Intact = e.IsIntact(query.Key, state)
 	if location.IsLaterConfiguration(configuration, &wire.Configuration{Generation: query.Generation, Index: query.ConfigurationIndex}) {

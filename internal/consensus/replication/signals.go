@@ -101,8 +101,8 @@ func (r *Replica) handleNotice(sender *contact, signal *wire.Signal) {
 		if isFromLeader && signal.Term == r.state.Term {
 			r.forgetLeader()
 		}
-	case wire.SignalKind_SIGNAL_KIND_ABSENT:
-		r.handleAbsence(sender)
+	case wire.SignalKind_SIGNAL_KIND_ABSENT, wire.SignalKind_SIGNAL_KIND_QUARANTINED:
+		r.handleAbsence(sender, signal.Kind)
 		if isFromLeader {
 			r.forgetLeader()
 		}
@@ -110,12 +110,12 @@ func (r *Replica) handleNotice(sender *contact, signal *wire.Signal) {
 }
 
 // handleAbsence distinguishes a lost member from a learner that its boot can still create (I7).
-func (r *Replica) handleAbsence(absent *contact) {
+func (r *Replica) handleAbsence(absent *contact, kind wire.SignalKind) {
 	member := location.FindMember(r.Configuration(), absent.replicaID)
 	if member == nil || r.leadership == nil {
 		return
 	}
-	if absent.peer.BootID() != member.BootId {
+	if absent.peer.BootID() != member.BootId || kind == wire.SignalKind_SIGNAL_KIND_QUARANTINED {
 		absent.absentBootID = absent.peer.BootID()
 		r.handleHealthChange(absent)
 	} else if !absent.needsState && r.getProgress(absent.replicaID).Match == 0 {

@@ -18,7 +18,7 @@ const (
 // Table is the first byte of a key. Each table is one contiguous key range.
 type Table byte
 
-// The tables of a node's store.
+// The tables of a node's store. One that concerns the whole node must be in the range NodeMetadata.
 const (
 	// TableNode maps a name to a value that concerns the whole node.
 	TableNode Table = 'a'
@@ -34,6 +34,8 @@ const (
 	TableIncomplete Table = 'i'
 	// TableReplicaState maps a group key to a ReplicaState.
 	TableReplicaState Table = 'm'
+	// TableQuarantined maps a storage ID and a group key to the ReplicaState of a replica with damaged data.
+	TableQuarantined Table = 'q'
 	// TableReplicaData maps a storage ID and a suffix to a log entry or a state machine value.
 	TableReplicaData Table = 'r'
 )

@@ -38,18 +38,21 @@ const (
 	SignalKind_SIGNAL_KIND_ABSENT SignalKind = 5
 	// The sender's node is draining, so the owner replaces the sender.
 	SignalKind_SIGNAL_KIND_DRAINING SignalKind = 6
+	// Replica "from" has damaged data and never takes part again, although its node has not restarted.
+	SignalKind_SIGNAL_KIND_QUARANTINED SignalKind = 16
 )
 
 // Enum value maps for SignalKind.
 var (
 	SignalKind_name = map[int32]string{
-		0: "SIGNAL_KIND_UNSPECIFIED",
-		1: "SIGNAL_KIND_CHECK_LEADER",
-		2: "SIGNAL_KIND_LEADER_ALIVE",
-		3: "SIGNAL_KIND_NOT_LEADING",
-		4: "SIGNAL_KIND_WAKE",
-		5: "SIGNAL_KIND_ABSENT",
-		6: "SIGNAL_KIND_DRAINING",
+		0:  "SIGNAL_KIND_UNSPECIFIED",
+		1:  "SIGNAL_KIND_CHECK_LEADER",
+		2:  "SIGNAL_KIND_LEADER_ALIVE",
+		3:  "SIGNAL_KIND_NOT_LEADING",
+		4:  "SIGNAL_KIND_WAKE",
+		5:  "SIGNAL_KIND_ABSENT",
+		6:  "SIGNAL_KIND_DRAINING",
+		16: "SIGNAL_KIND_QUARANTINED",
 	}
 	SignalKind_value = map[string]int32{
 		"SIGNAL_KIND_UNSPECIFIED":  0,
@@ -59,6 +62,7 @@ var (
 		"SIGNAL_KIND_WAKE":         4,
 		"SIGNAL_KIND_ABSENT":       5,
 		"SIGNAL_KIND_DRAINING":     6,
+		"SIGNAL_KIND_QUARANTINED":  16,
 	}
 )
 
@@ -887,7 +891,9 @@ type Report struct {
 	// For a home shard, whatever the status: the sender's cluster entry with the shard's index (I9).
 	ShardIndex *ClusterEntry `protobuf:"bytes,9,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	// The sender holds the batch's stop token, and has seen no other boot of the asker since that stop.
-	AcceptsToken  bool `protobuf:"varint,10,opt,name=accepts_token,json=acceptsToken,proto3" json:"accepts_token,omitempty"`
+	AcceptsToken bool `protobuf:"varint,10,opt,name=accepts_token,json=acceptsToken,proto3" json:"accepts_token,omitempty"`
+	// The replica is lost because its data is damaged. A survey treats that like a change of boot.
+	Quarantined   bool `protobuf:"varint,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +994,13 @@ func (x *Report) GetShardIndex() *ClusterEntry {
 func (x *Report) GetAcceptsToken() bool {
 	if x != nil {
 		return x.AcceptsToken
+	}
+	return false
+}
+
+func (x *Report) GetQuarantined() bool {
+	if x != nil {
+		return x.Quarantined
 	}
 	return false
 }
@@ -1102,7 +1115,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"stop_token\x18\x03 \x01(\x06R\tstopToken\"!\n" +
 	"\tStopToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"\x13\n" +
-	"\x11ComparisonRequest\"\x8e\x03\n" +
+	"\x11ComparisonRequest\"\xb0\x03\n" +
 	"\x06Report\x125\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1d.bivane.wire.v1.ReplicaStatusR\x06status\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1116,9 +1129,10 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\vshard_index\x18\t \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\n" +
 	"shardIndex\x12#\n" +
 	"\raccepts_token\x18\n" +
-	" \x01(\bR\facceptsToken\"?\n" +
+	" \x01(\bR\facceptsToken\x12 \n" +
+	"\vquarantined\x18\x10 \x01(\bR\vquarantined\"?\n" +
 	"\vReportBatch\x120\n" +
-	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports*\xca\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports*\xe7\x01\n" +
 	"\n" +
 	"SignalKind\x12\x1b\n" +
 	"\x17SIGNAL_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1127,7 +1141,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x17SIGNAL_KIND_NOT_LEADING\x10\x03\x12\x14\n" +
 	"\x10SIGNAL_KIND_WAKE\x10\x04\x12\x16\n" +
 	"\x12SIGNAL_KIND_ABSENT\x10\x05\x12\x18\n" +
-	"\x14SIGNAL_KIND_DRAINING\x10\x06*`\n" +
+	"\x14SIGNAL_KIND_DRAINING\x10\x06\x12\x1b\n" +
+	"\x17SIGNAL_KIND_QUARANTINED\x10\x10*`\n" +
 	"\rReplicaStatus\x12\x1a\n" +
 	"\x16REPLICA_STATUS_PRESENT\x10\x00\x12\x1a\n" +
 	"\x16REPLICA_STATUS_REMOVED\x10\x01\x12\x17\n" +

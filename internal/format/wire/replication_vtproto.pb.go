@@ -277,6 +277,7 @@ func (m *Report) CloneVT() *Report {
 	r.Intact = m.Intact
 	r.ShardIndex = m.ShardIndex.CloneVT()
 	r.AcceptsToken = m.AcceptsToken
+	r.Quarantined = m.Quarantined
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -975,6 +976,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Quarantined {
+		i--
+		if m.Quarantined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AcceptsToken {
 		i--
 		if m.AcceptsToken {
@@ -1388,6 +1401,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.AcceptsToken {
 		n += 2
+	}
+	if m.Quarantined {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3060,6 +3076,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsToken = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quarantined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Quarantined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,10 +14,12 @@ import (
 
 // ServeRequest implements routing.Handler.
 func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
-	if !replica.IsInService() {
+	if !replica.IsInService() || !replica.TryRead(func() { w.serveMachine(replica, from, request, reply) }) {
 		reply(replication.NewRedirect())
-		return
 	}
+}
+
+func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
 	switch machine := replica.StateMachine().(type) {
 	case *document.Split:
 		if machine.NeedsFencing(request) {

@@ -54,7 +54,7 @@ func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *
 	}
 	for _, table := range []disk.Table{disk.TableDormant, disk.TableReplicaState} {
 		start, end := table.Bounds()
-		b.Scan(start, end, func(storeKey, value []byte) bool {
+		node.Disk.Synced().Scan(start, end, func(storeKey, value []byte) bool {
 			key, state := b.decodeReplica(storeKey, value)
 			group := monitor.GetGroup(key)
 			b.replicas[getReplicaName(state)] = &replicaHistory{

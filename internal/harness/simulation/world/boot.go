@@ -67,7 +67,21 @@ func (b *boot) handleWake() {
 	}
 }
 
-func (b *boot) runTurn() {
+// restartOnDamage runs action, and replaces the boot if a host.DamageError interrupts it.
+func (b *boot) restartOnDamage(action func()) {
+	w := b.node.world
+	if wasInTurn := w.isInTurn; host.CatchDamage(action) != nil {
+		w.isInTurn = wasInTurn
+		if b.isAlive() {
+			b.node.Crash()
+			b.node.Start()
+		}
+	}
+}
+
+func (b *boot) runTurn() { b.restartOnDamage(b.runEvents) }
+
+func (b *boot) runEvents() {
 	w, clock := b.node.world, b.environment.Clock
 	w.isInTurn = true
 	clock.SetNow(w.now - b.startedAt)

@@ -3,6 +3,7 @@ package world
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/storage/memory"
 )
@@ -28,7 +29,7 @@ type Image struct{ store *memory.Store }
 func (i Image) Contents() host.Reader { return i.store }
 
 // Synced returns what the disk would hold after a power loss now.
-func (d *Disk) Synced() host.Reader { return d.CopyImage().store }
+func (d *Disk) Synced() host.Reader { return d.CopyImage().store.Inspect() }
 
 // CopyImage copies the synced contents of the disk.
 func (d *Disk) CopyImage() Image { return Image{d.store.Clone(0, nil)} }
@@ -41,6 +42,22 @@ func (d *Disk) RollBack(image Image) {
 
 // Wipe crashes the node if it is running, and empties the disk.
 func (d *Disk) Wipe() { d.RollBack(Image{memory.New(nil)}) }
+
+// InjectDamage destroys the keys in damaged, as a damaged block does. The node notices at its first read in
+// that range, or at Scrub. The range must not overlap disk.NodeMetadata, which would keep a real node down.
+func (d *Disk) InjectDamage(damaged disk.KeyRange) {
+	if !d.node.IsRunning() {
+		// The store may be an Image that is used again.
+		d.closeStore(0)
+	}
+	d.store.InjectDamage(damaged)
+}
+
+// Scrub makes the store find all its damage.
+func (d *Disk) Scrub() {
+	d.store.Scrub()
+	d.node.Do(func() {})
+}
 
 // SetExtraDelay makes each later sync take delay longer.
 func (d *Disk) SetExtraDelay(delay time.Duration) { d.extraDelay = delay }

@@ -96,8 +96,10 @@ func (n *Node) Start() {
 		Restart: b.scheduleRestart,
 	}
 	n.boot, n.isPoweredOff = b, false
-	b.program = n.newProgram(b.environment)
-	b.scheduleTurn(w.now)
+	b.restartOnDamage(func() {
+		b.program = n.newProgram(b.environment)
+		b.scheduleTurn(w.now)
+	})
 }
 
 // Do runs action in a turn of the node: before it returns, or as soon as possible if a turn is in
