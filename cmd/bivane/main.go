@@ -8,11 +8,14 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/bivane/fabric/internal/cli"
 )
 
-// A node replaces its process after a full disk. Only the main thread carries the parent-death
+const errorOutputTimeout = 2 * time.Second
+
+// A node replaces its process to start a new boot. Only the main thread carries the parent-death
 // signal through that.
 func init() { runtime.LockOSThread() }
 
@@ -21,6 +24,8 @@ func main() {
 	// The first signal starts a graceful stop, and a second one ends the process.
 	context.AfterFunc(ctx, stop)
 	if err := cli.NewRootCommand().ExecuteContext(ctx); err != nil {
+		// A failed node must end even if nobody reads its standard error.
+		time.AfterFunc(errorOutputTimeout, func() { os.Exit(1) })
 		fmt.Fprintln(os.Stderr, "bivane:", err)
 		os.Exit(1)
 	}

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"errors"
-	"io"
-	"log/slog"
 	"os"
 	"syscall"
 
@@ -11,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/internal/node"
 	"github.com/bivane/fabric/internal/node/config"
-	"github.com/bivane/fabric/internal/storage"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -29,8 +26,8 @@ BIVANE_DATA_DIR. Flags override variables, which override the file.`,
 			if err != nil {
 				return err
 			}
-			err = node.Run(command.Context(), settings, newLogger(command.ErrOrStderr(), settings))
-			if (errors.Is(err, storage.ErrDiskFull) || errors.Is(err, node.ErrSuperseded)) && command.Context().Err() == nil {
+			err = node.Run(command.Context(), settings, command.ErrOrStderr())
+			if node.NeedsNewProcess(err) && command.Context().Err() == nil {
 				return errors.Join(err, replaceProcess())
 			}
 			return err
@@ -41,17 +38,6 @@ BIVANE_DATA_DIR. Flags override variables, which override the file.`,
 	config.AddFlags(command.Flags())
 	command.AddCommand(newDrainCommand(nodeTarget), newRemoveCommand(nodeTarget))
 	return command
-}
-
-func newLogger(output io.Writer, settings *config.Config) *slog.Logger {
-	var level slog.Level
-	// config.Load has validated the level.
-	_ = level.UnmarshalText([]byte(settings.LogLevel))
-	options := &slog.HandlerOptions{Level: level}
-	if settings.LogFormat == "text" {
-		return slog.New(slog.NewTextHandler(output, options))
-	}
-	return slog.New(slog.NewJSONHandler(output, options))
 }
 
 // replaceProcess starts a new boot under the same process ID. It returns only after a failure.

@@ -73,6 +73,11 @@ func (n *node) newMetricsHandler() http.Handler {
 	return promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{})
 }
 
+// addCounter registers a counter whose value getCount reads, on any goroutine.
+func (m *metrics) addCounter(name, help string, getCount func() uint64) {
+	promauto.With(m.registry).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getCount()) })
+}
+
 func (m *metrics) recordSync(duration time.Duration) {
 	m.syncDuration.Observe(duration.Seconds())
 	microseconds := duration.Microseconds()

@@ -7,6 +7,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -31,8 +32,8 @@ import (
 	"github.com/bivane/fabric/internal/storage"
 )
 
-// ErrSuperseded ends a process that must start again, because the cluster has seen a later start of its node.
-var ErrSuperseded = errors.New("data_dir is older than the last start of this node, so the process starts again")
+// errSuperseded ends a process that must start again, because the cluster has seen a later start of its node.
+var errSuperseded = errors.New("data_dir is older than the last start of this node, so the process starts again")
 
 // node holds the parts of a running node. Only the event loop uses env, fabric and ownership.
 type node struct {
@@ -64,15 +65,17 @@ type node struct {
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. After an error the process must
-// end, because Run leaves its sockets and files open. If the error wraps storage.ErrDiskFull, a new
-// process waits for free space and serves again.
-func Run(ctx context.Context, config *config.Config, logger *slog.Logger) error {
+// end, because Run leaves its sockets and files open. NeedsNewProcess tells whether a new one serves again.
+func Run(ctx context.Context, config *config.Config, logOutput io.Writer) error {
 	configureCollector()
-	n := &node{config: config, logger: logger, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
+	logger := newLogger(logOutput, config)
+	defer logger.Flush()
+	n := &node{config: config, logger: logger.Logger, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
 	n.state.healthChanges = make(chan struct{}, 1)
+	n.metrics.addCounter("bivane_dropped_log_lines_total", "Log lines that a slow or absent reader did not get.", logger.CountDroppedLines)
 	stopped := make(chan error, 1)
 	// A store operation that fails never returns, so this goroutine only waits for the outcome.
-	go func() { stopped <- n.serveUntil(ctx) }()
+	go n.endBootOnDamage(func() { stopped <- n.serveUntil(ctx) })
 	select {
 	case err := <-stopped:
 		return err
@@ -80,6 +83,12 @@ func Run(ctx context.Context, config *config.Config, logger *slog.Logger) error 
 		logger.Error("the node stops serving", "error", err)
 		return err
 	}
+}
+
+// NeedsNewProcess reports whether the node serves again without an operator after Run has returned err.
+func NeedsNewProcess(err error) bool {
+	_, isDamage := errors.AsType[*host.DamageError](err)
+	return isDamage || errors.Is(err, storage.ErrDiskFull) || errors.Is(err, errSuperseded)
 }
 
 func (n *node) reportFailure(err error) {
@@ -157,14 +166,14 @@ func (n *node) startFabric(context.Context) error {
 	n.env = &host.Environment{
 		Self: n.self, Clock: n.loop.Clock(), Random: rand.New(rand.NewChaCha8(seed)),
 		Network: n.transport, Disk: host.NewDisk(n.store, n.loop.Clock()), Logger: n.logger,
-		Restart: func() { n.reportFailure(ErrSuperseded) },
+		Restart: func() { n.reportFailure(errSuperseded) },
 	}
 	n.env.BootID = n.env.NewID()
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
 	n.transport.Start(n.fabric.Connections())
-	go n.loop.Run(n.turn.Begin, n.endTurn)
+	go n.endBootOnDamage(func() { n.loop.Run(n.turn.Begin, n.endTurn) })
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/storage"
 )
 
@@ -41,7 +42,17 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	n.metrics.addCounter("bivane_disk_read_errors_total", "Reads of a stored block that failed or had a wrong checksum.", n.store.CountReadErrors)
+	n.metrics.addCounter("bivane_scrubbed_bytes_total", "Stored bytes whose checksums the scrub has verified.", n.store.CountScrubbedBytes)
 	return n.checkStoredIdentity()
+}
+
+// endBootOnDamage runs a goroutine that reads the store. If damage interrupts a turn, that turn never
+// commits its writes or sends its messages.
+func (n *node) endBootOnDamage(run func()) {
+	if damage := host.CatchDamage(run); damage != nil {
+		n.reportFailure(fmt.Errorf("%w, so the process starts again without their replicas", damage))
+	}
 }
 
 // waitForDiskSpace leaves only the admin port open, so that peers and clients fail over at once.
@@ -86,7 +97,10 @@ func (n *node) checkStoredIdentity() error {
 }
 
 func (n *node) hasStoredReplicas() (found bool) {
-	for _, table := range []disk.Table{disk.TableReplicaState, disk.TableDormant} {
+	if len(n.store.ListDamage()) > 0 {
+		return true
+	}
+	for _, table := range []disk.Table{disk.TableReplicaState, disk.TableDormant, disk.TableQuarantined} {
 		start, end := table.Bounds()
 		n.store.Scan(start, end, func(_, _ []byte) bool {
 			found = true

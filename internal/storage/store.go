@@ -116,6 +116,8 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 	if err != nil {
 		return errors.Join(err, s.db.Close())
 	}
+	// The process that found these ranges may have ended before anyone saw its count.
+	s.checksums.errorCount.Add(uint64(len(s.ListDamage())))
 	s.live = &liveView{quarantine: s.quarantine}
 	s.base = s.live
 	s.startSegment(found.getLastNumber() + 1)
