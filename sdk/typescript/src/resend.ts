@@ -67,23 +67,32 @@ async function resendEdits(job: ResendJob): Promise<void> {
 
 /** Sends Yjs updates, which are idempotent and may have any size. */
 async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<void> {
-  const { context, documentId, queue, signal } = job;
+  const { context, documentId, clientId, queue, signal } = job;
   const options = { ...yjs, author: job.metadata?.subject, signal };
   let { edits } = job;
+  // Unless the provider merged updates, it sent them under these IDs, so the owner skips a repeat.
+  let hasOriginalIds = true;
   while (edits.length > 0) {
     let byteCount = 0;
     const run = edits.filter(({ data }) => (byteCount += data.length) <= MAX_EDIT_BYTES);
-    const result = run.length > 0 ? await sendRun(job, run, {}) : { savedCount: 0 };
-    if (result.error && !hasErrorCode(result.error, "document_too_large")) throw result.error;
-    // An upload has no limit of its own, and the node compacts a full document for it.
-    if (result.savedCount === 0) await context.uploadYjsUpdate(documentId, edits[0]!.data, options);
-    const savedCount = Math.max(result.savedCount, 1);
+    const ids: SessionOptions = hasOriginalIds
+      ? { clientId, nextClientSeq: edits[0]!.clientSeq }
+      : {};
+    let { savedCount } = await sendRun(job, run, ids);
+    if (savedCount === 0) {
+      hasOriginalIds = false;
+      // An Open shows whether the document is accessible, without the cost of an upload.
+      const { error } = await sendRun(job, [], {});
+      if (error) throw error;
+      // An upload may have any size and needs no IDs, and the node compacts a full document for it.
+      await context.uploadYjsUpdate(documentId, edits[savedCount++]!.data, options);
+    }
     await queue.deleteEdits(edits[savedCount - 1]!.clientSeq);
     edits = edits.slice(savedCount);
   }
 }
 
-/** Returns how many edits of `run` got an ack, and the terminal error of the next. */
+/** Returns how many edits of `run` got an ack, and the error that ended their session. */
 async function sendRun(
   { context, documentId, metadata: { subject, yjs } = {}, signal }: ResendJob,
   run: PendingEdit[],
@@ -93,7 +102,7 @@ async function sendRun(
   const session = context.openSession(documentId, sessionOptions, { subject, yjs });
   try {
     for (const edit of run) session.submit(edit.data);
-    await raceAbort(Promise.allSettled([session.waitSaved()]), signal);
+    await raceAbort(Promise.allSettled([session.waitSynced(), session.waitSaved()]), signal);
     const { pendingCount, error } = session.state;
     return { savedCount: run.length - pendingCount, error };
   } finally {

@@ -1,5 +1,5 @@
 import { Deferred } from "./async.ts";
-import { BivaneError, hasErrorCode } from "./errors.ts";
+import { BivaneError } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import { Outbox, type Ack, type PendingEdit } from "./outbox.ts";
 import { Persistence } from "./persistence.ts";
@@ -11,14 +11,6 @@ import type { StoredEdits } from "./stored-edits.ts";
 import { validateSubject } from "./subject.ts";
 import { Subscription } from "./subscription.ts";
 import * as validation from "./validation.ts";
-
-/** After these refusals of an edit, the document can still accept others under a new client ID. */
-const RECOVERABLE_REFUSALS = [
-  "document_too_large",
-  "client_seq_gap",
-  "client_seq_reused",
-  "already_applied",
-];
 
 /** One open document. It outlives connections: edits are sent again, and pages continue. */
 export class Session extends StateEmitter<SessionEvents> {
@@ -155,8 +147,8 @@ export class Session extends StateEmitter<SessionEvents> {
         this.emit("ack", ack);
       },
       handleRetry: (error) => this.emit("warning", error),
-      handleFailure: (error) =>
-        this.handleFailure(error, hasErrorCode(error, ...RECOVERABLE_REFUSALS)),
+      // If the document refuses more than this edit, it also refuses the next Open.
+      handleFailure: (error) => this.handleFailure(error, true),
     });
   }
 

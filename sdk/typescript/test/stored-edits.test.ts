@@ -93,6 +93,36 @@ test("sends the edits of a document that the user has left, whatever their size"
   await pollBatchCount(page).toBe(0);
 });
 
+test("an edit that was sent just before its provider was destroyed is stored once", async () => {
+  const page = await openPage();
+  await openDocument(page);
+  await saveDocument(page);
+  await page.evaluate(() => {
+    app.text.insert(0, "draft");
+    app.provider.destroy();
+    app.client.setSites([]);
+  });
+  await pollBatchCount(page).toBe(1);
+  await connectPage(page);
+  await pollBatchCount(page).toBe(0);
+  const reader = createClient({ sites: selectSite(getCluster(), "london") });
+  expect([(await reader.read(getDocumentId())).seq, await readStoredText()]).toEqual([1, "draft"]);
+});
+
+test("sends a stored update whose client_seq its provider had used for another", async () => {
+  await leaveDraft(await openPage());
+  const page = await openPage();
+  await openDocument(page);
+  await saveDocument(page);
+  await page.evaluate(() => {
+    app.client.setSites([]);
+    for (const word of [" two", " three"]) app.text.insert(app.text.length, word);
+    app.provider.destroy();
+  });
+  await connectPage(page);
+  await expect.poll(readStoredText).toBe("draft two three");
+});
+
 test("a connected tab sends the edits of one that closes", async () => {
   const page = await openPage();
   await openDocument(page);

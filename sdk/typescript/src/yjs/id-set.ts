@@ -67,7 +67,7 @@ export class Changes {
 }
 
 /** Returns the number of elements of the sorted `values` that are below `limit`. */
-function countBelow(values: number[], limit: number): number {
+export function countBelow(values: number[], limit: number): number {
   let [low, high] = [0, values.length];
   while (low < high) {
     const middle = (low + high) >>> 1;

@@ -1,16 +1,16 @@
 import { setIfUndefined } from "lib0/map";
 import * as Y from "yjs";
 import { BivaneError } from "../errors.ts";
-import type { Changes, IdSet } from "./id-set.ts";
+import { countBelow, type Changes, type IdSet } from "./id-set.ts";
 import { iterateStructs } from "./updates.ts";
 
 const SURROGATE_RUNS = /[\ud800-\udfff]+/g;
 const UNPAIRED_SURROGATES = /\p{Surrogate}/gu;
 
-/** Consecutive surrogates, and the clock of the first. */
-interface Run {
-  clock: number;
-  text: string;
+/** A client's runs of consecutive surrogates, and the rising clocks at which they start. */
+interface Runs {
+  clocks: number[];
+  texts: string[];
 }
 
 /**
@@ -20,8 +20,8 @@ interface Run {
  * This class remembers the original halves, and inserts each pair that they now form as a whole.
  */
 export class SurrogateRepair {
-  /** Every run of surrogates that was inserted, by client and in the order of clocks. */
-  private readonly runs = new Map<number, Run[]>();
+  /** Every run of surrogates that was inserted, by client. */
+  private readonly runs = new Map<number, Runs>();
 
   constructor(
     private readonly doc: Y.Doc,
@@ -36,7 +36,9 @@ export class SurrogateRepair {
       const inserted = getContent(struct)?.str.slice(start - id.clock, end - id.clock) ?? "";
       for (const { 0: text, index: offset } of inserted.matchAll(SURROGATE_RUNS)) {
         const clock = start + offset;
-        setIfUndefined(this.runs, id.client, (): Run[] => []).push({ clock, text });
+        const runs = setIfUndefined(this.runs, id.client, (): Runs => ({ clocks: [], texts: [] }));
+        runs.clocks.push(clock);
+        runs.texts.push(text);
         for (const { index } of text.matchAll(UNPAIRED_SURROGATES)) {
           unpairedIds.push(Y.createID(id.client, clock + index));
         }
@@ -111,8 +113,9 @@ export class SurrogateRepair {
 
   /** Returns the surrogate that was inserted as `id`, or "" for other content. */
   private getOriginal({ client, clock }: Y.ID): string {
-    const run = this.runs.get(client)?.findLast((candidate) => candidate.clock <= clock);
-    return run?.text[clock - run.clock] ?? "";
+    const { clocks = [], texts = [] } = this.runs.get(client) ?? {};
+    const index = countBelow(clocks, clock + 1) - 1;
+    return texts[index]?.[clock - clocks[index]!] ?? "";
   }
 }
 

@@ -5,18 +5,18 @@ import type { ChangeTracker } from "./change-tracker.ts";
 import { Changes } from "./id-set.ts";
 import { encodeChanges, hasIntegrated, type Update } from "./updates.ts";
 
-/** A full document is tried again when deletions have paused for this long. It costs a compaction. */
+/** A refused upload is tried again when deletions have paused for this long. It costs a compaction. */
 const DELETION_DEBOUNCE_MS = 1000;
 /** It is also tried at this interval, because a subscriber is not told of snapshots. */
-const FULL_RETRY_INTERVAL_MS = 300_000;
+const RETRY_INTERVAL_MS = 300_000;
 
 /**
  * "appending": each update is an edit of the session.
- * "upload-due" and "uploading": the queue is too large for that, or the document had no room for an
+ * "upload-due" and "uploading": the queue is too large for that, or the document has refused an
  * edit, so all of the queue goes in one request, and later updates wait.
- * "full": the upload did not fit either. Only deletions are sent, which make room.
+ * "refused": the upload was refused too. Only deletions are sent, which make room in a full document.
  */
-type Phase = "appending" | "upload-due" | "uploading" | "full";
+type Phase = "appending" | "upload-due" | "uploading" | "refused";
 
 /** The provider that an UpdateSender works for. */
 export interface UpdateSenderListener {
@@ -57,13 +57,13 @@ export class UpdateSender {
   sendUpdates(): void {
     const { doc, tracker, session } = this;
     this.nextIndex = Math.max(this.nextIndex, tracker.savedCount);
-    if (this.phase === "full" && tracker.isSaved) this.setPhase("appending");
+    if (this.phase === "refused" && tracker.isSaved) this.setPhase("appending");
     for (let update; !session.state.error && (update = tracker.getUpdate(this.nextIndex));) {
-      if (this.phase === "full") {
+      if (this.phase === "refused") {
         this.nextIndex++;
         const changes = tracker.omitStored(update.changes);
-        if (changes.insertions.isEmpty)
-          this.appendUpdate({ data: encodeChanges(doc, changes), changes });
+        if (!changes.insertions.isEmpty) continue;
+        this.appendUpdate({ data: encodeChanges(doc, changes), changes });
       } else if (this.phase === "appending" && update.isNew) {
         this.nextIndex++;
         this.appendUpdate(update);
@@ -80,14 +80,13 @@ export class UpdateSender {
   /** Takes note that content was deleted, here or by another editor. */
   handleDeletion(): void {
     this.deletionCount++;
-    if (this.phase === "full" && !this.session.state.error)
-      this.scheduleRetry(DELETION_DEBOUNCE_MS);
+    if (this.phase === "refused") this.scheduleRetry(DELETION_DEBOUNCE_MS);
   }
 
   /** See EditSource.handleRestart. */
   handleRestart(reason: BivaneError): void {
     this.appendedUpdates.clear();
-    if (reason.code !== "document_too_large") {
+    if (reason.code === "history_lost") {
       this.nextIndex = 0;
       this.setPhase("appending");
     } else if (this.phase === "appending") {
@@ -144,11 +143,11 @@ export class UpdateSender {
       this.setPhase("appending");
     } catch (error) {
       if (signal.aborted) return;
-      this.setPhase("full");
+      this.setPhase("refused");
       this.nextIndex = 0;
       this.refusal = error as BivaneError;
       const hasShrunk = this.deletionCount > deletionCount;
-      this.scheduleRetry(hasShrunk ? DELETION_DEBOUNCE_MS : FULL_RETRY_INTERVAL_MS);
+      this.scheduleRetry(hasShrunk ? DELETION_DEBOUNCE_MS : RETRY_INTERVAL_MS);
     }
     this.listener.handleUploadResult(this.refusal);
   }
