@@ -14,6 +14,7 @@ func (n *node) runPeriodicTasks(ctx context.Context, reloadRequests <-chan os.Si
 	for {
 		n.checkDiskSpace()
 		n.loop.Post(n.updateWallTime)
+		n.loop.Post(n.compareClocks)
 		select {
 		case <-ctx.Done():
 			return

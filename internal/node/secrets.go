@@ -20,6 +20,7 @@ type secrets struct {
 	credentials *pki.Credentials
 	// verifier is nil without token_key_files.
 	verifier          *auth.Verifier
+	tokenClock        tokenClock
 	httpsCertificate  atomic.Pointer[tls.Certificate]
 	modificationTimes []time.Time
 }
@@ -32,7 +33,7 @@ func loadSecrets(config *config.Config) (s *secrets, err error) {
 	}
 	if len(config.TokenKeyFiles) > 0 {
 		s.verifier, err = auth.NewVerifier(auth.Config{
-			KeyFiles: config.TokenKeyFiles, Issuer: config.TokenIssuer, Audience: config.TokenAudience,
+			KeyFiles: config.TokenKeyFiles, Issuer: config.TokenIssuer, Audience: config.TokenAudience, ReadClock: s.tokenClock.readTime,
 		})
 		if err != nil {
 			return nil, fmt.Errorf("token_key_files: %w", err)

@@ -63,6 +63,7 @@ type Message struct {
 	//	*Message_Survey
 	//	*Message_SurveyResult
 	//	*Message_LargeResponse
+	//	*Message_WallTime
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -414,6 +415,15 @@ func (x *Message) GetLargeResponse() *LargeResponse {
 	return nil
 }
 
+func (x *Message) GetWallTime() *WallTime {
+	if x != nil {
+		if x, ok := x.Body.(*Message_WallTime); ok {
+			return x.WallTime
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -546,6 +556,10 @@ type Message_LargeResponse struct {
 	LargeResponse *LargeResponse `protobuf:"bytes,40,opt,name=large_response,json=largeResponse,proto3,oneof"`
 }
 
+type Message_WallTime struct {
+	WallTime *WallTime `protobuf:"bytes,90,opt,name=wall_time,json=wallTime,proto3,oneof"`
+}
+
 func (*Message_Raft) isMessage_Body() {}
 
 func (*Message_Request) isMessage_Body() {}
@@ -609,6 +623,8 @@ func (*Message_Survey) isMessage_Body() {}
 func (*Message_SurveyResult) isMessage_Body() {}
 
 func (*Message_LargeResponse) isMessage_Body() {}
+
+func (*Message_WallTime) isMessage_Body() {}
 
 // Routed carries a call through the overlay to a ring position, and its reply back.
 type Routed struct {
@@ -716,6 +732,51 @@ func (x *Routed) GetDeclined() bool {
 	return false
 }
 
+// WallTime gives the sender's wall clock. Another answers it.
+type WallTime struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	UnixMilliseconds int64                  `protobuf:"varint,1,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *WallTime) Reset() {
+	*x = WallTime{}
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WallTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WallTime) ProtoMessage() {}
+
+func (x *WallTime) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WallTime.ProtoReflect.Descriptor instead.
+func (*WallTime) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WallTime) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
+}
+
 // Initialize asks the receiver to create the cluster. An Outcome answers it.
 type Initialize struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -725,7 +786,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +798,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +811,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{3}
 }
 
 // Suspicion asks the receiver to probe a node that the sender is waiting for.
@@ -765,7 +826,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +838,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +851,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Suspicion) GetNode() *Node {
@@ -817,7 +878,7 @@ type ReachabilityCheck struct {
 
 func (x *ReachabilityCheck) Reset() {
 	*x = ReachabilityCheck{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +890,7 @@ func (x *ReachabilityCheck) String() string {
 func (*ReachabilityCheck) ProtoMessage() {}
 
 func (x *ReachabilityCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +903,7 @@ func (x *ReachabilityCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachabilityCheck.ProtoReflect.Descriptor instead.
 func (*ReachabilityCheck) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReachabilityCheck) GetSuspicion() *Suspicion {
@@ -865,7 +926,7 @@ type LargeResponse struct {
 
 func (x *LargeResponse) Reset() {
 	*x = LargeResponse{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +938,7 @@ func (x *LargeResponse) String() string {
 func (*LargeResponse) ProtoMessage() {}
 
 func (x *LargeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +951,7 @@ func (x *LargeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LargeResponse.ProtoReflect.Descriptor instead.
 func (*LargeResponse) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LargeResponse) GetKey() string {
@@ -911,7 +972,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc4\x0f\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xfd\x0f\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -953,7 +1014,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"siteStatus\x120\n" +
 	"\x06survey\x18< \x01(\v2\x16.bivane.wire.v1.SurveyH\x00R\x06survey\x12C\n" +
 	"\rsurvey_result\x18= \x01(\v2\x1c.bivane.wire.v1.SurveyResultH\x00R\fsurveyResult\x12F\n" +
-	"\x0elarge_response\x18( \x01(\v2\x1d.bivane.wire.v1.LargeResponseH\x00R\rlargeResponseB\x06\n" +
+	"\x0elarge_response\x18( \x01(\v2\x1d.bivane.wire.v1.LargeResponseH\x00R\rlargeResponse\x127\n" +
+	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTimeB\x06\n" +
 	"\x04body\"\x84\x02\n" +
 	"\x06Routed\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x1b\n" +
@@ -964,7 +1026,9 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\x05final\x18\x05 \x01(\bR\x05final\x12#\n" +
 	"\rexcluded_site\x18\x06 \x01(\tR\fexcludedSite\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\x12\x1a\n" +
-	"\bdeclined\x18\b \x01(\bR\bdeclined\"\f\n" +
+	"\bdeclined\x18\b \x01(\bR\bdeclined\"7\n" +
+	"\bWallTime\x12+\n" +
+	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\"\f\n" +
 	"\n" +
 	"Initialize\"T\n" +
 	"\tSuspicion\x12(\n" +
@@ -989,84 +1053,86 @@ func file_bivane_wire_v1_message_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_message_proto_rawDescData
 }
 
-var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Message)(nil),           // 0: bivane.wire.v1.Message
 	(*Routed)(nil),            // 1: bivane.wire.v1.Routed
-	(*Initialize)(nil),        // 2: bivane.wire.v1.Initialize
-	(*Suspicion)(nil),         // 3: bivane.wire.v1.Suspicion
-	(*ReachabilityCheck)(nil), // 4: bivane.wire.v1.ReachabilityCheck
-	(*LargeResponse)(nil),     // 5: bivane.wire.v1.LargeResponse
-	(*RaftMessage)(nil),       // 6: bivane.wire.v1.RaftMessage
-	(*Request)(nil),           // 7: bivane.wire.v1.Request
-	(*Response)(nil),          // 8: bivane.wire.v1.Response
-	(*Delivery)(nil),          // 9: bivane.wire.v1.Delivery
-	(*Interest)(nil),          // 10: bivane.wire.v1.Interest
-	(*PresenceUpdate)(nil),    // 11: bivane.wire.v1.PresenceUpdate
-	(*Revive)(nil),            // 12: bivane.wire.v1.Revive
-	(*Signal)(nil),            // 13: bivane.wire.v1.Signal
-	(*Lookup)(nil),            // 14: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),      // 15: bivane.wire.v1.LookupResult
-	(*Hint)(nil),              // 16: bivane.wire.v1.Hint
-	(*OverlayMessage)(nil),    // 17: bivane.wire.v1.OverlayMessage
-	(*Outcome)(nil),           // 18: bivane.wire.v1.Outcome
-	(*Removal)(nil),           // 19: bivane.wire.v1.Removal
-	(*Prepare)(nil),           // 20: bivane.wire.v1.Prepare
-	(*Start)(nil),             // 21: bivane.wire.v1.Start
-	(*QueryBatch)(nil),        // 22: bivane.wire.v1.QueryBatch
-	(*ReportBatch)(nil),       // 23: bivane.wire.v1.ReportBatch
-	(*ComparisonRequest)(nil), // 24: bivane.wire.v1.ComparisonRequest
-	(*StopToken)(nil),         // 25: bivane.wire.v1.StopToken
-	(*Reserve)(nil),           // 26: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 27: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 28: bivane.wire.v1.Chunk
-	(*OperatorRequest)(nil),   // 29: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 30: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 31: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 32: bivane.wire.v1.SurveyResult
-	(*Node)(nil),              // 33: bivane.wire.v1.Node
+	(*WallTime)(nil),          // 2: bivane.wire.v1.WallTime
+	(*Initialize)(nil),        // 3: bivane.wire.v1.Initialize
+	(*Suspicion)(nil),         // 4: bivane.wire.v1.Suspicion
+	(*ReachabilityCheck)(nil), // 5: bivane.wire.v1.ReachabilityCheck
+	(*LargeResponse)(nil),     // 6: bivane.wire.v1.LargeResponse
+	(*RaftMessage)(nil),       // 7: bivane.wire.v1.RaftMessage
+	(*Request)(nil),           // 8: bivane.wire.v1.Request
+	(*Response)(nil),          // 9: bivane.wire.v1.Response
+	(*Delivery)(nil),          // 10: bivane.wire.v1.Delivery
+	(*Interest)(nil),          // 11: bivane.wire.v1.Interest
+	(*PresenceUpdate)(nil),    // 12: bivane.wire.v1.PresenceUpdate
+	(*Revive)(nil),            // 13: bivane.wire.v1.Revive
+	(*Signal)(nil),            // 14: bivane.wire.v1.Signal
+	(*Lookup)(nil),            // 15: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),      // 16: bivane.wire.v1.LookupResult
+	(*Hint)(nil),              // 17: bivane.wire.v1.Hint
+	(*OverlayMessage)(nil),    // 18: bivane.wire.v1.OverlayMessage
+	(*Outcome)(nil),           // 19: bivane.wire.v1.Outcome
+	(*Removal)(nil),           // 20: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 21: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 22: bivane.wire.v1.Start
+	(*QueryBatch)(nil),        // 23: bivane.wire.v1.QueryBatch
+	(*ReportBatch)(nil),       // 24: bivane.wire.v1.ReportBatch
+	(*ComparisonRequest)(nil), // 25: bivane.wire.v1.ComparisonRequest
+	(*StopToken)(nil),         // 26: bivane.wire.v1.StopToken
+	(*Reserve)(nil),           // 27: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 28: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 29: bivane.wire.v1.Chunk
+	(*OperatorRequest)(nil),   // 30: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 31: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 32: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 33: bivane.wire.v1.SurveyResult
+	(*Node)(nil),              // 34: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
-	6,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
-	7,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
-	8,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
-	9,  // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
-	10, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
-	11, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
-	12, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
-	13, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
-	14, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
-	15, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
-	16, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
+	7,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
+	8,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
+	9,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
+	10, // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
+	11, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
+	12, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
+	13, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
+	14, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
+	15, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
+	16, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
+	17, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
 	1,  // 11: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
-	17, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
-	18, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
-	19, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
-	20, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
-	21, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
-	22, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
-	23, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	24, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
-	25, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
-	26, // 21: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	27, // 22: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	28, // 23: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	2,  // 24: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	3,  // 25: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	4,  // 26: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	29, // 27: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	30, // 28: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	31, // 29: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	32, // 30: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	5,  // 31: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	0,  // 32: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	33, // 33: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	3,  // 34: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
+	19, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
+	20, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
+	21, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
+	22, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
+	23, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
+	24, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
+	25, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
+	26, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
+	27, // 21: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	28, // 22: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	29, // 23: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	3,  // 24: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	4,  // 25: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	5,  // 26: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	30, // 27: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	31, // 28: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	32, // 29: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	33, // 30: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	6,  // 31: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
+	2,  // 32: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 33: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	34, // 34: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	4,  // 35: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1116,6 +1182,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Survey)(nil),
 		(*Message_SurveyResult)(nil),
 		(*Message_LargeResponse)(nil),
+		(*Message_WallTime)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1123,7 +1190,7 @@ func file_bivane_wire_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_message_proto_rawDesc), len(file_bivane_wire_v1_message_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ package fabric
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/recovery"
@@ -17,6 +18,7 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/network/peerclock"
 	"github.com/bivane/fabric/internal/operations"
 	"github.com/bivane/fabric/internal/operations/maintenance"
 	"github.com/bivane/fabric/internal/placement"
@@ -162,6 +164,11 @@ func (f *Fabric) updateLocalState() {
 
 func (f *Fabric) isFull() bool {
 	return f.isDiskLow || f.engine.Statistics().StoredReplicas >= f.config.MaxReplicas
+}
+
+// MeasureClockOffset compares the node's wall clock with those of its peers.
+func (f *Fabric) MeasureClockOffset(done func(offset time.Duration)) {
+	peerclock.MeasureOffset(f.env, f.links, done)
 }
 
 // SetDiskLow makes the node refuse new replicas while its disk is nearly full.

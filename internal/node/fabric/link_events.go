@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/peerclock"
 )
 
 // HandleMessage implements link.Handler.
@@ -57,6 +58,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.router.HandleReachabilityCheck(from, message)
 	case *wire.Message_Routed, *wire.Message_Overlay:
 		w.overlay.HandleMessage(from, message)
+	case *wire.Message_WallTime:
+		peerclock.HandleQuery(w.env, from, message)
 	case *wire.Message_OperatorRequest:
 		w.operations.HandleRequest(from, message)
 	default:

@@ -1,0 +1,84 @@
+// Package peerclock compares a node's wall clock with those of its peers.
+//
+// No protocol between nodes needs a right clock (I1), but tokens do: a node whose clock is ahead would
+// refuse valid ones, and a node whose clock is behind would accept expired ones.
+package peerclock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const (
+	// maxSkew is the difference up to which two clocks agree. It is well below the 30 s by which clients
+	// refresh a token early, and well above callTimeout, which bounds the error of a sample.
+	maxSkew     = 10 * time.Second
+	callTimeout = 2 * time.Second
+	sampleSize  = 4
+)
+
+// MeasureOffset calls done with what the node must add to its wall time. That is 0 unless a majority of
+// the compared clocks, its own included, agree on another time. If fewer than two peers answer, nothing
+// is known, and done is not called.
+func MeasureOffset(env *host.Environment, links *link.Manager, done func(offset time.Duration)) {
+	peers := selectPeers(links)
+	pendingCount := len(peers)
+	// A start is a peer's wall time when this node's monotonic clock was 0, so it outlasts a local step.
+	var starts []time.Time
+	for _, peer := range peers {
+		peer.Call(newReading(env), callTimeout, func(reply *wire.Message, err error) {
+			now := env.Clock.Now()
+			if err == nil {
+				starts = append(starts, time.UnixMilli(reply.GetWallTime().GetUnixMilliseconds()).Add(-now))
+			}
+			pendingCount--
+			if pendingCount == 0 && len(starts) >= 2 {
+				done(findMajorityOffset(env.Clock.WallTime().Add(-now), starts))
+			}
+		})
+	}
+}
+
+// HandleQuery answers a call of MeasureOffset.
+func HandleQuery(env *host.Environment, from *link.Peer, query *wire.Message) {
+	from.Reply(query, newReading(env))
+}
+
+func newReading(env *host.Environment) *wire.Message {
+	return &wire.Message{Body: &wire.Message_WallTime{WallTime: &wire.WallTime{UnixMilliseconds: env.Clock.WallTime().UnixMilli()}}}
+}
+
+// selectPeers takes one node of each other site, because a site's nodes may share a wrong time source.
+// The choice is stable, so that the calls keep few links open.
+func selectPeers(links *link.Manager) (peers []*link.Peer) {
+	sites := []string{links.Self().Node().Site}
+	for _, peer := range links.Peers() {
+		if len(peers) < sampleSize && peer.IsConnected() && !slices.Contains(sites, peer.Node().Site) && !peer.IsSuspected() {
+			peers, sites = append(peers, peer), append(sites, peer.Node().Site)
+		}
+	}
+	return peers
+}
+
+func findMajorityOffset(own time.Time, others []time.Time) time.Duration {
+	all := append([]time.Time{own}, others...)
+	for _, candidate := range all {
+		agreeingCount := 0
+		for _, other := range all {
+			if other.Sub(candidate).Abs() <= maxSkew {
+				agreeingCount++
+			}
+		}
+		if offset := candidate.Sub(own); agreeingCount > len(all)/2 {
+			if offset.Abs() > maxSkew {
+				return offset
+			}
+			break
+		}
+	}
+	return 0
+}
