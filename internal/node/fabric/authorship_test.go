@@ -37,16 +37,32 @@ func TestClientIDBelongsToItsFirstSubjectAlsoAfterMove(t *testing.T) {
 	require.Equal(t, "alice", c.submitRead(0, 2).Page.Edits[0].Subject)
 }
 
+// authorRecorder keeps the client ID of each edit.
+type authorRecorder struct {
+	recorder
+	authors []string
+}
+
+func (r *authorRecorder) HandlePage(page *wire.Page) bool {
+	for _, edit := range page.Edits {
+		r.authors = append(r.authors, edit.ClientId)
+	}
+	return true
+}
+
 func TestSessionContinuesUnderAliasAfterImpostorTakesItsClientID(t *testing.T) {
 	c := newCluster(t)
-	victim := c.openSession(1, service.OpenOptions{ClientID: "writer", Subject: "alice", Editor: true})
+	victim := &authorRecorder{recorder: recorder{node: c.getSiteNodes(1)[0]}}
+	options := service.OpenOptions{DocumentID: documentID, ClientID: "writer", Subject: "alice", Editor: true}
+	victim.node.Do(func() { victim.Session = getFabric(victim.node).Service().Open(options, victim) })
 	require.Nil(t, c.appendAsSubject("mallory", "writer", 1).Error)
 	for range 2 {
-		require.EqualValues(t, 2, c.appendInSession(victim, newAppend(1, "a")).Acks[0].FirstSeq)
+		require.EqualValues(t, 2, c.appendInSession(&victim.recorder, newAppend(1, "a")).Acks[0].FirstSeq)
 	}
 	edit := c.submitRead(0, 1).Page.Edits[0]
 	require.Equal(t, "alice", edit.Subject)
 	require.NotEqual(t, "writer", edit.ClientId)
+	require.Equal(t, []string{service.MakeAlias("writer", "mallory"), "writer"}, victim.authors)
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, c.appendAsSubject("mallory", "unused-"+edit.ClientId, 1).Error.GetCode(),
 		"no other subject can take an alias first")
 }
@@ -69,4 +85,18 @@ func TestPresenceBelongsToItsSubject(t *testing.T) {
 		}
 		c.moveDocument(5)
 	}
+}
+
+func TestBackupKeepsSubjectsOfWindowsAndEdits(t *testing.T) {
+	source, target := newCluster(t), startCluster(t)
+	require.Nil(t, source.appendAsSubject("alice", "compacted", 1).Error)
+	require.Nil(t, source.appendAsSubject("bob", "recent", 1).Error)
+	require.Nil(t, source.submitRequest(0, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1}}}).Error)
+	backup := source.submitRequest(0, &wire.Request{Operation: &wire.Request_Backup{Backup: &wire.Backup{}}})
+	restore := &wire.Restore{RestoreId: 1, PartCount: 1, Part: &wire.DocumentPart{
+		Clients: backup.Clients, Snapshot: backup.Page.Snapshot, Edits: backup.Page.Edits,
+	}}
+	require.Nil(t, target.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: restore}}).Error)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, target.appendAsSubject("bob", "compacted", 2).Error.GetCode())
+	require.Equal(t, "bob", target.submitRead(0, 1).Page.Edits[0].Subject)
 }

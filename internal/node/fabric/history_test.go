@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -40,4 +41,32 @@ func TestRequestForAnotherHistoryIsRefused(t *testing.T) {
 	page := c.submitRequest(7, &wire.Request{HistoryId: historyID, Operation: &wire.Request_Read{Read: &wire.Read{}}}).Page
 	require.Equal(t, historyID, page.HistoryId)
 	require.Equal(t, []string{"a"}, listContents(page))
+}
+
+func TestRevivalEndsLiveSessionsAndFeedsFollowItsLowerSeqs(t *testing.T) {
+	c, key := newCluster(t), location.DocumentKey(documentID)
+	historyID := c.appendEdits(0, 1, "a")[0].HistoryId
+	live := c.openSession(6, service.OpenOptions{})
+	c.RunFor(time.Second)
+	lost, survivor := c.listHolders()[:2], c.listHolders()[2]
+	survivor.Crash()
+	c.appendEdits(0, 2, "lost", "lost")
+	require.True(t, c.RunUntil(time.Minute, func() bool { return len(live.contents) == 3 }))
+	for _, node := range lost {
+		node.Crash()
+	}
+	survivor.Start()
+	// This session keeps the gateway's feed, which has seen seq 3, open across the revival.
+	waiting := &recorder{node: live.node}
+	live.node.Do(func() { getFabric(live.node).Service().Open(service.OpenOptions{DocumentID: documentID}, waiting) })
+	c.declareNodesLost(lost)
+	c.inspectGroup(location.HomeShardKey(key), true)
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+
+	require.True(t, c.RunUntil(time.Minute, func() bool { return waiting.isOpened }))
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, live.failure.GetCode())
+	c.requireHistoryRefused(historyID)
+	c.appendEdits(7, 2, "b")
+	require.True(t, c.RunUntil(time.Minute, func() bool { return len(waiting.contents) == 2 }))
+	require.Equal(t, []string{"a", "b"}, waiting.contents)
 }

@@ -129,7 +129,7 @@ func (s *session) handlePages(pages ...*wire.Page) {
 	for _, page := range pages {
 		if unseen, lastSeq := trimPage(page, s.cursor); unseen != nil && !s.isPaused && page.HistoryId == s.options.HistoryID {
 			s.cursor = lastSeq
-			s.isPaused = !s.listener.HandlePage(unseen)
+			s.isPaused = !s.listener.HandlePage(s.resolveAliases(unseen))
 		}
 	}
 	s.catchUp()
