@@ -143,6 +143,7 @@ func TestResultOfLargeAppendPrecedesItsPage(t *testing.T) {
 	s := startGateway(t, gateway.Config{}).dialSocket()
 	s.sendMessages(openEditor, formatAppend(1, 1<<20), formatAppend(2, 1))
 	require.EqualValues(t, 1, s.readResult().FirstClientSeq)
+	require.Empty(t, s.unread, "the page has its own frame")
 	for seq := range uint64(2) {
 		require.Equal(t, seq+1, readUntil(s, (*protocol.ServerMessage).GetPage).Edits[0].Seq)
 	}

@@ -13,7 +13,7 @@ const (
 	MaxCopiedBytes = 1 << 10
 	// segmentOverheadBytes is the memory of a segment apart from its data.
 	segmentOverheadBytes = 32
-	// maxCoalescedBytes is the size from which a WebSocket message takes no further Send.
+	// maxCoalescedBytes bounds a WebSocket message with several Sends, of which a client sees none before its end.
 	maxCoalescedBytes = 256 << 10
 	maxPooledBytes    = 256 << 10
 )
@@ -90,13 +90,23 @@ func measureFrame(segments []segment, coalesce bool) (count int, header ws.Heade
 	for index, segment := range segments {
 		header.Length += int64(len(segment.data))
 		count, header.OpCode = index+1, segment.opCode
-		takesNextMessage := coalesce && segment.opCode == ws.OpBinary && header.Length < maxCoalescedBytes &&
-			count < len(segments) && !segments[count].opCode.IsControl()
+		takesNextMessage := coalesce && segment.opCode == ws.OpBinary && fitsFrame(segments[count:], maxCoalescedBytes-header.Length)
 		if segment.opCode != ws.OpContinuation && !takesNextMessage {
 			break
 		}
 	}
 	return count, header
+}
+
+// fitsFrame reports whether segments start with a binary message of up to freeBytes.
+func fitsFrame(segments []segment, freeBytes int64) bool {
+	for _, segment := range segments {
+		freeBytes -= int64(len(segment.data))
+		if segment.opCode != ws.OpContinuation {
+			return segment.opCode == ws.OpBinary && freeBytes >= 0
+		}
+	}
+	return false
 }
 
 func (q *queue) recycle() {
