@@ -65,6 +65,9 @@ test("the Node examples run and exit", async () => {
   expect(await runShell("esbuild counter.mts --outfile=counter.js && node counter.js")).toBe(
     "values: 1 2 3\n",
   );
+  const url = getCluster().getNode("paris").client_url;
+  await runShell(`bivane doc snapshot team/counter 3 --seq 3 --url ${url}`);
+  expect(await runShell("node counter.js")).toBe("values: 4 5 6\n");
 });
 
 test("the browser examples share a document", async () => {
