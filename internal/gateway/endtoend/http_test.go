@@ -14,6 +14,7 @@ import (
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/node/admin"
 )
 
 type exchange struct {
@@ -35,6 +36,7 @@ func TestHTTPContract(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *launcher.Cluster){
 		"life cycle": testLifeCycle, "retries": testRetries, "snapshots": testSnapshots, "document IDs": testDocumentIDs,
 		"size limits": testSizeLimits, "racing creators": testRacingCreators, "location and sites": testLocationAndSites,
+		"admin parameters": testAdminParameters,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster) })
 	}
@@ -157,6 +159,14 @@ func testLocationAndSites(t *testing.T, cluster *launcher.Cluster) {
 	sites := requireReply(t, second, "GET /v1/sites", "", 200, `{}`).fields["sites"].([]any)
 	require.Len(t, sites, len(cluster.Nodes()))
 	require.Subset(t, sites[0], map[string]any{"name": second.Site, "urls": []any{second.ClientURL}})
+}
+
+func testAdminParameters(t *testing.T, cluster *launcher.Cluster) {
+	node := cluster.Nodes()[0]
+	response, err := http.Post(node.AdminURL+admin.PathDrain+"?dry_run=true", "", strings.NewReader(fmt.Sprintf(`{"node": %q}`, node.Name)))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusBadRequest, response.StatusCode)
 }
 
 func TestRequestWithoutQuorumGetsRetryableError(t *testing.T) {

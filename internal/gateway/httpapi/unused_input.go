@@ -32,7 +32,12 @@ var unsupportedHeaders = map[string]string{
 // CheckPlainRequest refuses a request with a body, an unsupported header, or other parameters than names.
 func CheckPlainRequest(w http.ResponseWriter, r *http.Request, names ...string) *protocol.Error {
 	limitBodyWait(w, r)
-	return cmp.Or(parseQuery(r.URL.RawQuery, names).failure, checkHeaders(r), refuseBody(r))
+	return cmp.Or(CheckRequestHead(r, names...), refuseBody(r))
+}
+
+// CheckRequestHead is CheckPlainRequest for an endpoint that may take a body.
+func CheckRequestHead(r *http.Request, names ...string) *protocol.Error {
+	return cmp.Or(parseQuery(r.URL.RawQuery, names).failure, checkHeaders(r))
 }
 
 // limitBodyWait is needed because net/http reads the rest of a refused body, and would wait without limit.

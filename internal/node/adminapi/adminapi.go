@@ -3,6 +3,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/node/eventloop"
@@ -47,16 +49,17 @@ type server struct {
 // Register adds the endpoints to mux. The caller passes them no request until loop runs.
 func Register(mux *http.ServeMux, loop *eventloop.Loop, getFabric func() *fabric.Fabric) {
 	s := &server{loop: loop, getFabric: getFabric, slots: make(chan struct{}, maxActiveRequests)}
-	mux.Handle("GET "+admin.PathStatus, gzhttp.GzipHandler(s.newHandler(parseStatus)))
-	mux.Handle("GET "+admin.PathDocuments, s.newHandler(parseSearch))
-	mux.Handle("GET "+admin.PathLocation, s.newHandler(parseLocate))
+	mux.Handle("GET "+admin.PathStatus, gzhttp.GzipHandler(s.newHandler(parseStatus, "site", "fresh")))
+	mux.Handle("GET "+admin.PathDocuments, s.newHandler(parseSearch, "prefix"))
+	mux.Handle("GET "+admin.PathLocation, s.newHandler(parseLocate, "id"))
 	mux.Handle("POST "+admin.PathDrain, s.newHandler(parseDrain))
 	mux.Handle("POST "+admin.PathRemove, s.newHandler(parseRemove))
 }
 
-func (s *server) newHandler(parse func(*http.Request) (task, *protocol.Error)) http.Handler {
+func (s *server) newHandler(parse func(*http.Request) (task, *protocol.Error), parameters ...string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		run, failure := parse(r)
+		failure = cmp.Or(httpapi.CheckRequestHead(r, parameters...), failure)
 		var message proto.Message
 		if failure == nil {
 			message, failure = s.runTask(r, run)
