@@ -34,7 +34,7 @@ func (n *node) startAdminServer(context.Context) error {
 	// Probes need no token: load balancers have none, and the replies reveal only the node's health.
 	public := http.NewServeMux()
 	public.Handle("GET "+admin.PathHealth, serveProbe(n.checkHealth))
-	public.Handle("GET "+admin.PathReady, serveProbe(n.checkReadiness))
+	public.HandleFunc("GET "+admin.PathReady, n.serveReadiness)
 	public.Handle("GET /metrics", requireToken(n.secrets.verifier.AuthorizeMonitoring, n.newMetricsHandler()))
 	public.Handle("/", requireToken(n.secrets.verifier.AuthorizeCluster, protected))
 	console.Register(public)

@@ -30,7 +30,16 @@ func (n *node) checkHealth() *wire.Error {
 	return nil
 }
 
-// checkReadiness returns why the node should get no new clients, or nil.
+// serveReadiness lets a load balancer keep a node whose replicas are recovering, because it still routes.
+func (n *node) serveReadiness(w http.ResponseWriter, request *http.Request) {
+	check := n.checkReadiness
+	if request.URL.Query().Get("exclude") == "recovery" && n.state.readinessRefusal.Load() == refusalRecovering && !n.isStopping.Load() {
+		check = n.checkHealth
+	}
+	serveProbe(check).ServeHTTP(w, request)
+}
+
+// checkReadiness returns why the node does not take its full part in the cluster, or nil.
 func (n *node) checkReadiness() *wire.Error {
 	refusal := n.state.readinessRefusal.Load()
 	peerRefusal, _ := n.state.peerRefusal.Load().(string)
@@ -39,6 +48,8 @@ func (n *node) checkReadiness() *wire.Error {
 		return refusalStopping
 	case refusal == nil:
 		return n.checkHealth()
+	case refusal == refusalRecovering:
+		return n.state.recoveryProgress.Load()
 	case peerRefusal != "":
 		return wire.NewError(refusal.Code, "%s", peerRefusal)
 	default:

@@ -26,8 +26,9 @@ var (
 	refusalStopping       = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is stopping")
 	refusalNotInitialized = wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
 		"the node belongs to no cluster yet: run bivane init, or check its seeds")
-	refusalExcluded = wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "the other nodes refuse this one")
-	refusalIsolated = wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "the node cannot reach other sites")
+	refusalRecovering = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "some replicas have not recovered since the node started")
+	refusalExcluded   = wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "the other nodes refuse this one")
+	refusalIsolated   = wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "the node cannot reach other sites")
 )
 
 // publishedState is the part of the fabric's state that other goroutines read without waiting for
@@ -37,6 +38,8 @@ type publishedState struct {
 	sites                           atomic.Pointer[[]gateway.SiteInfo]
 	// peerRefusal is why this node and its peers do not connect, or "".
 	peerRefusal atomic.Value
+	// recoveryProgress holds the details of refusalRecovering.
+	recoveryProgress atomic.Pointer[wire.Error]
 	// healthChanges has capacity 1, and receives a value after clientRefusal has changed.
 	healthChanges chan struct{}
 	// sitesExpireAt belongs to the event loop.
@@ -73,6 +76,9 @@ func (n *node) publishState() {
 	n.state.sites.Store(&sites)
 	n.state.sitesExpireAt = now + siteListMaxAge
 	n.state.peerRefusal.Store(n.describePeerRefusal())
+	if readinessRefusal == refusalRecovering {
+		n.state.recoveryProgress.Store(n.fabric.Recovery().DescribeProgress())
+	}
 	n.state.setClientRefusal(clientRefusal)
 	if n.state.readinessRefusal.Swap(readinessRefusal) != readinessRefusal {
 		n.logger.Info("readiness changed", "ready", readinessRefusal == nil, "reason", readinessRefusal.GetMessage())
@@ -89,7 +95,7 @@ func (n *node) describePeerRefusal() string {
 	return ""
 }
 
-// findRefusals lets clients stay on a node that is rejoining or whose disk is stalled: it still routes.
+// findRefusals lets clients stay on a node that is rejoining or recovering, or whose disk is stalled: it still routes.
 func (n *node) findRefusals() (client, readiness *wire.Error) {
 	switch links := n.fabric.Links(); {
 	case n.fabric.Membership().ClusterID() == 0:
@@ -102,6 +108,8 @@ func (n *node) findRefusals() (client, readiness *wire.Error) {
 		return nil, refusalNotJoined
 	case links.IsDiskStalled():
 		return nil, refusalDiskStalled
+	case links.Self().IsRecovering():
+		return nil, refusalRecovering
 	default:
 		return nil, nil
 	}

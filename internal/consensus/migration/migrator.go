@@ -8,6 +8,7 @@ package migration
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -149,7 +150,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		if m.moves[replica] != started {
 			return
 		}
-		if err != nil || !replica.CanReconfigure() || started.isObsolete() {
+		if err != nil || !replica.CanReconfigure() || started.isObsolete() || m.hasUnavailableLearner(replica, voters) {
 			m.endMove(replica, cmp.Or(err, ErrAbandoned))
 			return
 		}
@@ -161,6 +162,20 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 	} else {
 		m.Reserve(replica.Key(), plan.Voters, request, handleReservation)
 	}
+}
+
+// hasUnavailableLearner reports whether a move to voters would be abandoned as soon as it is in the log.
+// The target picks its companions, and may reach a node that this one does not.
+func (m *Migrator) hasUnavailableLearner(replica *replication.Replica, voters []*wire.Member) bool {
+	return slices.ContainsFunc(voters, func(voter *wire.Member) bool {
+		isOnNode := func(member *wire.Member) bool { return member.Node.Name == voter.Node.Name }
+		peer := m.links.GetPeer(voter.Node)
+		if peer.IsAvailable() || slices.ContainsFunc(replica.Configuration().Members, isOnNode) {
+			return false
+		}
+		peer.Probe()
+		return true
+	})
 }
 
 func (m *move) isObsolete() bool { return m != nil && m.plan.IsObsolete != nil && m.plan.IsObsolete() }

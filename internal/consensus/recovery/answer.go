@@ -32,8 +32,8 @@ func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.M
 }
 
 func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uint64) *wire.Report {
+	r.handleObstacleOfAsker(query)
 	report := r.engine.AnswerQuery(from, query)
-	report.ShardIndex = r.shardIndexes.getEntry(query.Key)
 	report.AcceptsToken = r.heldTokens.acceptsToken(from, stopToken)
 	if report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT && !report.Intact {
 		r.HandleSender(query.Key, from, query.AskerId)

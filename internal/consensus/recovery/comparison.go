@@ -53,6 +53,7 @@ func (r *Recovery) getAbsence(peer *link.Peer) *absence {
 // HandleRestart compares every replica shared with peer, whose disk may now be old or empty.
 func (r *Recovery) HandleRestart(peer *link.Peer) {
 	r.heldTokens.observeBoot(peer)
+	delete(r.cutLinks.received, peer)
 	r.scheduleComparison(peer)
 }
 
@@ -79,6 +80,7 @@ func (r *Recovery) compareAfterRecovery(peer *link.Peer, deadline time.Duration)
 // HandleReset compares with peer after resetComparisonDelay. A paused node sees no peer as absent, and
 // this is its only sign that its replicas may have been replaced.
 func (r *Recovery) HandleReset(peer *link.Peer) {
+	r.cutLinks.handleReset(peer)
 	if r.engine.SharedCount(peer) > 0 {
 		r.next.peers[peer] = true
 		r.sweep.RequestPass(resetComparisonDelay)
@@ -87,6 +89,7 @@ func (r *Recovery) HandleReset(peer *link.Peer) {
 
 // HandleHealthChange resumes the recoveries that wait for peer, and compares after a long absence.
 func (r *Recovery) HandleHealthChange(peer *link.Peer) {
+	r.cutLinks.scheduleAnnouncement()
 	if !peer.IsAvailable() {
 		r.getAbsence(peer)
 		return

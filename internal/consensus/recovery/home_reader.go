@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -22,6 +24,8 @@ type homeReader struct {
 	pacer   *host.Pacer
 	// unsent is keyed by the shard's key.
 	unsent map[string]*homeBatch
+	// failures holds the result of each shard's last read, which is nil after a success.
+	failures map[string]*wire.Error
 }
 
 type homeBatch struct {
@@ -32,7 +36,10 @@ type homeBatch struct {
 }
 
 func newHomeReader(clock *host.Clock, handler Handler) *homeReader {
-	return &homeReader{clock: clock, handler: handler, pacer: clock.NewPacer(homeReadsPerMillisecond), unsent: map[string]*homeBatch{}}
+	return &homeReader{
+		clock: clock, handler: handler, pacer: clock.NewPacer(homeReadsPerMillisecond),
+		unsent: map[string]*homeBatch{}, failures: map[string]*wire.Error{},
+	}
 }
 
 // readRecord reads the registered record of key. It never calls done before it returns.
@@ -62,6 +69,11 @@ func (h *homeReader) markUrgent(key string) {
 	}
 }
 
+// describeDelay returns why the reads of the home shard with shardKey do not succeed, or nil if that is unknown.
+func (h *homeReader) describeDelay(shardKey string) *wire.Error {
+	return cmp.Or(h.handler.DescribeDelay(shardKey), h.failures[shardKey])
+}
+
 func (h *homeReader) sendBatch(batch *homeBatch) {
 	if h.unsent[batch.shardKey] != batch {
 		return
@@ -72,6 +84,7 @@ func (h *homeReader) sendBatch(batch *homeBatch) {
 			failure = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"home shard %q returned %d records for %d keys", batch.shardKey, len(records), len(batch.keys))
 		}
+		h.failures[batch.shardKey] = failure
 		for index, done := range batch.callbacks {
 			if failure != nil {
 				done(nil, failure)

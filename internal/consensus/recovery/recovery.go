@@ -8,6 +8,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -35,6 +36,8 @@ type Handler interface {
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 	// ReadHomeShardBatch is ReadHomeShard for documents of one home shard, with one result for each key.
 	ReadHomeShardBatch(keys []string, done func([]*wire.KeyedRecord, *wire.Error))
+	// DescribeDelay returns why this node's requests for key get no answer, or nil if that is unknown.
+	DescribeDelay(key string) *wire.Error
 }
 
 // Recovery runs the comparisons of one node.
@@ -50,6 +53,8 @@ type Recovery struct {
 	fences       fences
 	lastStop     lastStop
 	heldTokens   heldTokens
+	obstacles    obstacles
+	cutLinks     *cutLinks
 	findings     findings
 	elections    *host.Pacer
 	sweep        *replication.Sweep
@@ -79,6 +84,7 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 		surveys: map[string]*survey{}, demanded: map[string]bool{}, senders: map[string]*wire.Member{},
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
+	r.obstacles, r.cutLinks = newObstacles(), newCutLinks(env.Clock, r.listSharingPeers)
 	r.elections = env.Clock.NewPacer(electionsPerMillisecond)
 	r.sweep = engine.NewSweep(sweepConcurrency, r)
 	r.lastStop.takeFromDisk(env.Disk, func() { r.sweep.RequestPass(0) })
@@ -119,6 +125,19 @@ func (r *Recovery) HandleSender(key string, sender *link.Peer, senderID uint64) 
 	if running := r.surveys[key]; running != nil {
 		r.env.Clock.AfterFunc(0, running.advanceSurvey)
 	}
+}
+
+// forgetRecovery drops what only an unfinished recovery of key needs.
+func (r *Recovery) forgetRecovery(key string) {
+	delete(r.senders, key)
+	r.obstacles.own.Remove(key)
+}
+
+// listSharingPeers returns the other nodes with a member of one of this node's groups.
+func (r *Recovery) listSharingPeers() []*link.Peer {
+	return slices.DeleteFunc(slices.Clone(r.links.Peers()), func(peer *link.Peer) bool {
+		return peer.IsSelf() || r.engine.SharedCount(peer) == 0
+	})
 }
 
 // HandleMembershipChange follows the removal of a node, which now counts as answering "lost".

@@ -78,6 +78,15 @@ func (r round) hasLossSince(earlier round) bool {
 	})
 }
 
+func (r round) listSilentPeers() (peers []*link.Peer) {
+	for _, asked := range r {
+		if asked.isMissing() {
+			peers = append(peers, asked.peer)
+		}
+	}
+	return peers
+}
+
 func (r round) getHighestTerm() (term uint64) {
 	for _, asked := range r {
 		term = max(term, asked.report.GetTerm())

@@ -13,7 +13,8 @@ import (
 
 // shardIndexes is rule 5. A home shard has no other group at which to register its moves, so the
 // cluster state remembers the index of its last joint configuration that has ended. Every earlier
-// configuration has voters that were superseded.
+// configuration has voters that were superseded. A link delivers the sender's cluster state ahead of its
+// messages, so every answer and every removal brings the index with it.
 type shardIndexes struct{ membership *membership.Membership }
 
 // HandleConfigurationEnd precedes the application of the entry that replaces ended in the group of key.
@@ -23,28 +24,18 @@ func (r *Recovery) HandleConfigurationEnd(key string, ended *wire.Configuration)
 	}
 }
 
-func makeShardIndexKey(key string) string {
-	return "shard/" + strconv.Itoa(location.HomeShardIndex(key))
-}
-
 // newShardIndexEntry returns an entry that is ordered by generation and then by index, because a
 // revival may lower the index.
 func newShardIndexEntry(key string, configuration *wire.Configuration) *wire.ClusterEntry {
 	return &wire.ClusterEntry{
-		Key: makeShardIndexKey(key), Version: configuration.Generation, Value: binary.BigEndian.AppendUint64(nil, configuration.Index),
+		Key:     "shard/" + strconv.Itoa(location.HomeShardIndex(key)),
+		Version: configuration.Generation, Value: binary.BigEndian.AppendUint64(nil, configuration.Index),
 	}
-}
-
-// getEntry returns nil for a document, and for a home shard that is not known to have moved.
-func (s shardIndexes) getEntry(key string) *wire.ClusterEntry {
-	if !location.IsShardKey(key) {
-		return nil
-	}
-	return s.membership.GetEntry(makeShardIndexKey(key))
 }
 
 // isSuperseded reports whether configuration is below the index of the home shard with key.
 func (s shardIndexes) isSuperseded(key string, configuration *wire.Configuration) bool {
-	known, own := s.getEntry(key), newShardIndexEntry(key, configuration)
+	own := newShardIndexEntry(key, configuration)
+	known := s.membership.GetEntry(own.Key)
 	return cmp.Or(cmp.Compare(own.Version, known.GetVersion()), bytes.Compare(own.Value, known.GetValue())) < 0
 }

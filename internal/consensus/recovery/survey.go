@@ -26,6 +26,8 @@ type survey struct {
 	phase surveyPhase
 	// isUrgent is set once a request waits for the survey.
 	isUrgent bool
+	// hasAnnouncedObstacle is set once the leader has been told what blocks the survey.
+	hasAnnouncedObstacle bool
 	// last is the end of the log at the start of a full survey. A recovering replica does not change it.
 	last replication.Position
 	// newest holds the newest committed configuration that is known.
@@ -80,7 +82,7 @@ func (s *survey) advanceSurvey() {
 	}
 	state := s.engine.FindState(s.key)
 	if state.GetReplicaId() != s.state.ReplicaId {
-		delete(s.senders, s.key)
+		s.forgetRecovery(s.key)
 		s.finishSurvey(true)
 		return
 	}
@@ -100,9 +102,22 @@ func (s *survey) advanceSurvey() {
 	case s.hasNewerConfiguration():
 		// The compared peers may have left the group, and know no more than the next configuration.
 		s.restartAsFullSurvey()
+	case !location.HasQuorum(s.newest.Configuration, func(voter *wire.Member) bool { return !s.isLost(voter) }):
+		// No owner can tell this replica of its removal any more, but the home shard can.
+		for _, asked := range required {
+			if asked.isLost() {
+				s.findings.markDeficient(s.key, asked.member.ReplicaId)
+			}
+		}
+		s.restartAsFullSurvey()
 	default:
 		s.reconcileReplicas(s.collectAnswered(required))
 	}
+}
+
+func (s *survey) isLost(member *wire.Member) bool {
+	asked := s.round.findAnswer(member.ReplicaId)
+	return asked != nil && asked.isLost() || s.membership.IsLost(member.Node)
 }
 
 func (s *survey) hasNewerConfiguration() bool {
@@ -145,6 +160,7 @@ func (s *survey) queryMember(member *wire.Member) *answer {
 
 // markUrgent repeats the unanswered queries, which may be waiting in a paced batch.
 func (s *survey) markUrgent() {
+	defer s.announceObstacle()
 	if s.isUrgent {
 		return
 	}
@@ -161,11 +177,15 @@ func (s *survey) markUrgent() {
 
 func (s *survey) sendQuery(asked *answer) {
 	newest := s.newest.Configuration
-	s.batcher.sendQuery(asked.peer, s.isUrgent, &wire.Query{
+	query := &wire.Query{
 		Key: s.key, GroupId: newest.GroupId, ReplicaId: asked.member.ReplicaId, Generation: newest.Generation,
 		ConfigurationIndex: newest.Index, Recovering: s.engine.IsRecovering(s.state),
 		AskerId: s.state.ReplicaId, LastTerm: s.last.Term, LastIndex: s.last.Index,
-	}, func(report *wire.Report) {
+	}
+	if s.isUrgent && query.Recovering {
+		query.Obstacle = s.describeOwnObstacle(s.key)
+	}
+	s.batcher.sendQuery(asked.peer, s.isUrgent, query, func(report *wire.Report) {
 		version := s.fences.getVersion(asked.peer)
 		// The fences that came with the report must outlast a crash before this replica counts as repaired (rule 9).
 		s.links.State().RunWhenDurable(func() { s.handleReport(asked, report, version) })
@@ -177,7 +197,6 @@ func (s *survey) handleReport(asked *answer, report *wire.Report, version fenceV
 		return
 	}
 	asked.report, asked.version, asked.isAwaited = report, version, false
-	s.membership.MergeEntries(report.GetShardIndex())
 	s.learnRecord(report.GetRecord(), report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_REMOVED)
 	s.advanceSurvey()
 }
@@ -216,6 +235,7 @@ func (s *survey) concludeFullSurvey(required round) {
 	answered := s.collectAnswered(required)
 	switch {
 	case len(answered) < len(required):
+		s.recordObstacle(obstacle{cause: causeSilentMember, silent: required.listSilentPeers()})
 		s.finishSurvey(false)
 	case !s.engine.IsIntact(s.key, s.state):
 		s.concludeRecovery(answered)
@@ -242,6 +262,7 @@ func (s *survey) concludeRecovery(answers round) {
 		s.firstRound, s.repeated, s.round = s.round, newest, nil
 		s.advanceSurvey()
 	case needsHomeRead && s.phase == phaseQuerying:
+		s.recordObstacle(obstacle{cause: causeHomeShard})
 		s.readHomeShard()
 	case isShardInDoubt:
 		// A home shard reads itself only to find a newer configuration.
@@ -297,7 +318,7 @@ func (s *survey) completeRecovery(voters round) {
 			minimum = voter.getLastPosition()
 		}
 	}
-	delete(s.senders, s.key)
+	s.forgetRecovery(s.key)
 	s.engine.CompleteRecovery(s.key, s.state, s.round.getHighestTerm(), minimum)
 }
 

@@ -1,6 +1,9 @@
 package replication
 
-import "github.com/bivane/fabric/internal/format/wire"
+import (
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
 
 // A checkpoint bounds how much of the log a load applies again.
 const (
@@ -61,7 +64,8 @@ func (r *Replica) applyEntries() {
 // reportProgress runs the callbacks that a new configuration, term or leader makes due. They may use the replica.
 func (r *Replica) reportProgress(previous *wire.Record) {
 	state := r.state
-	if r.election.leaderID != 0 && r.log.applied.Term == state.Term && state.Record.Epoch < state.Term {
+	// Every reader of a record relies on its owner being a member.
+	if r.log.applied.Term == state.Term && state.Record.Epoch < state.Term && location.FindMember(r.Configuration(), r.election.leaderID) != nil {
 		r.setRecord(&wire.Record{Epoch: state.Term, OwnerId: r.election.leaderID, Configuration: r.Configuration()})
 		r.saveState()
 	}

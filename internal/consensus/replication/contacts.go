@@ -42,9 +42,10 @@ func (c *contact) isLost() bool { return c.absentBootID != 0 && c.absentBootID =
 
 func (c *contact) isReachable() bool { return !c.isLost() && !c.peer.IsSuspected() }
 
-// canAnswer reports whether the member is this replica, or is reachable on a node that has recovered.
+// canAnswer reports whether the member is this replica, or is reachable on a node that has recovered
+// and whose disk works.
 func (c *contact) canAnswer() bool {
-	return c.peer.IsSelf() || c.isReachable() && !c.peer.IsRecovering()
+	return c.peer.IsSelf() || c.isReachable() && c.peer.IsAvailable() && !c.peer.IsRecovering()
 }
 
 func (r *Replica) findContact(replicaID uint64) *contact {

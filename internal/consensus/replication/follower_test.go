@@ -83,3 +83,15 @@ func TestFollowerAnswersAppendsLikeTheRaftLibrary(t *testing.T) {
 		}
 	}
 }
+
+// Faults beyond the bound can give a group two histories, and so a leader that this log never added.
+func TestRecordNeverNamesAnOwnerOutsideItsConfiguration(t *testing.T) {
+	const strangerID = 4
+	f := newFixture(t)
+	f.contacts = append(f.contacts, &contact{replicaID: strangerID, peer: f.engine.links.GetPeer(newMember(strangerID, wire.Role_ROLE_VOTER).Node)})
+	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
+		From: strangerID, Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*wire.Entry{{Term: 2, Index: 2}},
+	})
+	require.EqualValues(t, 2, f.log.applied.Index)
+	require.EqualValues(t, 1, f.Record().OwnerId)
+}

@@ -144,6 +144,13 @@ func (e *Engine) NeedsNewTerm(asker *link.Peer, query *wire.Query) bool {
 	})
 }
 
+// EndLeadership makes the replica of key step down if it leads, which redirects the requests that it holds.
+func (e *Engine) EndLeadership(key string) {
+	if replica := e.replicas[key]; replica != nil && replica.IsLeader() {
+		replica.stepDown()
+	}
+}
+
 // CompleteRecovery lets the replica of key take part again. Its vote in term is spent, and while its
 // log is behind minimum it supports no candidate that is too (I8). For a replica that has recovered,
 // it only replaces minimum.

@@ -52,6 +52,7 @@ type Message struct {
 	//	*Message_ReportBatch
 	//	*Message_ComparisonRequest
 	//	*Message_StopToken
+	//	*Message_UnreachablePeers
 	//	*Message_Reserve
 	//	*Message_Reservation
 	//	*Message_Chunk
@@ -316,6 +317,15 @@ func (x *Message) GetStopToken() *StopToken {
 	return nil
 }
 
+func (x *Message) GetUnreachablePeers() *UnreachablePeers {
+	if x != nil {
+		if x, ok := x.Body.(*Message_UnreachablePeers); ok {
+			return x.UnreachablePeers
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetReserve() *Reserve {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Reserve); ok {
@@ -512,6 +522,10 @@ type Message_StopToken struct {
 	StopToken *StopToken `protobuf:"bytes,36,opt,name=stop_token,json=stopToken,proto3,oneof"`
 }
 
+type Message_UnreachablePeers struct {
+	UnreachablePeers *UnreachablePeers `protobuf:"bytes,37,opt,name=unreachable_peers,json=unreachablePeers,proto3,oneof"`
+}
+
 type Message_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,21,opt,name=reserve,proto3,oneof"`
 }
@@ -601,6 +615,8 @@ func (*Message_ReportBatch) isMessage_Body() {}
 func (*Message_ComparisonRequest) isMessage_Body() {}
 
 func (*Message_StopToken) isMessage_Body() {}
+
+func (*Message_UnreachablePeers) isMessage_Body() {}
 
 func (*Message_Reserve) isMessage_Body() {}
 
@@ -972,7 +988,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xfd\x0f\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xce\x10\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1000,7 +1016,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\freport_batch\x18\x14 \x01(\v2\x1b.bivane.wire.v1.ReportBatchH\x00R\vreportBatch\x12R\n" +
 	"\x12comparison_request\x18# \x01(\v2!.bivane.wire.v1.ComparisonRequestH\x00R\x11comparisonRequest\x12:\n" +
 	"\n" +
-	"stop_token\x18$ \x01(\v2\x19.bivane.wire.v1.StopTokenH\x00R\tstopToken\x123\n" +
+	"stop_token\x18$ \x01(\v2\x19.bivane.wire.v1.StopTokenH\x00R\tstopToken\x12O\n" +
+	"\x11unreachable_peers\x18% \x01(\v2 .bivane.wire.v1.UnreachablePeersH\x00R\x10unreachablePeers\x123\n" +
 	"\areserve\x18\x15 \x01(\v2\x17.bivane.wire.v1.ReserveH\x00R\areserve\x12?\n" +
 	"\vreservation\x18\x16 \x01(\v2\x1b.bivane.wire.v1.ReservationH\x00R\vreservation\x12-\n" +
 	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x12<\n" +
@@ -1082,14 +1099,15 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*ReportBatch)(nil),       // 24: bivane.wire.v1.ReportBatch
 	(*ComparisonRequest)(nil), // 25: bivane.wire.v1.ComparisonRequest
 	(*StopToken)(nil),         // 26: bivane.wire.v1.StopToken
-	(*Reserve)(nil),           // 27: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 28: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 29: bivane.wire.v1.Chunk
-	(*OperatorRequest)(nil),   // 30: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 31: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 32: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 33: bivane.wire.v1.SurveyResult
-	(*Node)(nil),              // 34: bivane.wire.v1.Node
+	(*UnreachablePeers)(nil),  // 27: bivane.wire.v1.UnreachablePeers
+	(*Reserve)(nil),           // 28: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 29: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 30: bivane.wire.v1.Chunk
+	(*OperatorRequest)(nil),   // 31: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 32: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 33: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 34: bivane.wire.v1.SurveyResult
+	(*Node)(nil),              // 35: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	7,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1113,26 +1131,27 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	24, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
 	25, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
 	26, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
-	27, // 21: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	28, // 22: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	29, // 23: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	3,  // 24: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	4,  // 25: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	5,  // 26: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	30, // 27: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	31, // 28: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	32, // 29: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	33, // 30: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	6,  // 31: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	2,  // 32: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 33: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	34, // 34: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	4,  // 35: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	27, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
+	28, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	29, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	30, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	3,  // 25: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	4,  // 26: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	5,  // 27: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	31, // 28: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	32, // 29: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	33, // 30: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	34, // 31: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	6,  // 32: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
+	2,  // 33: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 34: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	35, // 35: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	4,  // 36: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1171,6 +1190,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_ReportBatch)(nil),
 		(*Message_ComparisonRequest)(nil),
 		(*Message_StopToken)(nil),
+		(*Message_UnreachablePeers)(nil),
 		(*Message_Reserve)(nil),
 		(*Message_Reservation)(nil),
 		(*Message_Chunk)(nil),

@@ -231,6 +231,15 @@ func (m *Message_StopToken) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_UnreachablePeers) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_UnreachablePeers)(nil)
+	}
+	r := new(Message_UnreachablePeers)
+	r.UnreachablePeers = m.UnreachablePeers.CloneVT()
+	return r
+}
+
 func (m *Message_Reserve) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_Reserve)(nil)
@@ -985,6 +994,27 @@ func (m *Message_StopToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_UnreachablePeers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_UnreachablePeers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UnreachablePeers != nil {
+		size, err := m.UnreachablePeers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1784,6 +1814,18 @@ func (m *Message_StopToken) SizeVT() (n int) {
 	_ = l
 	if m.StopToken != nil {
 		l = m.StopToken.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Message_UnreachablePeers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UnreachablePeers != nil {
+		l = m.UnreachablePeers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3085,6 +3127,47 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_StopToken{StopToken: v}
+			}
+			iNdEx = postIndex
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachablePeers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_UnreachablePeers); ok {
+				if err := oneof.UnreachablePeers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UnreachablePeers{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_UnreachablePeers{UnreachablePeers: v}
 			}
 			iNdEx = postIndex
 		case 40:

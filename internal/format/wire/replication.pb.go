@@ -627,10 +627,12 @@ type Query struct {
 	ConfigurationIndex uint64 `protobuf:"varint,4,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	// The asker has restarted, so an owner starts a new term if the asker's log, which ends at
 	// (last_term, last_index), may lack an entry that it acknowledged.
-	Recovering    bool   `protobuf:"varint,5,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	LastTerm      uint64 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	AskerId       uint64 `protobuf:"varint,8,opt,name=asker_id,json=askerId,proto3" json:"asker_id,omitempty"`
+	Recovering bool   `protobuf:"varint,5,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	LastTerm   uint64 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex  uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	AskerId    uint64 `protobuf:"varint,8,opt,name=asker_id,json=askerId,proto3" json:"asker_id,omitempty"`
+	// A request waits for the asker's recovery, and this says what has blocked that so far.
+	Obstacle      string `protobuf:"bytes,20,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +728,13 @@ func (x *Query) GetAskerId() uint64 {
 		return x.AskerId
 	}
 	return 0
+}
+
+func (x *Query) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
 }
 
 // QueryBatch holds the queries for one peer.
@@ -873,6 +882,52 @@ func (*ComparisonRequest) Descriptor() ([]byte, []int) {
 	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
+// UnreachablePeers names the nodes that share a group with the sender and that it suspects. It replaces
+// the sender's previous list.
+type UnreachablePeers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnreachablePeers) Reset() {
+	*x = UnreachablePeers{}
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreachablePeers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreachablePeers) ProtoMessage() {}
+
+func (x *UnreachablePeers) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreachablePeers.ProtoReflect.Descriptor instead.
+func (*UnreachablePeers) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UnreachablePeers) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // Report answers a Query with synced state.
 type Report struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -888,8 +943,6 @@ type Report struct {
 	Leading bool `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
 	// The replica was created or has recovered in this boot, and its log has reached its minimum.
 	Intact bool `protobuf:"varint,8,opt,name=intact,proto3" json:"intact,omitempty"`
-	// For a home shard, whatever the status: the sender's cluster entry with the shard's index (I9).
-	ShardIndex *ClusterEntry `protobuf:"bytes,9,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	// The sender holds the batch's stop token, and has seen no other boot of the asker since that stop.
 	AcceptsToken bool `protobuf:"varint,10,opt,name=accepts_token,json=acceptsToken,proto3" json:"accepts_token,omitempty"`
 	// The replica is lost because its data is damaged. A survey treats that like a change of boot.
@@ -900,7 +953,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +965,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +978,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetStatus() ReplicaStatus {
@@ -984,13 +1037,6 @@ func (x *Report) GetIntact() bool {
 	return false
 }
 
-func (x *Report) GetShardIndex() *ClusterEntry {
-	if x != nil {
-		return x.ShardIndex
-	}
-	return nil
-}
-
 func (x *Report) GetAcceptsToken() bool {
 	if x != nil {
 		return x.AcceptsToken
@@ -1015,7 +1061,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1073,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1086,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportBatch) GetReports() []*Report {
@@ -1054,7 +1100,7 @@ var File_bivane_wire_v1_replication_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	" bivane/wire/v1/replication.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\"p\n" +
+	" bivane/wire/v1/replication.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"p\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
@@ -1090,7 +1136,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x05Start\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"#\n" +
 	"\aOutcome\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusal\"\x9b\x02\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\"\xb7\x02\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x1d\n" +
@@ -1106,7 +1152,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x19\n" +
-	"\basker_id\x18\b \x01(\x04R\aaskerId\"t\n" +
+	"\basker_id\x18\b \x01(\x04R\aaskerId\x12\x1a\n" +
+	"\bobstacle\x18\x14 \x01(\tR\bobstacle\"t\n" +
 	"\n" +
 	"QueryBatch\x12/\n" +
 	"\aqueries\x18\x01 \x03(\v2\x15.bivane.wire.v1.QueryR\aqueries\x12\x16\n" +
@@ -1115,7 +1162,9 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"stop_token\x18\x03 \x01(\x06R\tstopToken\"!\n" +
 	"\tStopToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"\x13\n" +
-	"\x11ComparisonRequest\"\xb0\x03\n" +
+	"\x11ComparisonRequest\"(\n" +
+	"\x10UnreachablePeers\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xf1\x02\n" +
 	"\x06Report\x125\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1d.bivane.wire.v1.ReplicaStatusR\x06status\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1125,9 +1174,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x127\n" +
 	"\apending\x18\x06 \x03(\v2\x1d.bivane.wire.v1.ConfigurationR\apending\x12\x18\n" +
 	"\aleading\x18\a \x01(\bR\aleading\x12\x16\n" +
-	"\x06intact\x18\b \x01(\bR\x06intact\x12=\n" +
-	"\vshard_index\x18\t \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\n" +
-	"shardIndex\x12#\n" +
+	"\x06intact\x18\b \x01(\bR\x06intact\x12#\n" +
 	"\raccepts_token\x18\n" +
 	" \x01(\bR\facceptsToken\x12 \n" +
 	"\vquarantined\x18\x10 \x01(\bR\vquarantined\"?\n" +
@@ -1161,7 +1208,7 @@ func file_bivane_wire_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(SignalKind)(0),           // 0: bivane.wire.v1.SignalKind
 	(ReplicaStatus)(0),        // 1: bivane.wire.v1.ReplicaStatus
@@ -1176,30 +1223,29 @@ var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(*QueryBatch)(nil),        // 10: bivane.wire.v1.QueryBatch
 	(*StopToken)(nil),         // 11: bivane.wire.v1.StopToken
 	(*ComparisonRequest)(nil), // 12: bivane.wire.v1.ComparisonRequest
-	(*Report)(nil),            // 13: bivane.wire.v1.Report
-	(*ReportBatch)(nil),       // 14: bivane.wire.v1.ReportBatch
-	(*Record)(nil),            // 15: bivane.wire.v1.Record
-	(*KeyedRecord)(nil),       // 16: bivane.wire.v1.KeyedRecord
-	(*Configuration)(nil),     // 17: bivane.wire.v1.Configuration
-	(*ClusterEntry)(nil),      // 18: bivane.wire.v1.ClusterEntry
+	(*UnreachablePeers)(nil),  // 13: bivane.wire.v1.UnreachablePeers
+	(*Report)(nil),            // 14: bivane.wire.v1.Report
+	(*ReportBatch)(nil),       // 15: bivane.wire.v1.ReportBatch
+	(*Record)(nil),            // 16: bivane.wire.v1.Record
+	(*KeyedRecord)(nil),       // 17: bivane.wire.v1.KeyedRecord
+	(*Configuration)(nil),     // 18: bivane.wire.v1.Configuration
 }
 var file_bivane_wire_v1_replication_proto_depIdxs = []int32{
 	2,  // 0: bivane.wire.v1.RaftMessage.entries:type_name -> bivane.wire.v1.Entry
 	0,  // 1: bivane.wire.v1.Signal.kind:type_name -> bivane.wire.v1.SignalKind
-	15, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
-	16, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
-	16, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
+	16, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
+	17, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
+	17, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
 	9,  // 5: bivane.wire.v1.QueryBatch.queries:type_name -> bivane.wire.v1.Query
 	1,  // 6: bivane.wire.v1.Report.status:type_name -> bivane.wire.v1.ReplicaStatus
-	15, // 7: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
-	17, // 8: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
-	18, // 9: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
-	13, // 10: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 7: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
+	18, // 8: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
+	14, // 9: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_replication_proto_init() }
@@ -1208,14 +1254,13 @@ func file_bivane_wire_v1_replication_proto_init() {
 		return
 	}
 	file_bivane_wire_v1_location_proto_init()
-	file_bivane_wire_v1_membership_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_replication_proto_rawDesc), len(file_bivane_wire_v1_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,7 +51,7 @@ func (c *Cluster) findReadyNode(ctx context.Context) *Node {
 	remoteNodes := c.filterNodes(func(node *Node) bool { return !node.IsLocal })
 	for _, node := range slices.Concat(localNodes, remoteNodes) {
 		ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-		err := node.Admin().Call(ctx, http.MethodGet, admin.PathReady, nil, nil)
+		err := node.Admin().Call(ctx, http.MethodGet, admin.PathRouting, nil, nil)
 		cancel()
 		if err == nil {
 			return node

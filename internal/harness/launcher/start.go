@@ -109,7 +109,7 @@ func (n *Node) waitJoined(ctx context.Context) error {
 // WaitReady waits until the node has joined an initialized cluster. It fails if the process ends.
 func (n *Node) WaitReady(ctx context.Context) error {
 	return n.pollUntil(ctx, "become ready", func(ctx context.Context) error {
-		return n.Admin().Call(ctx, http.MethodGet, admin.PathReady, nil, nil)
+		return n.Admin().Call(ctx, http.MethodGet, admin.PathRouting, nil, nil)
 	})
 }
 

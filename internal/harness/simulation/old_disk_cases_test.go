@@ -200,3 +200,16 @@ func TestReplicaFindsThatItWasReplacedWhileDormant(t *testing.T) {
 	require.Nil(t, s.getState(voter.Node.Site))
 	s.healAndVerify()
 }
+
+func TestIntactReplicaFindsItsRemovalAfterTheOtherFormerVotersAreWiped(t *testing.T) {
+	s := newScript(t)
+	heal := s.partitionSites("C", anySite)
+	s.runFor(3 * time.Second)
+	s.moveTo("A", "DEF")
+	s.runFor(30 * time.Second)
+	s.restartOnEmptyDisk(s.getNode("A"))
+	s.restartOnEmptyDisk(s.getNode("B"))
+	heal()
+	s.runUntilDiscarded("C")
+	s.healAndVerify()
+}

@@ -98,3 +98,17 @@ func TestUnregisteredRepairsLeaveSlotsForOtherHomeShards(t *testing.T) {
 	require.False(t, slices.ContainsFunc(s.documents[1+waitingCount].group.Configuration().Members, isOnC))
 	s.healAndVerify()
 }
+
+func TestMoveToUnreachableCompanionAddsNoLearners(t *testing.T) {
+	s := newScript(t)
+	owner := s.getNode("A")
+	s.partitionSites("A", "Y")
+	owner.Do(func() { getFabric(owner).Links().GetPeer(s.getNode("Y").Self).Probe() })
+	s.runFor(3 * time.Second)
+	reserveCount, learnerCount := s.countSteps(stepReserve, "X", "Y"), s.countSteps(stepAddLearners, "A", anySite)
+	s.submitRequest(owner, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: "X"}}}, func(*wire.Response) {})
+	s.runFor(6 * time.Second)
+	require.Positive(t, *reserveCount)
+	require.Zero(t, *learnerCount)
+	s.healAndVerify()
+}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/format/location"
-	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -78,10 +77,6 @@ func TestFormerHomeShardVoterStaysBelowGossipedIndex(t *testing.T) {
 	for _, rollBack := range rollBacks {
 		rollBack()
 	}
-	_, _, message := s.runUntilStep(stepReport, former[2].Self.Site, former[0].Self.Site)
-	report := message.GetReportBatch().Reports[0]
-	require.Equal(t, wire.ReplicaStatus_REPLICA_STATUS_LOST, report.Status)
-	require.NotNil(t, report.ShardIndex)
 	s.runFor(8 * time.Second)
 	require.True(t, isShardRecovering(former[0]))
 	require.True(t, isShardRecovering(former[1]))

@@ -236,6 +236,9 @@ func (f *Fabric) Operations() *operations.Manager { return f.operations }
 // Engine returns the node's replicas.
 func (f *Fabric) Engine() *replication.Engine { return f.engine }
 
+// Recovery returns the recovery of the node's replicas.
+func (f *Fabric) Recovery() *recovery.Recovery { return f.recovery }
+
 // Maintenance returns the entry point of backup, restore and revival.
 func (f *Fabric) Maintenance() *maintenance.Executor { return f.maintenance }
 

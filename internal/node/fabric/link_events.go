@@ -38,6 +38,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.directory.HandleStart(from, message)
 	case *wire.Message_QueryBatch:
 		w.recovery.HandleQueries(from, message)
+	case *wire.Message_UnreachablePeers:
+		w.recovery.HandleUnreachablePeers(from, body.UnreachablePeers.Names)
 	case *wire.Message_StopToken:
 		w.recovery.HandleStopToken(from, message)
 	case *wire.Message_ComparisonRequest:

@@ -137,6 +137,14 @@ func (w wiring) ReadHomeShardBatch(keys []string, done func([]*wire.KeyedRecord,
 	w.directory.ReadHomeShardBatch(keys, done)
 }
 
+// DescribeDelay implements recovery.Handler.
+func (w wiring) DescribeDelay(key string) *wire.Error { return w.router.DescribeDelay(key) }
+
+// DescribeBlockedRecovery implements routing.Handler.
+func (w wiring) DescribeBlockedRecovery(key string) *wire.Error {
+	return w.recovery.DescribeBlockedGroup(key)
+}
+
 // CreateDocument implements routing.Handler.
 func (w wiring) CreateDocument(key string, creator *wire.Request, done func(*wire.Record, bool, *wire.Error)) {
 	w.directory.CreateDocument(key, creator, done)

@@ -92,10 +92,10 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	for _, member := range voters {
 		worst = min(worst, r.assessMember(key, member))
 	}
-	if worst <= memberDiskStalled && r.Engine.IsRecovering(state) {
+	if r.Recovery.IsBlocked(key, state) {
 		c.census.BlockedReplicas++
 	}
-	if !location.HasQuorum(configuration, func(member *wire.Member) bool {
+	if !r.Recovery.HasConnectedQuorum(configuration, func(member *wire.Member) bool {
 		return member.ReplicaId != state.ReplicaId && isServing(member, memberHealthy)
 	}) {
 		c.census.AtRiskGroups++

@@ -75,10 +75,8 @@ func (a *arrival) dispatchRequest() {
 	case replica != nil && !a.hasWaited:
 		a.hasWaited = true
 		replica.AwaitOwner(a.dispatchRequest)
-	case replica != nil && replica.IsRecovering():
-		a.sendResponse(router.describeRecovery(replica), record)
 	default:
-		a.sendRedirect(record, replica != nil && router.links.GetPeer(location.Owner(record)).IsSuspected())
+		a.sendRedirect(record, replica != nil && !replica.IsRecovering() && router.links.GetPeer(location.Owner(record)).IsSuspected())
 	}
 }
 
@@ -89,6 +87,7 @@ func (a *arrival) lacksQuorum(replica *replication.Replica) bool {
 
 func (a *arrival) sendRedirect(record *wire.Record, isCutOff bool) {
 	response := replication.NewRedirect()
+	response.Error = cmp.Or(a.router.handler.DescribeBlockedRecovery(a.message.Key), response.Error)
 	response.IsCutOff = isCutOff
 	a.sendResponse(response, record)
 }
@@ -166,17 +165,4 @@ func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
 	}
 	a.announceLargeResponse(response.Page)
 	a.from.Reply(a.message, wire.NewResponseMessage(response))
-}
-
-// describeRecovery names the voter that a recovering replica waits for, if one is down.
-func (r *Router) describeRecovery(replica *replication.Replica) *wire.Response {
-	for _, member := range replica.Configuration().Members {
-		if node := member.Node; member.Role != wire.Role_ROLE_LEARNER && r.links.GetPeer(node).IsSuspected() {
-			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED,
-				"node %q restarted and waits for node %q at site %q: "+
-					"start it, or declare it lost with `bivane site remove --lost` or `bivane node remove --lost`",
-				r.env.Self.Name, node.Name, node.Site)
-		}
-	}
-	return replication.NewRedirect()
 }

@@ -82,7 +82,7 @@ func (t *route) expireRequests() {
 			t.expiryTimer.RunWithin(pending.deadline - now)
 		}
 	}
-	failure := t.lastFailure
+	failure := t.describeDelay()
 	if failure == nil {
 		failure = newTimeoutError()
 	}

@@ -44,6 +44,8 @@ type Handler interface {
 	// ResolveLoss returns known, which is not older than registered, a newer record, or the error of a lost
 	// document. It replaces a lost document if replacer is not nil.
 	ResolveLoss(key string, known, registered *wire.Record, replacer *wire.Request, done func(*wire.Record, *wire.Error))
+	// DescribeBlockedRecovery returns the error that names what the recovery of key's group waits for, or nil.
+	DescribeBlockedRecovery(key string) *wire.Error
 	// HandleRoute reports a newer record of a key that this node routes to.
 	HandleRoute(key string, record *wire.Record)
 }

@@ -1,0 +1,181 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const (
+	maxObstacleCount = 16384
+	// obstacleLifetime exceeds the time between two surveys of a replica whose home shard does not answer.
+	obstacleLifetime = 10 * time.Second
+)
+
+// obstacles remembers why recent recoveries have not ended, so that an error can name the node to bring
+// back. Nothing that is decided from it affects safety.
+type obstacles struct {
+	own *simplelru.LRU[string, obstacle]
+	// reported holds what other members have said about their own recovery.
+	reported *simplelru.LRU[memberKey, reportedObstacle]
+}
+
+type obstacleCause uint8
+
+const (
+	causeSilentMember obstacleCause = iota
+	causeHomeShard
+)
+
+type obstacle struct {
+	cause  obstacleCause
+	silent []*link.Peer
+}
+
+type reportedObstacle struct {
+	description string
+	expiresAt   time.Duration
+}
+
+func newObstacles() (created obstacles) {
+	// These fail only for a size below 1.
+	created.own, _ = simplelru.NewLRU[string, obstacle](maxObstacleCount, nil)
+	created.reported, _ = simplelru.NewLRU[memberKey, reportedObstacle](maxObstacleCount, nil)
+	return created
+}
+
+func (s *survey) recordObstacle(found obstacle) {
+	if !s.engine.IsIntact(s.key, s.state) {
+		s.obstacles.own.Add(s.key, found)
+	}
+}
+
+// announceObstacle queries the leader again, if the survey is blocked and so sends nothing else.
+func (s *survey) announceObstacle() {
+	if s.hasAnnouncedObstacle || !s.engine.IsRecovering(s.state) || s.describeOwnObstacle(s.key) == "" {
+		return
+	}
+	s.hasAnnouncedObstacle = true
+	for _, asked := range s.round {
+		if asked.report.GetLeading() {
+			s.sendQuery(asked)
+		}
+	}
+}
+
+// describeOwnObstacle returns what blocks the recovery of this node's replica of key, or "" if nothing is known to.
+func (r *Recovery) describeOwnObstacle(key string) string {
+	found, _ := r.obstacles.own.Peek(key)
+	awaited := describeUnavailablePeers(found.silent)
+	if running := r.surveys[key]; running != nil && awaited == "" {
+		// A query to a peer whose disk has stalled fails only after queryTimeout.
+		awaited = describeUnavailablePeers(running.round.listSilentPeers())
+	}
+	switch shardIndex := location.HomeShardIndex(key); {
+	case awaited != "" || found.cause == causeSilentMember:
+	case location.IsShardKey(key):
+		awaited = fmt.Sprintf("the current voters of home shard %d: start the nodes that are down, "+
+			"or run `bivane revive` if the disks of a majority are gone", shardIndex)
+	default:
+		if delay := r.homeReader.describeDelay(location.ShardKey(shardIndex)); delay != nil {
+			awaited = fmt.Sprintf("home shard %d: %s", shardIndex, delay.Message)
+		}
+	}
+	if awaited == "" {
+		return ""
+	}
+	return fmt.Sprintf("node %q restarted and waits for %s", r.env.Self.Name, awaited)
+}
+
+// describeUnavailablePeers returns "" if all of peers are available.
+func describeUnavailablePeers(peers []*link.Peer) string {
+	var descriptions []string
+	for _, peer := range peers {
+		if !peer.IsAvailable() {
+			descriptions = append(descriptions, fmt.Sprintf("node %q at site %q", peer.Node().Name, peer.Node().Site))
+		}
+	}
+	if len(descriptions) == 0 {
+		return ""
+	}
+	return strings.Join(descriptions, " and ") + ": start it, or declare it lost with `bivane site remove --lost` or `bivane node remove --lost`"
+}
+
+// handleObstacleOfAsker ends a leadership that cannot commit without blocked voters. Their links are
+// healthy, so the leader would otherwise hold its requests until they time out without a cause.
+func (r *Recovery) handleObstacleOfAsker(query *wire.Query) {
+	if query.Obstacle == "" {
+		return
+	}
+	r.obstacles.reported.Add(memberKey{query.Key, query.AskerId}, reportedObstacle{query.Obstacle, r.env.Clock.Now() + obstacleLifetime})
+	if r.DescribeBlockedGroup(query.Key) != nil {
+		r.engine.EndLeadership(query.Key)
+	}
+}
+
+// DescribeBlockedGroup returns the error for a request that this node cannot serve, if its own replica of key
+// is blocked, or if the group has no quorum without a voter that is. Otherwise it returns nil.
+func (r *Recovery) DescribeBlockedGroup(key string) *wire.Error {
+	replica := r.engine.Find(key)
+	if replica == nil {
+		return nil
+	}
+	var description string
+	if !r.engine.IsIntact(key, r.engine.FindState(key)) {
+		description = r.describeOwnObstacle(key)
+	}
+	if description = cmp.Or(description, r.describeBlockedQuorum(key, replica.Configuration())); description == "" {
+		return nil
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED, "%s", description)
+}
+
+// describeBlockedQuorum returns the obstacle of a voter without which configuration has no quorum, or "".
+func (r *Recovery) describeBlockedQuorum(key string, configuration *wire.Configuration) (description string) {
+	if location.HasQuorum(configuration, func(voter *wire.Member) bool {
+		peer := r.links.GetPeer(voter.Node)
+		if reported, _ := r.obstacles.reported.Peek(memberKey{key, voter.ReplicaId}); peer.IsRecovering() && r.env.Clock.Now() < reported.expiresAt {
+			description = cmp.Or(description, reported.description)
+			return false
+		}
+		return peer.IsAvailable() && !r.IsDeficient(key, voter.ReplicaId)
+	}) {
+		return ""
+	}
+	return description
+}
+
+// IsBlocked reports whether the replica with state is recovering, and waits for a node that is unavailable.
+func (r *Recovery) IsBlocked(key string, state *wire.ReplicaState) bool {
+	isAwaited := func(member *wire.Member) bool {
+		return !r.links.GetPeer(member.Node).IsAvailable() && !r.membership.IsLost(member.Node)
+	}
+	return r.engine.IsRecovering(state) && (slices.ContainsFunc(state.Record.Configuration.Members, isAwaited) || r.describeOwnObstacle(key) != "")
+}
+
+// DescribeProgress returns how many replicas have yet to recover, and what one of them waits for.
+func (r *Recovery) DescribeProgress() *wire.Error {
+	description := fmt.Sprintf("%d replicas have not recovered since the node started", r.engine.Statistics().RecoveringReplicas)
+	// The oldest obstacle is the most likely to last. A survey that has not ended yet has recorded none.
+	oldestKey, _, found := r.obstacles.own.GetOldest()
+	for found && r.engine.FindState(oldestKey) == nil {
+		r.forgetRecovery(oldestKey)
+		oldestKey, _, found = r.obstacles.own.GetOldest()
+	}
+	var runningKey string
+	for key := range r.surveys {
+		runningKey = max(runningKey, key)
+	}
+	if obstacle := cmp.Or(r.describeOwnObstacle(oldestKey), r.describeOwnObstacle(runningKey)); obstacle != "" {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED, "%s; %s", description, obstacle)
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", description)
+}
