@@ -90,6 +90,9 @@ func (c *contentCursor) countClocks(minBytes int) (length uint64) {
 // IsEmpty reports whether no piece is left.
 func (p Pieces) IsEmpty() bool { return p.sizeBytes == 0 }
 
+// SizeBytes estimates the size of the update that is left.
+func (p Pieces) SizeBytes() int { return p.sizeBytes }
+
 // MemoryBytes estimates the heap memory that the pieces retain.
 func (p Pieces) MemoryBytes() int { return p.sizeBytes + (len(p.body)+len(p.tail))*blockMemoryBytes }
 

@@ -170,11 +170,7 @@ func (a *appender) sendAppend(request *wire.Append, clientSeq uint64) chan *wire
 // handleResult processes the result of the first sent edit. It returns an error if the appender must stop.
 func (a *appender) handleResult(failure *protocol.Error) *protocol.Error {
 	if failure == nil {
-		a.releaseEdit(a.sent[0])
-		a.sent[0] = nil
-		a.sent = a.sent[1:]
-		a.firstClientSeq++
-		a.failingSince = time.Time{}
+		a.acknowledgeEdits(1)
 		return nil
 	}
 	if failure.Code == protocol.CodeDocumentTooLarge {
@@ -192,15 +188,30 @@ func (a *appender) handleResult(failure *protocol.Error) *protocol.Error {
 	return nil
 }
 
-// resendEdits waits for the results of the later edits, and then sends all edits again.
+func (a *appender) acknowledgeEdits(count int) {
+	for _, edit := range a.sent[:count] {
+		a.releaseEdit(edit)
+		a.failingSince = time.Time{}
+	}
+	clear(a.sent[:count])
+	a.sent = a.sent[count:]
+	a.firstClientSeq += uint64(count)
+}
+
+// resendEdits waits for the results of the later edits, and then sends all that may not be stored again.
 func (a *appender) resendEdits() bool {
-	for _, edit := range a.sent[1:] {
+	storedCount := 0
+	for index := 1; index < len(a.sent); index++ {
 		select {
-		case <-edit.response:
+		case response := <-a.sent[index].response:
+			if response.Error == nil {
+				storedCount = index + 1 // A client's edits are stored in order.
+			}
 		case <-a.connection.handler.ctx.Done():
 			return false
 		}
 	}
+	a.acknowledgeEdits(storedCount)
 	time.Sleep(retryDelay)
 	for index := range a.sent {
 		a.sendEdit(index)

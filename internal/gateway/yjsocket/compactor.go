@@ -180,6 +180,13 @@ func (c *compactor) takeDue(documentID string) bool {
 	return true
 }
 
+// waitForWorkers requires that CheckHealth fails, so no worker starts once the mutex has been free.
+func (c *compactor) waitForWorkers() {
+	if c.countPending() > 0 {
+		c.workers.Wait()
+	}
+}
+
 func (c *compactor) countPending() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -116,7 +116,7 @@ func New(config Config) *Handler {
 func (h *Handler) Shutdown(ctx context.Context) {
 	defer h.cancel()
 	defer context.AfterFunc(ctx, h.cancel)()
-	defer h.compactor.workers.Wait()
+	defer h.compactor.waitForWorkers()
 	h.mutex.Lock()
 	rooms := slices.Collect(maps.Values(h.rooms))
 	h.mutex.Unlock()

@@ -82,9 +82,19 @@ func (c *connection) sendPieces(lastType yjs.MessageType, pieces yjs.Pieces) {
 		if c.socket.WaitUntilReceived() != nil {
 			return
 		}
-		bytesPerSecond := float64(len(part)) / time.Since(sentAt).Seconds()
-		partBytes = int(min(bytesPerSecond*partDuration.Seconds(), maxPartGrowth*float64(max(partBytes, len(part))), maxPartBytes))
+		partBytes = choosePartBytes(len(part), time.Since(sentAt), pieces.SizeBytes())
 	}
+}
+
+// choosePartBytes returns the size of the part after one of lastBytes, which arrived after elapsed.
+func choosePartBytes(lastBytes int, elapsed time.Duration, remainingBytes int) int {
+	linkBytes := int(min(float64(lastBytes)*partDuration.Seconds()/elapsed.Seconds(), maxPartBytes))
+	trustedBytes := maxPartGrowth * max(lastBytes, firstPartBytes)
+	if trustedBytes < remainingBytes && remainingBytes <= linkBytes {
+		// Only the last part is never pending, so this one is just large enough to make the next the last.
+		return min(trustedBytes, remainingBytes/maxPartGrowth)
+	}
+	return min(linkBytes, trustedBytes)
 }
 
 func (r *room) finishTransfer(c *connection, key *byte) {
