@@ -27,17 +27,27 @@ func (c *Client) WriteSnapshotIf(ctx context.Context, documentID string, history
 		return protocol.NewError(protocol.CodeDocumentTooLarge,
 			"the snapshot has %d bytes; the limit is %d (128 MiB)", len(data), protocol.MaxDocumentBytes)
 	}
+	path := fmt.Sprintf("/v1/docs/%s/snapshot?seq=%d", url.PathEscape(documentID), seq)
+	if historyID != 0 {
+		path += fmt.Sprint("&history_id=", historyID)
+	}
+	return c.sendHTTPRequest(ctx, documentID, http.MethodPut, path, data)
+}
+
+// CompactYjsDocument has a node replace the edits of a Yjs document with a snapshot. With keepsDeleted,
+// this and every later compaction keep deleted content, as gc: false does in Yjs.
+func (c *Client) CompactYjsDocument(ctx context.Context, documentID string, keepsDeleted bool) error {
+	return c.sendHTTPRequest(ctx, documentID, http.MethodPost, fmt.Sprintf("/yjs/%s?gc=%t", url.PathEscape(documentID), !keepsDeleted), nil)
+}
+
+func (c *Client) sendHTTPRequest(ctx context.Context, documentID, method, path string, data []byte) error {
 	transport := &http.Transport{DialContext: c.config.Dial, TLSClientConfig: c.config.TLSConfig, DisableKeepAlives: true}
 	return c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer conn.superviseUpload(len(data), cancel)()
 
-		target := fmt.Sprintf("%s/v1/docs/%s/snapshot?seq=%d", conn.baseURL, url.PathEscape(documentID), seq)
-		if historyID != 0 {
-			target += fmt.Sprint("&history_id=", historyID)
-		}
-		request, err := http.NewRequestWithContext(ctx, http.MethodPut, target, bytes.NewReader(data))
+		request, err := http.NewRequestWithContext(ctx, method, conn.baseURL+path, bytes.NewReader(data))
 		if err != nil {
 			return err
 		}

@@ -107,11 +107,25 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Sites" } } }
         default: { $ref: "#/components/responses/Problem" }
   /yjs/{id}:
+    parameters:
+      - $ref: "#/components/parameters/DocumentID"
+      - $ref: "#/components/parameters/HistoryID"
+      - { name: gc, in: query, description: With false the document keeps deleted content from now on., schema: { type: boolean } }
+    patch:
+      operationId: storeYjsUpdate
+      summary: Store the new part of a Yjs update as one edit. Needs "write".
+      requestBody:
+        description: A Yjs v1 update of up to 192 MiB.
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200":
+          description: The edits up to seq hold the whole update.
+          content: { application/json: { schema: { type: object, properties: { seq: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: compactYjsDocument
       summary: Compact a Yjs document now. Needs "write".
-      parameters:
-        - $ref: "#/components/parameters/DocumentID"
       responses:
         "200":
           description: The state after compaction.
@@ -260,6 +274,7 @@ components:
             - invalid_request
             - invalid_document_id
             - invalid_client_id
+            - invalid_yjs_update
             - unknown_endpoint
             - method_not_allowed
             - token_missing

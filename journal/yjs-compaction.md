@@ -44,13 +44,18 @@ them splits the struct again in the client.
 
 ## Why no edit is lost
 
-- The merged state is built only from committed pages, in order. A snapshot at `seq` S is a function of the
-  edits up to S, so gateways need no election: the owner keeps the one with the highest S.
+- A compaction reads the stored snapshot and edits, in order. The owner refuses its result if the stored snapshot or
+  the `gc: false` flag has changed since, so gateways need no election. The first design took the room's state for a function
+  of the edits up to `seq`. That was wrong: an application can replace a snapshot with more content, and no subscriber hears of it.
 - The encoded snapshot is parsed again, and its inserted and deleted IDs must equal the state's.
 - A struct after a gap, or with a missing origin, is retained. The state vector ends at the gap.
-- One edit that is not a Yjs update stops compaction. Hiding such edits in bytes after the update, which
-  Yjs ignores, was rejected: an HTTP reader would no longer see them as edits.
-- An application's snapshot of a Yjs document is compared with the edits that it replaces.
+- An edit that is not a Yjs update is refused once a document is known to be a Yjs document. Earlier ones go into a root
+  map of the snapshot. Stopping at such an edit, as the first design did, let one stray request fill the document. Hiding it in bytes after
+  the update would make it unreadable, and converting v2 updates would show them to y-websocket clients but not to released providers.
+- An application's snapshot of a Yjs document is compared with the edits that it replaces, and what it adds is appended.
+
+Deleted text cannot be filtered from opaque reads, so it is compacted away when a node's last writer leaves. That costs one
+read of the document for each such departure. It does not happen if that node crashes or stops and no writer returns.
 
 A current subscriber is not told of snapshots, so each of a document's gateways would compact it in turn.
 They wait a random 0.5 to 1 s and ask the owner for the stored size first.

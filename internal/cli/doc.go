@@ -46,6 +46,7 @@ func newDocCommand() *cobra.Command {
 	command.AddCommand(
 		flags.newCommand("create ID", "Create a document if it does not exist", cobra.ExactArgs(1), (*docCall).createDocument),
 		newDocAppendCommand(flags),
+		newDocCompactCommand(flags),
 		newDocReadCommand(flags),
 		newDocTailCommand(flags),
 		newDocSnapshotCommand(flags),

@@ -36,8 +36,9 @@ type connection struct {
 	openedAt time.Time
 	identity clientIdentity
 	// isRefused is set from a terminal error until the socket closes. Messages have no effect meanwhile.
-	isRefused   atomic.Bool
-	warnedCodes sync.Map
+	isRefused     atomic.Bool
+	warnedCodes   sync.Map
+	hasTokenInURL bool
 
 	// The remaining fields are zero if the handshake was refused.
 	room *room
@@ -63,6 +64,7 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	}
 	documentID, idFailure := httpapi.ParseDocumentID(escapedID)
 	query, queryFailure := parseParameters(r.URL.RawQuery)
+	c.hasTokenInURL = query.token != ""
 	grant, tokenFailure := h.config.Verifier.Authorize(cmp.Or(auth.GetBearerToken(r), query.token), documentID, auth.Read)
 	// Returning frees the request and the HTTP server's stack.
 	if failure := cmp.Or(idFailure, queryFailure, tokenFailure, h.config.CheckHealth()); failure != nil {

@@ -116,8 +116,12 @@ func (c *connection) closeWithCode(code int, failure *protocol.Error) {
 
 // sendWarning reports a refusal that does not end the connection, once for each code.
 func (c *connection) sendWarning(failure *protocol.Error) {
-	if _, isRepeated := c.warnedCodes.LoadOrStore(failure.Code, nil); !isRepeated {
-		c.handler.config.CountError(failure)
+	if _, isRepeated := c.warnedCodes.LoadOrStore(failure.Code, nil); isRepeated {
+		return
+	}
+	c.handler.config.CountError(failure)
+	// y-websocket logs a warning together with its URL.
+	if !c.hasTokenInURL {
 		c.sendMessage(yjs.MessageDenied, []byte(failure.Error()))
 	}
 }

@@ -107,7 +107,6 @@ func TestReadOnlyTokenCausesNoWrite(t *testing.T) {
 	viewer.sendMessage(yjs.MessageUpdate, encodeDeletion(1, 0, 1))
 	viewer.expectAwarenessStates()
 	viewer.sendMessage(yjs.MessageUpdate, encodeInsertion(2, 0, "x"))
-	viewer.expectWarning("permission_denied")
 	viewer.sendMessage(yjs.MessageUpdate, encodeInsertion(2, 1, strings.Repeat("x", 5<<20)))
 	viewer.expectAwarenessStates()
 	viewer.closeSocket()

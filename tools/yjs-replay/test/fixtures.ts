@@ -1,0 +1,50 @@
+import { afterAll, beforeAll, expect, onTestFinished } from "vitest";
+import { DevCluster } from "../../../web/testing/cluster.ts";
+import { FaultProxy } from "../../../web/testing/proxy.ts";
+import { Editor, type EditorOptions } from "../editor.ts";
+
+export let cluster: DevCluster;
+
+/** Runs a cluster during the tests of the calling file. */
+export function useCluster(): void {
+  beforeAll(async () => void (cluster = await DevCluster.start(["--sites", "3"])));
+  afterAll(() => cluster.stop());
+}
+
+export function getUrl(nodeIndex = 0): string {
+  return cluster.nodes[nodeIndex]!.client_url;
+}
+
+export function createEditor(url: string, documentId: string, options?: EditorOptions): Editor {
+  const editor = new Editor(url, documentId, options);
+  onTestFinished(() => editor.destroy());
+  return editor;
+}
+
+export async function openEditor(...parameters: Parameters<typeof createEditor>): Promise<Editor> {
+  const editor = createEditor(...parameters);
+  await editor.waitForSync();
+  return editor;
+}
+
+export async function startProxy(): Promise<FaultProxy> {
+  const proxy = await FaultProxy.start(getUrl());
+  onTestFinished(() => proxy.close());
+  return proxy;
+}
+
+/** Sends a request to the first node, and returns its status. */
+export async function sendRequest(method: string, path: string, body?: Uint8Array) {
+  const response = await fetch(getUrl() + path, { method, body: body && new Uint8Array(body) });
+  await response.arrayBuffer();
+  return response.status;
+}
+
+/** Waits until a new client of another node has the text of `author`, who must not have reconnected. */
+export async function expectStored(author: Editor, documentId: string): Promise<Editor> {
+  const reader = await openEditor(getUrl(1), documentId);
+  const expected = author.text.toJSON();
+  await reader.waitUntil("the text is stored", () => reader.text.toJSON() === expected);
+  expect(author.closeEvents).toEqual([]);
+  return reader;
+}
