@@ -139,8 +139,8 @@ func (m *member) measureAck(edit *pendingEdit, ack *client.Ack, now time.Duratio
 	entrySite, owner := g.world.SiteIndexes[ack.EntrySite], g.world.SiteIndexes[ack.Owner]
 	ackPath := m.getUserRTT(entrySite) + g.world.Floor.GetPath(entrySite, owner)
 	g.recorder.recordAck(d.plan.GroupIndex, edit, ack, ackPath, now)
-	// A detour can be shorter than the direct path, and an earlier attempt may have started elsewhere.
-	if !edit.wasResent && ack.ForwardCount == 0 && ack.RedirectCount == 0 && !g.job.IsUnreplicated {
+	// To another entry site, a later owner can return the ack on a shorter path.
+	if !edit.wasResent && entrySite == owner && !g.job.IsUnreplicated {
 		d.history.RecordAckLatency(ack.Seq, now-edit.scheduled, ackPath, g.world.Floor.GetReplicaRTT(owner))
 	}
 	d.faultState.observeWait(edit.start, now)
