@@ -25,6 +25,8 @@ const (
 	// replayedEntryCount is low because a command reads the store, and a shard is never closed.
 	replayedEntryCount = 8
 	maxProposalCount   = 8192
+	// maxUnappliedCommandCount bounds the commands that a read without a quorum decodes.
+	maxUnappliedCommandCount = 16
 )
 
 // Shard is the state machine of a home shard. Its commands only move a key forward, so applying
@@ -61,9 +63,8 @@ func (s *Shard) FindRecord(key string) *wire.Record {
 // FindHint is FindRecord with the updates that are not applied yet. Their own groups have committed
 // them, so a follower answers lookups with them and needs no notice of the shard's commit.
 func (s *Shard) FindHint(key string) *wire.Record {
-	const maxCommandCount = 16
 	record := s.FindRecord(key)
-	s.replica.ScanUnappliedCommands(maxCommandCount, func(entry *wire.Entry) {
+	s.replica.ScanUnappliedCommands(maxUnappliedCommandCount, func(entry *wire.Entry) {
 		if !bytes.Contains(entry.Data, []byte(key)) {
 			return
 		}
@@ -89,16 +90,17 @@ func (s *Shard) Read(key string, reply func(*wire.Response)) {
 func (s *Shard) List(afterKey string, reply func(*wire.Response)) {
 	const maxRecordCount = 256
 	s.replica.ReplyWhenConfirmed(reply, func() *wire.Response {
-		listing := &wire.ShardListing{}
-		s.replica.Values().Scan(recordPrefix+afterKey+"\x00", recordPrefix+"\xff", func(name, value []byte) bool {
-			listing.Records = append(listing.Records, &wire.KeyedRecord{
-				Key: string(name[len(recordPrefix):]), Record: disk.Decode[wire.Record](value),
-			})
-			listing.More = len(listing.Records) == maxRecordCount
-			return !listing.More
-		})
-		return &wire.Response{Listing: listing}
+		records := s.scanRecords(afterKey, maxRecordCount)
+		return &wire.Response{Listing: &wire.ShardListing{Records: records, More: len(records) == maxRecordCount}}
 	})
+}
+
+func (s *Shard) scanRecords(afterKey string, limit int) (records []*wire.KeyedRecord) {
+	s.replica.Values().Scan(recordPrefix+afterKey+"\x00", recordPrefix+"\xff", func(name, value []byte) bool {
+		records = append(records, &wire.KeyedRecord{Key: string(name[len(recordPrefix):]), Record: disk.Decode[wire.Record](value)})
+		return len(records) < limit
+	})
+	return records
 }
 
 // Write replies when command has committed. It is for the owner only.

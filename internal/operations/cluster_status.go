@@ -8,7 +8,18 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/placement/repair"
 )
+
+// collection holds the answers of sites to a StatusQuery.
+type collection struct {
+	status        *wire.ClusterStatus
+	sites         []*overlay.Site
+	sitesByNode   map[string]string
+	shardReplicas []*wire.ShardReplica
+	stores        []*wire.StoreHistory
+}
 
 // CollectStatus returns the status of every site. Unless isFresh is set, nodes may reuse a recent
 // census, and concurrent callers share one result, which they do not modify.
@@ -21,8 +32,33 @@ func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 		done = m.notifyStatusWaiters
 	}
 	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
-		m.collectSites(append(reached, unreachable...), isFresh, done)
+		m.collectSites(append(reached, unreachable...), isFresh, func(collected *collection) {
+			status := collected.status
+			if status.ClusterId == "" {
+				done(status)
+				return
+			}
+			checkFailureDomains(status)
+			m.auditHomeShards(collected, isFresh, func(result *auditResult) {
+				result.addToStatus(status)
+				done(status)
+			})
+		})
 	})
+}
+
+func checkFailureDomains(status *wire.ClusterStatus) {
+	domains := map[string]bool{}
+	for _, node := range status.Nodes {
+		if !node.Draining && !slices.Contains([]string{StateUnreachable, StateFull, StateDiskStalled, StateStopping}, node.State) {
+			domains[node.FailureDomain] = true
+		}
+	}
+	status.UsableFailureDomains = uint32(len(domains))
+	if status.UsableFailureDomains < status.TargetReplicas {
+		shortage := placement.NewDomainShortage(len(domains), int(status.TargetReplicas))
+		status.Problems = append(status.Problems, "documents cannot be created or fully replicated: "+shortage.Error())
+	}
 }
 
 func (m *Manager) notifyStatusWaiters(status *wire.ClusterStatus) {
@@ -40,19 +76,26 @@ func (m *Manager) CollectSiteStatus(name string, isFresh bool, done func(*wire.C
 			done(nil, err)
 			return
 		}
-		m.collectSites([]*overlay.Site{site}, isFresh, func(status *wire.ClusterStatus) { done(status, nil) })
+		m.collectSites([]*overlay.Site{site}, isFresh, func(collected *collection) { done(collected.status, nil) })
 	})
 }
 
-func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*wire.ClusterStatus)) {
+func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*collection)) {
 	state := m.Membership.State()
 	cluster := &wire.ClusterStatus{ReportedBy: m.Env.Self.Name, RemovedSites: state.LostSites, RemovedNodes: state.LostNodes}
 	if state.ClusterId != 0 {
 		cluster.ClusterId = fmt.Sprintf("%016x", state.ClusterId)
 	}
+	cluster.TargetReplicas = uint32(m.Repairer.GetVoterTarget())
+	collected := &collection{status: cluster, sites: sites, sitesByNode: map[string]string{}}
 	host.RunForEach(sites, func(site *overlay.Site, finish func()) {
 		m.querySite(site, &wire.StatusQuery{WholeSite: true, Fresh: isFresh}, func(status *wire.SiteStatus) {
 			m.addSiteStatus(cluster, site, status)
+			for _, node := range status.Nodes {
+				collected.sitesByNode[node.Name] = site.Name()
+			}
+			collected.shardReplicas = append(collected.shardReplicas, status.ShardReplicas...)
+			collected.stores = append(collected.stores, status.Stores...)
 			finish()
 		})
 	}, func() {
@@ -61,7 +104,8 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*w
 			return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name))
 		})
 		cluster.RecentMoves = selectNewest(cluster.RecentMoves, maxClusterMoves)
-		done(cluster)
+		cluster.Unavailable = repair.SelectWorst(cluster.Unavailable)
+		done(collected)
 	})
 }
 
@@ -96,6 +140,8 @@ func (m *Manager) addSiteStatus(cluster *wire.ClusterStatus, site *overlay.Site,
 	}
 	cluster.Splits += summary.Splits
 	cluster.UnreachableNodes += stateCounts[StateUnreachable]
+	cluster.UnavailableHomeShards += status.UnavailableHomeShards
+	cluster.Unavailable = repair.AppendUnavailable(cluster.Unavailable, status.Unavailable...)
 	cluster.Sites = append(cluster.Sites, summary)
 	cluster.RecentMoves = append(cluster.RecentMoves, status.RecentMoves...)
 }

@@ -10,7 +10,12 @@ import (
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
-const commandTimeout = 5 * time.Second
+const (
+	commandTimeout = 5 * time.Second
+	// A drain that conflicts with another command is tried again after a random delay.
+	maxDrainConflictCount = 3
+	minDrainRetryDelay    = 2 * time.Second
+)
 
 // DescribeTarget returns `site "NAME"` or `node "NAME"`.
 func DescribeTarget(target *wire.Target) string {
@@ -38,42 +43,91 @@ type selection struct {
 
 func (m *Manager) resolveTarget(target *wire.Target, done func(selection)) {
 	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
-		selected, remainingDomains := selection{target: target}, map[string]bool{}
-		for _, site := range append(reached, unreachable...) {
+		selected, sites := selection{target: target}, append(reached, unreachable...)
+		for _, site := range sites {
 			for _, node := range site.Nodes() {
 				if MatchesTarget(target, site.Name(), node.Node.Name) {
 					selected.target = &wire.Target{Site: site.Name(), Node: target.Node}
 					selected.site, selected.nodes = site, append(selected.nodes, node)
-				} else if !node.Draining {
-					remainingDomains[site.FailureDomain()] = true
 				}
 			}
 		}
-		selected.remainingDomainCount = len(remainingDomains)
+		selected.remainingDomainCount = countDomains(sites, func(node *overlay.Node) bool {
+			return !node.Draining && !slices.Contains(selected.nodes, node)
+		})
 		done(selected)
 	})
 }
 
-// SetDraining durably sets the draining flag of each node of target, and returns target with its
+// countDomains returns the number of failure domains with a node that isCounted accepts.
+func countDomains(sites []*overlay.Site, isCounted func(*overlay.Node) bool) int {
+	domains := map[string]bool{}
+	for _, site := range sites {
+		if slices.ContainsFunc(site.Nodes(), isCounted) {
+			domains[site.FailureDomain()] = true
+		}
+	}
+	return len(domains)
+}
+
+func (m *Manager) checkRemainingDomains(selected selection) error {
+	if voterCount := m.Repairer.GetVoterTarget(); selected.remainingDomainCount < voterCount {
+		return fmt.Errorf("without %s the cluster would have %d failure domains, and each document needs %d: add a site first",
+			DescribeTarget(selected.target), selected.remainingDomainCount, voterCount)
+	}
+	return nil
+}
+
+// SetDraining durably starts or cancels the drain of each node of target, and returns target with its
 // site filled in. A draining node takes no new replica, and repair moves its replicas away.
 func (m *Manager) SetDraining(target *wire.Target, isDraining bool, done func(*wire.Target, error)) {
+	m.attemptDrainCommand(target, isDraining, 0, done)
+}
+
+func (m *Manager) attemptDrainCommand(target *wire.Target, isDraining bool, conflictCount int, done func(*wire.Target, error)) {
 	m.resolveTarget(target, func(selected selection) {
-		switch {
+		finish := func(err error) { done(selected.target, err) }
+		switch refusal := m.checkRemainingDomains(selected); {
 		case selected.site == nil:
 			done(nil, fmt.Errorf("the cluster has no %s", DescribeTarget(target)))
-		case isDraining && selected.remainingDomainCount < m.ReplicaCount:
-			done(nil, fmt.Errorf("without %s the cluster would have %d failure domains, and each document needs %d: add a site first",
-				DescribeTarget(target), selected.remainingDomainCount, m.ReplicaCount))
+		case !isDraining:
+			m.sendDrainingFlag(selected.nodes, false, finish)
+		case refusal != nil:
+			done(nil, refusal)
 		default:
-			m.sendDrainingFlag(selected.nodes, isDraining, func(err error) { done(selected.target, err) })
+			m.startDrain(selected, finish, func(conflict error) {
+				if conflictCount == maxDrainConflictCount {
+					done(nil, conflict)
+					return
+				}
+				// Both commands may have withdrawn, and the first to try again wins.
+				delay := m.Env.DrawBackoff(minDrainRetryDelay, commandTimeout, conflictCount, 1)
+				m.Env.Clock.AfterFunc(delay, func() { m.attemptDrainCommand(target, true, conflictCount+1, done) })
+			})
 		}
+	})
+}
+
+// startDrain sets the flags and then repeats the check, so at least one of two concurrent commands sees the
+// other. One that finds too few failure domains left withdraws its change, and calls handleConflict, not done.
+func (m *Manager) startDrain(selected selection, done, handleConflict func(error)) {
+	changedNodes := slices.DeleteFunc(slices.Clone(selected.nodes), func(node *overlay.Node) bool { return node.Draining })
+	m.sendDrainingFlag(selected.nodes, true, func(err error) {
+		m.resolveTarget(selected.target, func(verified selection) {
+			if conflict := m.checkRemainingDomains(verified); conflict != nil {
+				m.sendDrainingFlag(changedNodes, false, func(error) { handleConflict(conflict) })
+			} else {
+				done(err)
+			}
+		})
 	})
 }
 
 func (m *Manager) sendDrainingFlag(nodes []*overlay.Node, isDraining bool, done func(error)) {
 	var failedNames []string
 	host.RunForEach(nodes, func(node *overlay.Node, finish func()) {
-		callPeer(m.Links.GetPeer(node.Node), &wire.OperatorRequest{Draining: &isDraining}, commandTimeout, func(_ *wire.Message, err error) {
+		request := &wire.OperatorRequest{Draining: &isDraining, DrainVersion: m.Membership.GetEntry(drainKeyPrefix + node.Node.Name).GetVersion()}
+		callPeer(m.Links.GetPeer(node.Node), request, commandTimeout, func(_ *wire.Message, err error) {
 			if err != nil {
 				failedNames = append(failedNames, node.Node.Name)
 			}

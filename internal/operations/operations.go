@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -30,21 +31,35 @@ type Dependencies struct {
 	Migrator   *migration.Migrator
 	Sessions   *session.Manager
 	Repairer   *repair.Repairer
-	// ReplicaCount is the number of voters of a document.
-	ReplicaCount int
+	Directory  *directory.Directory
+	// ShardIndexes holds the home shards that a simulation creates. Nil is all.
+	ShardIndexes []int
 }
 
 // Manager starts operators' commands and answers those of other nodes.
 type Manager struct {
 	Dependencies
-	census   censusCache
-	activity activity
+	census     resultCache[repair.Census]
+	report     resultCache[*wire.ClusterStatus]
+	lastAudit  *auditResult
+	auditSteps *host.Pacer
+	drainTimer *host.Timer
+	activity   activity
 	// statusWaiters share the collection of a cluster status that need not be fresh.
 	statusWaiters []func(*wire.ClusterStatus)
 }
 
 // NewManager returns a manager, which is idle until a command arrives.
-func NewManager(dependencies Dependencies) *Manager { return &Manager{Dependencies: dependencies} }
+func NewManager(dependencies Dependencies) *Manager {
+	clock := dependencies.Env.Clock
+	m := &Manager{Dependencies: dependencies, auditSteps: clock.NewBackgroundPacer(auditStepsPerMillisecond)}
+	m.census.clock, m.report.clock = clock, clock
+	// With a result to fall back on, no scrape waits for a whole collection.
+	m.report.storeResult(nil, 0)
+	m.drainTimer = clock.NewTimer(m.applyDrainEntry)
+	m.followDrainEntries()
+	return m
+}
 
 // HandleRequest answers a message with an OperatorRequest body.
 func (m *Manager) HandleRequest(from *link.Peer, message *wire.Message) {
@@ -56,7 +71,7 @@ func (m *Manager) HandleRequest(from *link.Peer, message *wire.Message) {
 		})
 	case request.Draining != nil:
 		m.Env.Logger.Info("an operator set the draining flag", "draining", *request.Draining, "through", from.Node().Name)
-		m.Overlay.SetDraining(*request.Draining)
+		m.SetLocalDraining(*request.Draining, request.DrainVersion)
 		m.Env.Disk.AfterSync(acknowledge)
 	case request.Remove != nil:
 		m.Membership.DeclareLost(request.Remove.Site, request.Remove.Node, acknowledge)

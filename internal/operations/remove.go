@@ -32,6 +32,10 @@ func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)
 			done(fmt.Errorf("no reachable node knows %s; if the name is right, use --lost --force", DescribeTarget(target)))
 			return
 		}
+		if err := m.checkRemainingDomains(selected); err != nil && mode == RemoveDrained {
+			done(err)
+			return
+		}
 		m.querySite(selected.site, &wire.StatusQuery{WholeSite: true}, func(status *wire.SiteStatus) {
 			for _, node := range status.Nodes {
 				if err := checkRemovable(node, mode); err != nil && MatchesTarget(target, node.Site, node.Name) {

@@ -14,6 +14,8 @@ const (
 	// nodeQueryTimeout allows for a census of the largest node.
 	nodeQueryTimeout = 30 * time.Second
 	siteQueryTimeout = nodeQueryTimeout + 5*time.Second
+	// maxCountedDormant bounds the dormant replicas that one status query reads.
+	maxCountedDormant = 256
 )
 
 // The values of NodeStatus.State and SiteSummary.State.
@@ -51,11 +53,18 @@ func (m *Manager) querySite(site *overlay.Site, query *wire.StatusQuery, done fu
 
 func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatus)) {
 	describe := func(census repair.Census) {
-		done(&wire.SiteStatus{Nodes: []*wire.NodeStatus{m.describeLocalNode(census)}, RecentMoves: m.listOwnerChanges()})
+		dormant := m.Engine.ListDormant(maxCountedDormant)
+		done(&wire.SiteStatus{
+			Nodes: []*wire.NodeStatus{m.describeLocalNode(census, len(dormant))}, RecentMoves: m.listOwnerChanges(),
+			ShardReplicas: census.Shards, Stores: m.describeStore(census.Inventory, dormant),
+			Unavailable: repair.SelectWorst(census.Unavailable), UnavailableHomeShards: uint32(census.UnavailableShardCount),
+		})
 	}
 	switch {
 	case query.WholeSite:
-		m.queryLocalNodes(&wire.StatusQuery{Fresh: query.Fresh, DocumentPrefix: query.DocumentPrefix}, done)
+		m.queryLocalNodes(&wire.StatusQuery{Fresh: query.Fresh, DocumentPrefix: query.DocumentPrefix, Audit: query.Audit}, done)
+	case query.Audit != nil:
+		m.auditLocalShards(query.Audit, done)
 	case query.DocumentPrefix != nil:
 		done(&wire.SiteStatus{DocumentIds: m.scanDocumentIDs(*query.DocumentPrefix)})
 	case query.Fresh:
@@ -76,9 +85,30 @@ func (m *Manager) queryLocalNodes(query *wire.StatusQuery, done func(*wire.SiteS
 			merged.Nodes = append(merged.Nodes, status.Nodes...)
 			merged.RecentMoves = selectNewest(append(merged.RecentMoves, status.RecentMoves...), maxSiteMoves)
 			merged.DocumentIds = mergeDocumentIDs(merged.DocumentIds, status.DocumentIds)
+			merged.ShardReplicas = append(merged.ShardReplicas, status.ShardReplicas...)
+			merged.Stores = append(merged.Stores, status.Stores...)
+			merged.Audits = append(merged.Audits, status.Audits...)
+			merged.Unavailable = repair.SelectWorst(append(merged.Unavailable, status.Unavailable...))
+			merged.UnavailableHomeShards += status.UnavailableHomeShards
 			finish()
 		})
 	}, func() { done(merged) })
+}
+
+// describeStore returns this node's StoreHistory, or nothing if that would be incomplete.
+func (m *Manager) describeStore(inventory repair.Inventory, dormant []*wire.KeyedRecord) []*wire.StoreHistory {
+	inventory.AddBoot(m.Env.BootID)
+	for _, group := range dormant {
+		for _, member := range group.Record.Configuration.Members {
+			if member.Node.Name == m.Env.Self.Name {
+				inventory.AddBoot(member.BootId)
+			}
+		}
+	}
+	if len(inventory.BootIDs) > repair.MaxListedBoots || len(dormant) == maxCountedDormant {
+		return nil
+	}
+	return []*wire.StoreHistory{{Node: m.Env.Self.Name, BootIds: inventory.BootIDs, UptimeSeconds: uint32(m.Env.Clock.Now().Seconds())}}
 }
 
 func describeNode(node *overlay.Node, state string) *wire.NodeStatus {
@@ -96,7 +126,7 @@ func describeUnreachableNodes(nodes ...*overlay.Node) *wire.SiteStatus {
 	return status
 }
 
-func (m *Manager) describeLocalNode(census repair.Census) *wire.NodeStatus {
+func (m *Manager) describeLocalNode(census repair.Census, dormantCount int) *wire.NodeStatus {
 	now := m.Env.Clock.Now()
 	replicas := m.Engine.Statistics()
 	transfers := m.Migrator.Statistics()
@@ -106,7 +136,8 @@ func (m *Manager) describeLocalNode(census repair.Census) *wire.NodeStatus {
 	status.Splits = uint32(census.Splits)
 	status.UnderReplicatedSplits = uint32(census.UnderReplicatedSplits)
 	status.UnavailableSplits = uint32(census.UnavailableSplits)
-	status.Replicas = uint32(replicas.StoredReplicas)
+	// A dormant replica may be a voter of a registered document, so a removal must wait for it too.
+	status.Replicas = uint32(replicas.StoredReplicas + dormantCount)
 	status.RecoveringReplicas = uint32(replicas.RecoveringReplicas)
 	status.BlockedReplicas = uint32(census.BlockedReplicas)
 	status.Sessions = uint32(m.Sessions.SessionCount())

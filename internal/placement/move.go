@@ -52,7 +52,9 @@ func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, done 
 
 func (t *tracker) buildPlan(target *overlay.Site, reason wire.MoveReason) migration.Plan {
 	owner := t.placer.overlay.HostPeer(target, location.Position(t.replica.Key())).Node()
-	return migration.Plan{Voters: []*wire.Node{owner}, CompanionCount: t.placer.replicaCount - 1, History: t.encodeHistory(target, reason)}
+	// Only repair changes the number of voters, because the nodes' own settings may differ.
+	voterCount := max(location.MinVoterCount, location.CountVoters(t.replica.Configuration()))
+	return migration.Plan{Voters: []*wire.Node{owner}, CompanionCount: voterCount - 1, History: t.encodeHistory(target, reason)}
 }
 
 // startMove moves the document to target, which saves each edit gain.

@@ -101,6 +101,16 @@ func HasSingleVoter(configuration *wire.Configuration) bool {
 	return !slices.ContainsFunc(configuration.Members[first+1:], IsVoter)
 }
 
+// CountVoters returns the number of voters of configuration, or of its new half if it is joint.
+func CountVoters(configuration *wire.Configuration) (count int) {
+	for _, member := range configuration.Members {
+		if IsVoter(member) && member.Role != wire.Role_ROLE_OUTGOING {
+			count++
+		}
+	}
+	return count
+}
+
 // HasRole reports whether any member of configuration has role.
 func HasRole(configuration *wire.Configuration, role wire.Role) bool {
 	return slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool { return member.Role == role })

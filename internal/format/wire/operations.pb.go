@@ -21,13 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// OperatorRequest is a call that an operator's command causes. One field is set.
+// OperatorRequest is a call that an operator's command causes. It has one operation.
 type OperatorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A SiteStatus answers it.
 	Status *StatusQuery `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	// Sets the receiver's draining flag. An Outcome answers it when that is durable.
+	// Starts or cancels the receiver's drain. An Outcome answers it when that is durable.
 	Draining *bool `protobuf:"varint,2,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
+	// With draining: the version of the receiver's drain entry that the sender knows.
+	DrainVersion uint64 `protobuf:"varint,4,opt,name=drain_version,json=drainVersion,proto3" json:"drain_version,omitempty"`
 	// Adds a name to the removed ones. An Outcome answers it when that is durable.
 	Remove        *Target `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -78,6 +80,13 @@ func (x *OperatorRequest) GetDraining() bool {
 	return false
 }
 
+func (x *OperatorRequest) GetDrainVersion() uint64 {
+	if x != nil {
+		return x.DrainVersion
+	}
+	return 0
+}
+
 func (x *OperatorRequest) GetRemove() *Target {
 	if x != nil {
 		return x.Remove
@@ -94,8 +103,10 @@ type StatusQuery struct {
 	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// Asks only for the first document IDs with this prefix.
 	DocumentPrefix *string `protobuf:"bytes,3,opt,name=document_prefix,json=documentPrefix,proto3,oneof" json:"document_prefix,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks only for the audits of home shards.
+	Audit         *AuditQuery `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusQuery) Reset() {
@@ -149,6 +160,310 @@ func (x *StatusQuery) GetDocumentPrefix() string {
 	return ""
 }
 
+func (x *StatusQuery) GetAudit() *AuditQuery {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+// AuditQuery asks replicas of home shards to classify their records by the nodes that those name.
+type AuditQuery struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*ShardReplica        `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Not the unreachable ones, because every node may have forgotten a site that has been down for long.
+	ReachableSites []string `protobuf:"bytes,2,rep,name=reachable_sites,json=reachableSites,proto3" json:"reachable_sites,omitempty"`
+	// Those of the reachable sites.
+	UnreachableNodes []string        `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	Stores           []*StoreHistory `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AuditQuery) Reset() {
+	*x = AuditQuery{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditQuery) ProtoMessage() {}
+
+func (x *AuditQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
+func (*AuditQuery) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AuditQuery) GetReplicas() []*ShardReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *AuditQuery) GetReachableSites() []string {
+	if x != nil {
+		return x.ReachableSites
+	}
+	return nil
+}
+
+func (x *AuditQuery) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *AuditQuery) GetStores() []*StoreHistory {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+// ShardReplica is one node's replica of a home shard.
+type ShardReplica struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardIndex uint32                 `protobuf:"varint,1,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
+	Node       string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// These order the replicas of a shard from the most stale to the most recent.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Commit        uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardReplica) Reset() {
+	*x = ShardReplica{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReplica) ProtoMessage() {}
+
+func (x *ShardReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
+func (*ShardReplica) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardReplica) GetShardIndex() uint32 {
+	if x != nil {
+		return x.ShardIndex
+	}
+	return 0
+}
+
+func (x *ShardReplica) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ShardReplica) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ShardReplica) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+// StoreHistory lists a node's present boot, and those for which its replicas were allocated (I7). A member
+// with another boot ID was lost with an earlier disk.
+type StoreHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	BootIds       []uint64               `protobuf:"fixed64,2,rep,packed,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty"`
+	UptimeSeconds uint32                 `protobuf:"varint,3,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreHistory) Reset() {
+	*x = StoreHistory{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreHistory) ProtoMessage() {}
+
+func (x *StoreHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreHistory.ProtoReflect.Descriptor instead.
+func (*StoreHistory) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoreHistory) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *StoreHistory) GetBootIds() []uint64 {
+	if x != nil {
+		return x.BootIds
+	}
+	return nil
+}
+
+func (x *StoreHistory) GetUptimeSeconds() uint32 {
+	if x != nil {
+		return x.UptimeSeconds
+	}
+	return 0
+}
+
+// ShardAudit classifies one home shard, and its documents that are not deleted.
+type ShardAudit struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardIndex uint32                 `protobuf:"varint,1,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
+	HasQuorum  bool                   `protobuf:"varint,2,opt,name=has_quorum,json=hasQuorum,proto3" json:"has_quorum,omitempty"`
+	// Each of these four counts includes the next.
+	Documents               uint32 `protobuf:"varint,3,opt,name=documents,proto3" json:"documents,omitempty"`
+	UnavailableDocuments    uint32 `protobuf:"varint,4,opt,name=unavailable_documents,json=unavailableDocuments,proto3" json:"unavailable_documents,omitempty"`
+	UnreachableDocuments    uint32 `protobuf:"varint,5,opt,name=unreachable_documents,json=unreachableDocuments,proto3" json:"unreachable_documents,omitempty"`
+	LostDocuments           uint32 `protobuf:"varint,6,opt,name=lost_documents,json=lostDocuments,proto3" json:"lost_documents,omitempty"`
+	OverReplicatedDocuments uint32 `protobuf:"varint,7,opt,name=over_replicated_documents,json=overReplicatedDocuments,proto3" json:"over_replicated_documents,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *ShardAudit) Reset() {
+	*x = ShardAudit{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardAudit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardAudit) ProtoMessage() {}
+
+func (x *ShardAudit) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
+func (*ShardAudit) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShardAudit) GetShardIndex() uint32 {
+	if x != nil {
+		return x.ShardIndex
+	}
+	return 0
+}
+
+func (x *ShardAudit) GetHasQuorum() bool {
+	if x != nil {
+		return x.HasQuorum
+	}
+	return false
+}
+
+func (x *ShardAudit) GetDocuments() uint32 {
+	if x != nil {
+		return x.Documents
+	}
+	return 0
+}
+
+func (x *ShardAudit) GetUnavailableDocuments() uint32 {
+	if x != nil {
+		return x.UnavailableDocuments
+	}
+	return 0
+}
+
+func (x *ShardAudit) GetUnreachableDocuments() uint32 {
+	if x != nil {
+		return x.UnreachableDocuments
+	}
+	return 0
+}
+
+func (x *ShardAudit) GetLostDocuments() uint32 {
+	if x != nil {
+		return x.LostDocuments
+	}
+	return 0
+}
+
+func (x *ShardAudit) GetOverReplicatedDocuments() uint32 {
+	if x != nil {
+		return x.OverReplicatedDocuments
+	}
+	return 0
+}
+
 // Target names a site, or one node if node is set.
 type Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +475,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +487,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +500,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Target) GetSite() string {
@@ -209,7 +524,7 @@ type ClusterStatus struct {
 	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The node that collected the status.
 	ReportedBy string `protobuf:"bytes,2,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	// Counts over the reachable nodes. A split with no reachable replica is in none of them.
+	// The documents that the home shards register. For one site: those that are counted at its nodes.
 	Splits uint32 `protobuf:"varint,3,opt,name=splits,proto3" json:"splits,omitempty"`
 	// These two include home shards.
 	UnderReplicatedSplits uint32         `protobuf:"varint,4,opt,name=under_replicated_splits,json=underReplicatedSplits,proto3" json:"under_replicated_splits,omitempty"`
@@ -218,16 +533,31 @@ type ClusterStatus struct {
 	Sites                 []*SiteSummary `protobuf:"bytes,7,rep,name=sites,proto3" json:"sites,omitempty"`
 	Nodes                 []*NodeStatus  `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Newest first.
-	RecentMoves   []*OwnerChange `protobuf:"bytes,9,rep,name=recent_moves,json=recentMoves,proto3" json:"recent_moves,omitempty"`
-	RemovedSites  []string       `protobuf:"bytes,10,rep,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
-	RemovedNodes  []string       `protobuf:"bytes,11,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	RecentMoves  []*OwnerChange `protobuf:"bytes,9,rep,name=recent_moves,json=recentMoves,proto3" json:"recent_moves,omitempty"`
+	RemovedSites []string       `protobuf:"bytes,10,rep,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
+	RemovedNodes []string       `protobuf:"bytes,11,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// Unavailable documents of which no voter is reachable, and those among them whose voters were all removed.
+	UnreachableDocuments uint32 `protobuf:"varint,20,opt,name=unreachable_documents,json=unreachableDocuments,proto3" json:"unreachable_documents,omitempty"`
+	LostDocuments        uint32 `protobuf:"varint,21,opt,name=lost_documents,json=lostDocuments,proto3" json:"lost_documents,omitempty"`
+	// Home shards without a quorum, and those among them of which no replica is reachable.
+	UnavailableHomeShards uint32 `protobuf:"varint,22,opt,name=unavailable_home_shards,json=unavailableHomeShards,proto3" json:"unavailable_home_shards,omitempty"`
+	UnreachableHomeShards uint32 `protobuf:"varint,23,opt,name=unreachable_home_shards,json=unreachableHomeShards,proto3" json:"unreachable_home_shards,omitempty"`
+	// The first unavailable documents and home shards, the worst first.
+	Unavailable []*UnavailableSplit `protobuf:"bytes,24,rep,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// The number of voters that documents converge to, and the documents that still have more.
+	TargetReplicas       uint32 `protobuf:"varint,25,opt,name=target_replicas,json=targetReplicas,proto3" json:"target_replicas,omitempty"`
+	OverReplicatedSplits uint32 `protobuf:"varint,26,opt,name=over_replicated_splits,json=overReplicatedSplits,proto3" json:"over_replicated_splits,omitempty"`
+	// The failure domains with a node that takes replicas.
+	UsableFailureDomains uint32 `protobuf:"varint,28,opt,name=usable_failure_domains,json=usableFailureDomains,proto3" json:"usable_failure_domains,omitempty"`
+	// Faults of the cluster as a whole, each with its remedy.
+	Problems      []string `protobuf:"bytes,27,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +569,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +582,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -332,6 +662,187 @@ func (x *ClusterStatus) GetRemovedNodes() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetUnreachableDocuments() uint32 {
+	if x != nil {
+		return x.UnreachableDocuments
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetLostDocuments() uint32 {
+	if x != nil {
+		return x.LostDocuments
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUnavailableHomeShards() uint32 {
+	if x != nil {
+		return x.UnavailableHomeShards
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUnreachableHomeShards() uint32 {
+	if x != nil {
+		return x.UnreachableHomeShards
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUnavailable() []*UnavailableSplit {
+	if x != nil {
+		return x.Unavailable
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetTargetReplicas() uint32 {
+	if x != nil {
+		return x.TargetReplicas
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetOverReplicatedSplits() uint32 {
+	if x != nil {
+		return x.OverReplicatedSplits
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUsableFailureDomains() uint32 {
+	if x != nil {
+		return x.UsableFailureDomains
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+// UnavailableSplit is a document or a home shard without a quorum.
+type UnavailableSplit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Group:
+	//
+	//	*UnavailableSplit_DocumentId
+	//	*UnavailableSplit_HomeShard
+	Group isUnavailableSplit_Group `protobuf_oneof:"group"`
+	// no_quorum, unreachable (no replica answers) or lost (the nodes of all voters were removed).
+	Condition string `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	// The nodes to bring back.
+	UnreachableNodes []string `protobuf:"bytes,4,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	// Nodes that run without their replica, because they have an empty or an old disk.
+	EmptiedNodes  []string `protobuf:"bytes,5,rep,name=emptied_nodes,json=emptiedNodes,proto3" json:"emptied_nodes,omitempty"`
+	RemovedNodes  []string `protobuf:"bytes,6,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnavailableSplit) Reset() {
+	*x = UnavailableSplit{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnavailableSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnavailableSplit) ProtoMessage() {}
+
+func (x *UnavailableSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnavailableSplit.ProtoReflect.Descriptor instead.
+func (*UnavailableSplit) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UnavailableSplit) GetGroup() isUnavailableSplit_Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *UnavailableSplit) GetDocumentId() string {
+	if x != nil {
+		if x, ok := x.Group.(*UnavailableSplit_DocumentId); ok {
+			return x.DocumentId
+		}
+	}
+	return ""
+}
+
+func (x *UnavailableSplit) GetHomeShard() uint32 {
+	if x != nil {
+		if x, ok := x.Group.(*UnavailableSplit_HomeShard); ok {
+			return x.HomeShard
+		}
+	}
+	return 0
+}
+
+func (x *UnavailableSplit) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
+func (x *UnavailableSplit) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *UnavailableSplit) GetEmptiedNodes() []string {
+	if x != nil {
+		return x.EmptiedNodes
+	}
+	return nil
+}
+
+func (x *UnavailableSplit) GetRemovedNodes() []string {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+type isUnavailableSplit_Group interface {
+	isUnavailableSplit_Group()
+}
+
+type UnavailableSplit_DocumentId struct {
+	DocumentId string `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3,oneof"`
+}
+
+type UnavailableSplit_HomeShard struct {
+	HomeShard uint32 `protobuf:"varint,2,opt,name=home_shard,json=homeShard,proto3,oneof"`
+}
+
+func (*UnavailableSplit_DocumentId) isUnavailableSplit_Group() {}
+
+func (*UnavailableSplit_HomeShard) isUnavailableSplit_Group() {}
+
 // SiteSummary sums the nodes of a site.
 type SiteSummary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +867,7 @@ type SiteSummary struct {
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +879,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +892,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteSummary) GetName() string {
@@ -504,7 +1015,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +1027,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +1040,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -687,7 +1198,7 @@ type OwnerChange struct {
 
 func (x *OwnerChange) Reset() {
 	*x = OwnerChange{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +1210,7 @@ func (x *OwnerChange) String() string {
 func (*OwnerChange) ProtoMessage() {}
 
 func (x *OwnerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +1223,7 @@ func (x *OwnerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerChange.ProtoReflect.Descriptor instead.
 func (*OwnerChange) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OwnerChange) GetDocumentId() string {
@@ -756,13 +1267,19 @@ type SiteStatus struct {
 	Nodes         []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	RecentMoves   []*OwnerChange         `protobuf:"bytes,2,rep,name=recent_moves,json=recentMoves,proto3" json:"recent_moves,omitempty"`
 	DocumentIds   []string               `protobuf:"bytes,3,rep,name=document_ids,json=documentIds,proto3" json:"document_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardReplicas []*ShardReplica        `protobuf:"bytes,4,rep,name=shard_replicas,json=shardReplicas,proto3" json:"shard_replicas,omitempty"`
+	Stores        []*StoreHistory        `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
+	// The first splits that the censuses or the audits found unavailable.
+	Unavailable           []*UnavailableSplit `protobuf:"bytes,6,rep,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Audits                []*ShardAudit       `protobuf:"bytes,7,rep,name=audits,proto3" json:"audits,omitempty"`
+	UnavailableHomeShards uint32              `protobuf:"varint,8,opt,name=unavailable_home_shards,json=unavailableHomeShards,proto3" json:"unavailable_home_shards,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +1291,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +1304,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteStatus) GetNodes() []*NodeStatus {
@@ -811,6 +1328,41 @@ func (x *SiteStatus) GetDocumentIds() []string {
 	return nil
 }
 
+func (x *SiteStatus) GetShardReplicas() []*ShardReplica {
+	if x != nil {
+		return x.ShardReplicas
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetStores() []*StoreHistory {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetUnavailable() []*UnavailableSplit {
+	if x != nil {
+		return x.Unavailable
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetAudits() []*ShardAudit {
+	if x != nil {
+		return x.Audits
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetUnavailableHomeShards() uint32 {
+	if x != nil {
+		return x.UnavailableHomeShards
+	}
+	return 0
+}
+
 // DocumentList is the result of a search by prefix.
 type DocumentList struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -823,7 +1375,7 @@ type DocumentList struct {
 
 func (x *DocumentList) Reset() {
 	*x = DocumentList{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1387,7 @@ func (x *DocumentList) String() string {
 func (*DocumentList) ProtoMessage() {}
 
 func (x *DocumentList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1400,7 @@ func (x *DocumentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentList.ProtoReflect.Descriptor instead.
 func (*DocumentList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DocumentList) GetDocumentIds() []string {
@@ -869,21 +1421,50 @@ var File_bivane_wire_v1_operations_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbivane/wire/v1/operations.proto\x12\x0ebivane.wire.v1\"\xa4\x01\n" +
+	"\x1fbivane/wire/v1/operations.proto\x12\x0ebivane.wire.v1\"\xc9\x01\n" +
 	"\x0fOperatorRequest\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.bivane.wire.v1.StatusQueryR\x06status\x12\x1f\n" +
-	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01\x12.\n" +
+	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01\x12#\n" +
+	"\rdrain_version\x18\x04 \x01(\x04R\fdrainVersion\x12.\n" +
 	"\x06remove\x18\x03 \x01(\v2\x16.bivane.wire.v1.TargetR\x06removeB\v\n" +
-	"\t_draining\"\x84\x01\n" +
+	"\t_draining\"\xb6\x01\n" +
 	"\vStatusQuery\x12\x1d\n" +
 	"\n" +
 	"whole_site\x18\x01 \x01(\bR\twholeSite\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12,\n" +
-	"\x0fdocument_prefix\x18\x03 \x01(\tH\x00R\x0edocumentPrefix\x88\x01\x01B\x12\n" +
-	"\x10_document_prefix\"0\n" +
+	"\x0fdocument_prefix\x18\x03 \x01(\tH\x00R\x0edocumentPrefix\x88\x01\x01\x120\n" +
+	"\x05audit\x18\x04 \x01(\v2\x1a.bivane.wire.v1.AuditQueryR\x05auditB\x12\n" +
+	"\x10_document_prefix\"\xd2\x01\n" +
+	"\n" +
+	"AuditQuery\x128\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1c.bivane.wire.v1.ShardReplicaR\breplicas\x12'\n" +
+	"\x0freachable_sites\x18\x02 \x03(\tR\x0ereachableSites\x12+\n" +
+	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x124\n" +
+	"\x06stores\x18\x04 \x03(\v2\x1c.bivane.wire.v1.StoreHistoryR\x06stores\"q\n" +
+	"\fShardReplica\x12\x1f\n" +
+	"\vshard_index\x18\x01 \x01(\rR\n" +
+	"shardIndex\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\"d\n" +
+	"\fStoreHistory\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x19\n" +
+	"\bboot_ids\x18\x02 \x03(\x06R\abootIds\x12%\n" +
+	"\x0euptime_seconds\x18\x03 \x01(\rR\ruptimeSeconds\"\xb7\x02\n" +
+	"\n" +
+	"ShardAudit\x12\x1f\n" +
+	"\vshard_index\x18\x01 \x01(\rR\n" +
+	"shardIndex\x12\x1d\n" +
+	"\n" +
+	"has_quorum\x18\x02 \x01(\bR\thasQuorum\x12\x1c\n" +
+	"\tdocuments\x18\x03 \x01(\rR\tdocuments\x123\n" +
+	"\x15unavailable_documents\x18\x04 \x01(\rR\x14unavailableDocuments\x123\n" +
+	"\x15unreachable_documents\x18\x05 \x01(\rR\x14unreachableDocuments\x12%\n" +
+	"\x0elost_documents\x18\x06 \x01(\rR\rlostDocuments\x12:\n" +
+	"\x19over_replicated_documents\x18\a \x01(\rR\x17overReplicatedDocuments\"0\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\xea\x03\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xab\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -898,7 +1479,26 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\frecent_moves\x18\t \x03(\v2\x1b.bivane.wire.v1.OwnerChangeR\vrecentMoves\x12#\n" +
 	"\rremoved_sites\x18\n" +
 	" \x03(\tR\fremovedSites\x12#\n" +
-	"\rremoved_nodes\x18\v \x03(\tR\fremovedNodes\"\x81\x03\n" +
+	"\rremoved_nodes\x18\v \x03(\tR\fremovedNodes\x123\n" +
+	"\x15unreachable_documents\x18\x14 \x01(\rR\x14unreachableDocuments\x12%\n" +
+	"\x0elost_documents\x18\x15 \x01(\rR\rlostDocuments\x126\n" +
+	"\x17unavailable_home_shards\x18\x16 \x01(\rR\x15unavailableHomeShards\x126\n" +
+	"\x17unreachable_home_shards\x18\x17 \x01(\rR\x15unreachableHomeShards\x12B\n" +
+	"\vunavailable\x18\x18 \x03(\v2 .bivane.wire.v1.UnavailableSplitR\vunavailable\x12'\n" +
+	"\x0ftarget_replicas\x18\x19 \x01(\rR\x0etargetReplicas\x124\n" +
+	"\x16over_replicated_splits\x18\x1a \x01(\rR\x14overReplicatedSplits\x124\n" +
+	"\x16usable_failure_domains\x18\x1c \x01(\rR\x14usableFailureDomains\x12\x1a\n" +
+	"\bproblems\x18\x1b \x03(\tR\bproblems\"\xf4\x01\n" +
+	"\x10UnavailableSplit\x12!\n" +
+	"\vdocument_id\x18\x01 \x01(\tH\x00R\n" +
+	"documentId\x12\x1f\n" +
+	"\n" +
+	"home_shard\x18\x02 \x01(\rH\x00R\thomeShard\x12\x1c\n" +
+	"\tcondition\x18\x03 \x01(\tR\tcondition\x12+\n" +
+	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\x12#\n" +
+	"\remptied_nodes\x18\x05 \x03(\tR\femptiedNodes\x12#\n" +
+	"\rremoved_nodes\x18\x06 \x03(\tR\fremovedNodesB\a\n" +
+	"\x05group\"\x81\x03\n" +
 	"\vSiteSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12\x14\n" +
@@ -947,12 +1547,17 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\ato_site\x18\x03 \x01(\tR\x06toSite\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x02R\n" +
-	"ageSeconds\"\xa1\x01\n" +
+	"ageSeconds\"\xcc\x03\n" +
 	"\n" +
 	"SiteStatus\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.bivane.wire.v1.NodeStatusR\x05nodes\x12>\n" +
 	"\frecent_moves\x18\x02 \x03(\v2\x1b.bivane.wire.v1.OwnerChangeR\vrecentMoves\x12!\n" +
-	"\fdocument_ids\x18\x03 \x03(\tR\vdocumentIds\"E\n" +
+	"\fdocument_ids\x18\x03 \x03(\tR\vdocumentIds\x12C\n" +
+	"\x0eshard_replicas\x18\x04 \x03(\v2\x1c.bivane.wire.v1.ShardReplicaR\rshardReplicas\x124\n" +
+	"\x06stores\x18\x05 \x03(\v2\x1c.bivane.wire.v1.StoreHistoryR\x06stores\x12B\n" +
+	"\vunavailable\x18\x06 \x03(\v2 .bivane.wire.v1.UnavailableSplitR\vunavailable\x122\n" +
+	"\x06audits\x18\a \x03(\v2\x1a.bivane.wire.v1.ShardAuditR\x06audits\x126\n" +
+	"\x17unavailable_home_shards\x18\b \x01(\rR\x15unavailableHomeShards\"E\n" +
 	"\fDocumentList\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04moreB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
@@ -969,31 +1574,44 @@ func file_bivane_wire_v1_operations_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_operations_proto_rawDescData
 }
 
-var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_bivane_wire_v1_operations_proto_goTypes = []any{
-	(*OperatorRequest)(nil), // 0: bivane.wire.v1.OperatorRequest
-	(*StatusQuery)(nil),     // 1: bivane.wire.v1.StatusQuery
-	(*Target)(nil),          // 2: bivane.wire.v1.Target
-	(*ClusterStatus)(nil),   // 3: bivane.wire.v1.ClusterStatus
-	(*SiteSummary)(nil),     // 4: bivane.wire.v1.SiteSummary
-	(*NodeStatus)(nil),      // 5: bivane.wire.v1.NodeStatus
-	(*OwnerChange)(nil),     // 6: bivane.wire.v1.OwnerChange
-	(*SiteStatus)(nil),      // 7: bivane.wire.v1.SiteStatus
-	(*DocumentList)(nil),    // 8: bivane.wire.v1.DocumentList
+	(*OperatorRequest)(nil),  // 0: bivane.wire.v1.OperatorRequest
+	(*StatusQuery)(nil),      // 1: bivane.wire.v1.StatusQuery
+	(*AuditQuery)(nil),       // 2: bivane.wire.v1.AuditQuery
+	(*ShardReplica)(nil),     // 3: bivane.wire.v1.ShardReplica
+	(*StoreHistory)(nil),     // 4: bivane.wire.v1.StoreHistory
+	(*ShardAudit)(nil),       // 5: bivane.wire.v1.ShardAudit
+	(*Target)(nil),           // 6: bivane.wire.v1.Target
+	(*ClusterStatus)(nil),    // 7: bivane.wire.v1.ClusterStatus
+	(*UnavailableSplit)(nil), // 8: bivane.wire.v1.UnavailableSplit
+	(*SiteSummary)(nil),      // 9: bivane.wire.v1.SiteSummary
+	(*NodeStatus)(nil),       // 10: bivane.wire.v1.NodeStatus
+	(*OwnerChange)(nil),      // 11: bivane.wire.v1.OwnerChange
+	(*SiteStatus)(nil),       // 12: bivane.wire.v1.SiteStatus
+	(*DocumentList)(nil),     // 13: bivane.wire.v1.DocumentList
 }
 var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
-	1, // 0: bivane.wire.v1.OperatorRequest.status:type_name -> bivane.wire.v1.StatusQuery
-	2, // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
-	4, // 2: bivane.wire.v1.ClusterStatus.sites:type_name -> bivane.wire.v1.SiteSummary
-	5, // 3: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	6, // 4: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	5, // 5: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	6, // 6: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: bivane.wire.v1.OperatorRequest.status:type_name -> bivane.wire.v1.StatusQuery
+	6,  // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
+	2,  // 2: bivane.wire.v1.StatusQuery.audit:type_name -> bivane.wire.v1.AuditQuery
+	3,  // 3: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
+	4,  // 4: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
+	9,  // 5: bivane.wire.v1.ClusterStatus.sites:type_name -> bivane.wire.v1.SiteSummary
+	10, // 6: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	11, // 7: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	8,  // 8: bivane.wire.v1.ClusterStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	10, // 9: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	11, // 10: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	3,  // 11: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
+	4,  // 12: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
+	8,  // 13: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	5,  // 14: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_operations_proto_init() }
@@ -1003,13 +1621,17 @@ func file_bivane_wire_v1_operations_proto_init() {
 	}
 	file_bivane_wire_v1_operations_proto_msgTypes[0].OneofWrappers = []any{}
 	file_bivane_wire_v1_operations_proto_msgTypes[1].OneofWrappers = []any{}
+	file_bivane_wire_v1_operations_proto_msgTypes[8].OneofWrappers = []any{
+		(*UnavailableSplit_DocumentId)(nil),
+		(*UnavailableSplit_HomeShard)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_operations_proto_rawDesc), len(file_bivane_wire_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,39 +47,6 @@ func TestDrainingFlagSurvivesPowerLoss(t *testing.T) {
 	}
 }
 
-func TestOldDiskDoesNotUndoADrainOrItsCancellation(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, 5, 1, overlay.Config{})
-	node := cluster.Sites[4][0]
-	cluster.RunFor(10 * time.Second)
-	for _, draining := range []bool{true, false} {
-		image := node.Disk.CopyImage()
-		node.Do(func() { node.SetDraining(draining) })
-		cluster.RunFor(500 * time.Millisecond)
-		node.Disk.RollBack(image)
-		node.Start()
-		cluster.RunFor(10 * time.Second)
-		for _, observer := range cluster.ListLiveNodes() {
-			require.Equal(t, draining, observer.FindSite(node.Self.Site).FindNode(node.Self.Name).Draining, "at node %s", observer)
-		}
-	}
-}
-
-func TestCommandThatMatchesAnOldDiskIsKept(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, 5, 1, overlay.Config{})
-	node := cluster.Sites[4][0]
-	cluster.RunFor(10 * time.Second)
-	image := node.Disk.CopyImage()
-	node.Do(func() { node.SetDraining(true) })
-	cluster.RunFor(500 * time.Millisecond)
-	node.Disk.RollBack(image)
-	node.Start()
-	node.Do(func() { node.SetDraining(false) })
-	cluster.RunFor(10 * time.Second)
-	require.False(t, node.LocalNode().Draining)
-}
-
 func TestWipedNodeWithSlowClockReplacesItsDescriptor(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 5, 2, overlay.Config{})

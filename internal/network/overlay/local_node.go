@@ -16,12 +16,6 @@ func (o *Overlay) refuteDescriptor(other *wire.NodeDescriptor) {
 		return
 	}
 	o.nextRefutationAt = now + refutationInterval
-	if o.isDrainingFromDisk && other.Version > own.Version {
-		// The disk is an old copy, and other has the operator's later command.
-		o.publishDescriptor(o.continueDescriptor(other, own.Full))
-		o.saveState()
-		return
-	}
 	o.publishDescriptor(o.buildDescriptor(own.Draining, own.Full, other.Version+1))
 }
 
@@ -51,12 +45,13 @@ func (o *Overlay) publishDescriptor(descriptor *wire.NodeDescriptor) {
 	o.handleNodesChange(o.local)
 }
 
-// SetDraining publishes an operator's command, even one that matches the present flag, which may be from
-// an old disk. It is written in the current turn and survives restarts. LocalNode has the present flags.
+// SetDraining publishes whether an operator drains this node, if that has changed. The flag is written
+// in the current turn, so a restart does not interrupt the drain. LocalNode has the present flags.
 func (o *Overlay) SetDraining(draining bool) {
-	o.isDrainingFromDisk = false
-	o.publishDescriptor(o.buildDescriptor(draining, o.self.Full, o.self.descriptor.Version+1))
-	o.saveState()
+	if draining != o.self.Draining {
+		o.publishDescriptor(o.buildDescriptor(draining, o.self.Full, o.self.descriptor.Version+1))
+		o.saveState()
+	}
 }
 
 // SetFull publishes whether this node refuses further replicas, if that has changed.

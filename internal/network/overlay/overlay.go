@@ -72,9 +72,7 @@ type Overlay struct {
 	saveTimer *host.Timer
 	// nextRefutationAt limits the rate at which two processes with one name refute each other.
 	nextRefutationAt time.Duration
-	// isDrainingFromDisk is set while the draining flag is that of an earlier boot.
-	isDrainingFromDisk bool
-	statistics         Statistics
+	statistics       Statistics
 }
 
 // New loads the stored routing table, if there is one, and starts to join the ring through it. The seeds

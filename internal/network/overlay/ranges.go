@@ -51,6 +51,14 @@ func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
 	return host
 }
 
+// FindRangeHost returns the node whose own range holds position if it can take a new replica, or nil.
+func (o *Overlay) FindRangeHost(site *Site, position uint64) *link.Peer {
+	if node := site.selectNode(position, func(*Node) bool { return true }); node != nil && node.canHost() {
+		return o.getPeer(node)
+	}
+	return nil
+}
+
 // CounterpartPeer is RangePeer for the middle of this node's own range.
 func (o *Overlay) CounterpartPeer(site *Site) *link.Peer {
 	return o.RangePeer(site, o.computeRangeMiddle())

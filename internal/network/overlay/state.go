@@ -44,7 +44,7 @@ func (o *Overlay) loadState() {
 	}
 	descriptor := o.buildDescriptor(false, false, 0)
 	if stored := o.local.FindNode(o.env.Self.Name); stored != nil {
-		descriptor, o.isDrainingFromDisk = o.continueDescriptor(stored.descriptor, false), true
+		descriptor = o.continueDescriptor(stored.descriptor, false)
 	}
 	o.publishDescriptor(descriptor)
 }

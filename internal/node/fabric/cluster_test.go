@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
@@ -33,6 +34,8 @@ type cluster struct {
 	t testing.TB
 	// rttStep makes the RTTs within an area differ.
 	rttStep time.Duration
+	// replicaCount is the setting of each node that starts from now on.
+	replicaCount int
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -43,7 +46,15 @@ func newCluster(t *testing.T) *cluster {
 func startCluster(t testing.TB) *cluster { return startClusterWithRTT(t, farRTT) }
 
 func startClusterWithRTT(t testing.TB, areaRTT time.Duration) *cluster {
-	c := &cluster{t: t}
+	return startSites(&cluster{t: t}, 2*sitesPerArea, areaRTT)
+}
+
+func newSizedCluster(t *testing.T, siteCount, replicaCount int) *cluster {
+	t.Parallel()
+	return startSites(&cluster{t: t, replicaCount: replicaCount}, siteCount, farRTT)
+}
+
+func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 	c.Cluster = testbed.New(testbed.Config{
 		World: world.Config{Seed: 1}, Sites: testbed.NewSites(2 * sitesPerArea),
 		SiteRTT: func(a, b int) time.Duration {
@@ -58,19 +69,27 @@ func startClusterWithRTT(t testing.TB, areaRTT time.Duration) *cluster {
 			}
 			return c.rttStep * time.Duration(from.Index+to.Index)
 		},
-		NewProgram: testbed.NewFabricFactory(fabric.Config{
-			Overlay:   overlay.Config{Seeds: []string{"site0-0", "site4-0"}},
-			Placement: placement.Config{Mode: placement.ModeStatic},
-		}),
+		NewProgram: func(_ *world.Node, env *host.Environment) world.Program {
+			return fabric.New(env, fabric.Config{
+				Overlay:   overlay.Config{Seeds: []string{"site0-0", "site4-0"}},
+				Placement: placement.Config{Mode: placement.ModeStatic}, ReplicaCount: c.replicaCount,
+			})
+		},
 	})
-	for index := range 2 * sitesPerArea * nodesPerSite {
-		site := getSiteName(index / nodesPerSite)
-		c.StartNode(fmt.Sprintf("%s-%d", site, index%nodesPerSite), site)
+	for range siteCount {
+		c.addSite()
 	}
 	c.RunFor(5 * time.Second)
-	require.NoError(t, c.Initialize())
+	require.NoError(c.t, c.Initialize())
 	c.RunFor(10*time.Second - c.Now())
 	return c
+}
+
+func (c *cluster) addSite() {
+	site := getSiteName(len(c.Nodes()) / nodesPerSite)
+	for index := range nodesPerSite {
+		c.StartNode(fmt.Sprintf("%s-%d", site, index), site)
+	}
 }
 
 var (

@@ -124,7 +124,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
 	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers)
 	f.repairer = repair.New(repair.Dependencies{
-		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership,
+		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory,
 		Engine: f.engine, Recovery: f.recovery, Router: f.router, Migrator: f.migrator, Placer: f.placer, ReplicaCount: config.ReplicaCount,
 	})
 	f.maintenance = &maintenance.Executor{
@@ -133,7 +133,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	}
 	f.operations = operations.NewManager(operations.Dependencies{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine,
-		Migrator: f.migrator, Sessions: f.sessions, Repairer: f.repairer, ReplicaCount: config.ReplicaCount,
+		Migrator: f.migrator, Sessions: f.sessions, Repairer: f.repairer, Directory: f.directory, ShardIndexes: config.InitialShards,
 	})
 	f.initializer = &bootstrap.Initializer{
 		Env: env, Overlay: f.overlay, Membership: f.membership, Migrator: f.migrator, Placer: f.placer,

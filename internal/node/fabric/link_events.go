@@ -136,9 +136,13 @@ func (w wiring) HandlePiggyback(from *link.Peer, piggyback *wire.Piggyback) {
 func (w wiring) HandleRTT(peer *link.Peer, sample time.Duration) { w.overlay.HandleRTT(peer, sample) }
 
 // HandleTopologyChange implements overlay.Handler.
-func (w wiring) HandleTopologyChange() { w.repairer.HandleTopologyChange() }
+func (w wiring) HandleTopologyChange() {
+	w.repairer.HandleTopologyChange()
+	w.operations.ReviewDrain()
+}
 
 func (w wiring) handleMembershipChange() {
 	w.recovery.HandleMembershipChange()
 	w.repairer.HandleMembershipChange()
+	w.operations.ReviewDrain()
 }

@@ -2,7 +2,6 @@ package fabric_test
 
 import (
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -133,17 +132,7 @@ func TestStatusCountsClosedSplitsOfWipedNode(t *testing.T) {
 	for name, nodeRange := range map[string][2]int{"owner": {0, nodesPerSite}, "follower": {nodesPerSite, sitesPerArea * nodesPerSite}} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
-			entry := c.getSiteNodes(0)[0]
-			for index := range documentCount {
-				request := &wire.Request{Operation: &wire.Request_Append{Append: newAppend(1, "a")}}
-				entry.Do(func() {
-					getFabric(entry).Service().Submit(strconv.Itoa(index), request, func(response *wire.Response) {
-						require.Nil(t, response.Error)
-					})
-				})
-				c.RunFor(time.Millisecond)
-			}
-			c.RunFor(90 * time.Second)
+			c.storeClosedDocuments(documentCount)
 			countReplicas := func() (count int) {
 				for _, node := range c.Nodes() {
 					count += getFabric(node).Statistics().Replication.StoredReplicas

@@ -32,7 +32,7 @@ func (c *cluster) overloadNodes(nodes ...*world.Node) {
 }
 
 func setLocalDraining(node *world.Node, isDraining bool) {
-	node.Do(func() { getFabric(node).Overlay().SetDraining(isDraining) })
+	node.Do(func() { getFabric(node).Operations().SetLocalDraining(isDraining, 0) })
 }
 
 // startDrain runs until node requests its first replacement. The result collects the keys of all requests.

@@ -113,6 +113,7 @@ func (w wiring) HandleLeaderChange(replica *replication.Replica) { w.migrator.Up
 // HandleRecord implements replication.Handler.
 func (w wiring) HandleRecord(key string, record *wire.Record) {
 	w.router.HandleLocalRecord(key, record)
+	w.repairer.HandleRecord(key)
 }
 
 // HandleRecoveryDemand implements replication.Handler.

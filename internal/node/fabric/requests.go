@@ -63,6 +63,8 @@ func (w wiring) serveDocument(
 		} else {
 			w.locateGroup(replica, w.placer.DescribeReason(replica), split.ContentBytes(), reply)
 		}
+	case *wire.Request_Relocate:
+		w.repairer.RelocateReplica(replica, operation.Relocate, reply)
 	case *wire.Request_Delete:
 		w.migrator.AwaitMoveEnd(replica, func() { w.deleteDocument(replica, reply) })
 	default:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/node/eventloop"
@@ -25,6 +26,8 @@ type snapshot struct {
 	census  repair.Census
 	links   link.Statistics
 	overlay overlay.Statistics
+	// cluster is nil unless the node reports for the whole cluster.
+	cluster *wire.ClusterStatus
 
 	isIsolated, isDiskStalled, isDraining, isFull bool
 }
@@ -53,10 +56,12 @@ func (c Collector) Collect(metrics chan<- prometheus.Metric) {
 	defer cancel()
 	current, err := eventloop.Call(ctx, c.Loop, func(done func(snapshot)) {
 		f.Operations().GetRecentCensus(func(census repair.Census) {
-			done(snapshot{
-				Statistics: f.Statistics(), census: census, links: f.Links().Statistics(), overlay: f.Overlay().Statistics(),
-				isIsolated: f.Links().IsIsolated(), isDiskStalled: f.Links().IsDiskStalled(),
-				isDraining: f.Overlay().LocalNode().Draining, isFull: f.Overlay().LocalNode().Full,
+			f.Operations().GetReportedStatus(func(cluster *wire.ClusterStatus) {
+				done(snapshot{
+					Statistics: f.Statistics(), census: census, cluster: cluster, links: f.Links().Statistics(), overlay: f.Overlay().Statistics(),
+					isIsolated: f.Links().IsIsolated(), isDiskStalled: f.Links().IsDiskStalled(),
+					isDraining: f.Overlay().LocalNode().Draining, isFull: f.Overlay().LocalNode().Full,
+				})
 			})
 		})
 	})

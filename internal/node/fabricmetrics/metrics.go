@@ -29,6 +29,7 @@ func (l *metricList) addFlag(name string, isSet bool, help string) {
 }
 
 func listMetrics(s snapshot) (l metricList) {
+	l.addHealthMetrics(s)
 	l.addReplicationMetrics(s)
 	l.addRoutingMetrics(s)
 	l.addMoveMetrics(s)
@@ -36,11 +37,27 @@ func listMetrics(s snapshot) (l metricList) {
 	return l
 }
 
+// addHealthMetrics adds gauges that count each split at one node, so that they add up over the cluster. A
+// split without a reachable voter is counted at the reporter.
+func (l *metricList) addHealthMetrics(s snapshot) {
+	cluster := s.cluster
+	unreachableDocuments := int(cluster.GetUnreachableDocuments())
+	unreachableSplits := unreachableDocuments + int(cluster.GetUnreachableHomeShards())
+	l.addFlag("cluster_reporter", cluster != nil, "1 on the node that reports what the home shards register.")
+	l.addGauge("splits", s.census.Splits+unreachableDocuments, "Splits of documents. Each is counted at one node.")
+	l.addGauge("under_replicated_splits", s.census.UnderReplicatedSplits+unreachableSplits,
+		"Splits and home shards with too few voters, or one that is down, lost, or not compared since its restart. Each is counted at one node.")
+	l.addGauge("unavailable_splits", s.census.UnavailableSplits+unreachableSplits,
+		"Splits and home shards without a quorum. Each is counted at one node.")
+	l.addGauge("unreachable_documents", unreachableDocuments, "Documents without a reachable voter, counted at the reporter.")
+	l.addGauge("lost_documents", int(cluster.GetLostDocuments()), "Documents whose voters were all removed, counted at the reporter.")
+	l.addGauge("unavailable_home_shards", int(cluster.GetUnavailableHomeShards()), "Home shards without a quorum, counted at the reporter.")
+	l.addGauge("over_replicated_splits", int(cluster.GetOverReplicatedSplits()), "Splits with too many voters, counted at the reporter.")
+	l.addGauge("missing_failure_domains", max(0, int(cluster.GetTargetReplicas())-int(cluster.GetUsableFailureDomains())),
+		"Further failure domains that a new document needs, counted at the reporter.")
+}
+
 func (l *metricList) addReplicationMetrics(s snapshot) {
-	l.addGauge("splits", s.census.Splits, "Splits of documents. Each is counted at one node.")
-	l.addGauge("under_replicated_splits", s.census.UnderReplicatedSplits,
-		"Splits and home shards with a voter that is down, lost, or not compared since its restart. Each is counted at one node.")
-	l.addGauge("unavailable_splits", s.census.UnavailableSplits, "Splits and home shards without a quorum. Each is counted at one node.")
 	l.addGauge("at_risk_splits", s.census.AtRiskGroups, "Splits and home shards that have no quorum if this node stops.")
 	l.addGauge("owned_splits", s.Replication.OwnedGroups, "Loaded splits and home shards that this node owns.")
 	l.addGauge("stored_replicas", s.Replication.StoredReplicas, "Replicas on the disk.")

@@ -16,6 +16,7 @@ type Census struct {
 	BlockedReplicas int
 	// AtRiskGroups would be unavailable while or after this node restarts.
 	AtRiskGroups int
+	Inventory
 }
 
 // censusSweep counts in slices, so that a large node keeps serving meanwhile.
@@ -100,8 +101,10 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	}) {
 		c.census.AtRiskGroups++
 	}
+	r.addToInventory(&c.census.Inventory, key, state)
 	// A recovering replica has not compared itself with any other yet.
-	isDegraded := worst < memberHealthy || r.Engine.IsRecovering(state)
+	isDegraded := worst < memberHealthy || r.Engine.IsRecovering(state) ||
+		location.CountVoters(configuration) < r.countRequiredVoters(key, configuration)
 	if isDegraded && isFirst(memberHealthy) {
 		c.census.UnderReplicatedSplits++
 	}
@@ -114,5 +117,6 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	if worst <= memberDeficient &&
 		!location.HasQuorum(configuration, func(member *wire.Member) bool { return isServing(member, memberUnverified) }) {
 		c.census.UnavailableSplits++
+		r.listUnavailable(&c.census.Inventory, key, configuration)
 	}
 }

@@ -45,7 +45,12 @@ func (c *closedSweep) EndPass() {
 func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	r := c.repairer
 	downDuration, rank := c.inspectMembers(key, state)
-	c.isRetryDue = c.isRetryDue || downDuration > 0 || hasOwnDuties(state) || r.isDraining()
+	if r.needsResize(key, state.Record.Configuration) {
+		// The replicas take turns as they do for a voter that has just been declared lost.
+		downDuration = max(downDuration, closedRepairDelay+r.Env.Clock.Now()-r.target.changedAt)
+	}
+	c.isRetryDue = c.isRetryDue || downDuration > 0 || hasOwnDuties(state) || r.isDraining() ||
+		r.differsFromTarget(key, state.Record.Configuration)
 	switch {
 	case !location.HasQuorum(state.Record.Configuration, r.isReachable):
 		done()
@@ -92,6 +97,8 @@ func (c *closedSweep) inspectMembers(key string, state *wire.ReplicaState) (down
 
 func (c *closedSweep) electOwner(key string, done func()) {
 	if replica := c.repairer.Engine.Load(key); replica != nil {
+		// An owner that is already in place learns here that failure domains have been added.
+		c.repairer.HandleOwnerChange(replica)
 		replica.AwaitOwner(done)
 	} else {
 		done()

@@ -1,5 +1,6 @@
 // Package repair replaces the replicas that are lost, down for long, or on a draining node, and keeps
-// the home shards at the ring successors of their positions.
+// the home shards at the ring successors of their positions. It also gives each document the configured
+// number of voters, and each node its share of its site's replicas.
 //
 // Only an owner repairs. For a closed group, a sweep over the replica metadata elects one first.
 package repair
@@ -10,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/recovery"
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -46,7 +48,8 @@ type Dependencies struct {
 	Router     *routing.Router
 	Migrator   *migration.Migrator
 	Placer     *placement.Placer
-	// ReplicaCount is the number of voters of a document.
+	Directory  *directory.Directory
+	// ReplicaCount is this node's setting for the number of voters of a document.
 	ReplicaCount int
 }
 
@@ -64,6 +67,9 @@ type Repairer struct {
 	closed         closedSweep
 	shards         shardKeeper
 	census         censusSweep
+	orphans        orphanSweep
+	rebalancer     rebalancer
+	target         voterTarget
 }
 
 // New returns a repairer, which soon reviews every stored replica.
@@ -77,6 +83,12 @@ func New(dependencies Dependencies) *Repairer {
 	r.census.sweep = r.Engine.NewSweep(1, &r.census)
 	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1)}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
+	r.orphans = orphanSweep{repairer: r}
+	r.orphans.sweep = r.Engine.NewSweep(maxRepairCount, &r.orphans)
+	r.rebalancer = rebalancer{repairer: r, changedAt: map[*link.Peer]time.Duration{}}
+	r.rebalancer.sweep = r.Engine.NewSweep(maxRelocationCount, &r.rebalancer)
+	r.target = voterTarget{repairer: r, settings: map[string]replicaSetting{}}
+	r.target.followSettings()
 	r.HandleMembershipChange()
 	return r
 }
@@ -86,6 +98,8 @@ func (r *Repairer) CompletedCount() uint64 { return r.completedCount }
 
 // HandleHealthChange schedules the repairs that follow if peer stays unavailable.
 func (r *Repairer) HandleHealthChange(peer *link.Peer) {
+	r.rebalancer.handleHealthChange(peer)
+	r.orphans.handleHealthChange(peer)
 	if !peer.IsAvailable() && r.Engine.SharedCount(peer) > 0 {
 		r.closed.sweep.RequestPass(max(0, closedRepairDelay-peer.DownDuration()))
 	}
@@ -93,14 +107,17 @@ func (r *Repairer) HandleHealthChange(peer *link.Peer) {
 
 // HandleMembershipChange looks for members that are now declared lost.
 func (r *Repairer) HandleMembershipChange() {
+	r.target.updateCount()
 	r.reviewTimer.RunWithin(0)
+	r.orphans.sweep.RequestPass(orphanCheckDelay)
 	r.closed.sweep.RequestUrgentPass(reviewInterval)
 	r.shards.timer.RunWithin(shardReviewDelay)
 }
 
-// HandleTopologyChange reviews the home shards, and starts to empty this node if it is draining.
+// HandleTopologyChange reviews the home shards and the site's ranges, and starts to empty this node if it is draining.
 func (r *Repairer) HandleTopologyChange() {
 	r.shards.timer.RunWithin(shardReviewDelay)
+	r.rebalancer.requestPass()
 	if r.isDraining() {
 		r.HandleMembershipChange()
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func (r *Repairer) needsRepair(replica *replication.Replica) bool {
-	return location.HasSingleVoter(replica.Configuration()) ||
+	return location.HasSingleVoter(replica.Configuration()) || r.needsResize(replica.Key(), replica.Configuration()) ||
 		slices.ContainsFunc(replica.Configuration().Members, func(member *wire.Member) bool { return r.needsReplacement(replica, member) })
 }
 
@@ -26,34 +26,34 @@ func (r *Repairer) needsReplacement(replica *replication.Replica, member *wire.M
 	return status.Peer.DownDuration() >= closedRepairDelay || replica.IsOpen() && status.Peer.DownDuration() >= openRepairDelay
 }
 
-// chooseVoters returns the voters of the repaired group, its owner first. It returns nil if no voter
-// needs replacement, or if too few nodes can host one.
+// chooseVoters returns the voters of the repaired group, its owner first. It returns nil if they would
+// be the present ones, or if too few nodes can host them.
 func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
+	presentCount, voterCount := location.CountVoters(replica.Configuration()), r.countRequiredVoters(replica.Key(), replica.Configuration())
 	var kept []*wire.Node
 	for _, member := range location.RankMembers(replica.Record()) {
-		if !r.needsReplacement(replica, member) {
+		// A smaller group tolerates fewer failures, so it starts without one.
+		if !r.needsReplacement(replica, member) && (voterCount >= presentCount || r.Links.GetPeer(member.Node).IsAvailable()) {
 			kept = append(kept, member.Node)
 		}
-	}
-	voterCount := r.countRequiredVoters(replica)
-	if len(kept) == voterCount {
-		return nil
 	}
 	sites := r.Placer.ListNearbySites()
 	if location.IsShardKey(replica.Key()) {
 		sites = slices.Concat(sites[:1], r.Overlay.RingNeighbours(), sites[1:])
 	}
-	voters := r.Placer.ChooseNodes(replica.Key(), sites, kept, voterCount)
+	voters := r.Placer.ChooseNodes(replica.Key(), sites, kept[:min(len(kept), voterCount)], voterCount)
 	if len(voters) < voterCount {
 		voters = r.Placer.ChooseNodes(replica.Key(), r.Overlay.KnownSites(), voters, voterCount)
 	}
-	if len(voters) < voterCount {
-		if !r.canShrink(replica, voters) {
-			r.reviewTimer.RunWithin(openRepairDelay)
-			return nil
-		}
-		voters = voters[:location.MinShardVoterCount]
+	// A group that cannot grow to its target must still be repaired.
+	if len(voters) < voterCount && (presentCount <= location.MinVoterCount || r.canShrink(replica, voters)) {
+		voterCount = location.MinVoterCount
 	}
+	if len(voters) < voterCount || len(kept) == presentCount && voterCount == presentCount {
+		r.reviewTimer.RunWithin(openRepairDelay)
+		return nil
+	}
+	voters = voters[:voterCount]
 	// A draining owner hands over to its replacement in the same site, if it has one.
 	selectOwner(voters, func(node *wire.Node) bool { return node.Site == r.Env.Self.Site })
 	return voters
@@ -66,16 +66,12 @@ func selectOwner(voters []*wire.Node, isPreferred func(*wire.Node) bool) {
 	}
 }
 
-// countRequiredVoters returns the group's present voter count, unless it was revived with one voter.
-func (r *Repairer) countRequiredVoters(replica *replication.Replica) int {
-	switch {
-	case !location.HasSingleVoter(replica.Configuration()):
-		return len(location.RankMembers(replica.Record()))
-	case location.IsShardKey(replica.Key()):
-		return location.MinShardVoterCount // The shardKeeper adds any further voters.
-	default:
-		return r.ReplicaCount
+func (r *Repairer) countRequiredVoters(key string, configuration *wire.Configuration) int {
+	if location.IsShardKey(key) {
+		// The shardKeeper adds any further voters.
+		return max(location.MinShardVoterCount, location.CountVoters(configuration))
 	}
+	return r.target.count
 }
 
 // canShrink reports whether the group may continue with fewer voters. Only a home shard does, and only

@@ -1,0 +1,27 @@
+package directory
+
+import (
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// ScanLocalShard returns up to limit records that follow afterKey in this node's replica of a home shard,
+// and whether it has that replica. It needs no quorum, so the records may be stale.
+func (d *Directory) ScanLocalShard(shardKey, afterKey string, limit int) (records []*wire.KeyedRecord, isHeld bool) {
+	replica := d.engine.Load(shardKey)
+	if replica == nil {
+		return nil, false
+	}
+	records = replica.StateMachine().(*Shard).scanRecords(afterKey, limit)
+	// A follower of an idle shard never hears of the last commit.
+	replica.ScanUnappliedCommands(maxUnappliedCommandCount, func(entry *wire.Entry) {
+		for _, update := range disk.Decode[wire.ShardCommand](entry.Data).Updates {
+			for _, listed := range records {
+				if listed.Key == update.Key && isUpdateOf(update.Record, listed.Record) {
+					listed.Record = update.Record
+				}
+			}
+		}
+	})
+	return records, true
+}

@@ -1,0 +1,121 @@
+package operations
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/placement/repair"
+)
+
+// One turn reads at most auditStepsPerMillisecond * auditStepSize records. The steps are small so that a
+// node with hundreds of nearly empty shards does not spend a millisecond on each.
+const (
+	auditStepSize            = 32
+	auditStepsPerMillisecond = 8
+)
+
+// shardAuditor answers one AuditQuery from this node's replicas of home shards, one after the other.
+type shardAuditor struct {
+	manager                          *Manager
+	reachableSites, unreachableNodes map[string]bool
+	bootIDs                          map[string][]uint64
+	// remaining starts with the audit in progress, which has reached afterKey.
+	remaining []*wire.ShardAudit
+	afterKey  string
+	result    *wire.SiteStatus
+	done      func(*wire.SiteStatus)
+}
+
+func (m *Manager) auditLocalShards(query *wire.AuditQuery, done func(*wire.SiteStatus)) {
+	a := &shardAuditor{
+		manager: m, reachableSites: makeSet(query.ReachableSites), unreachableNodes: makeSet(query.UnreachableNodes),
+		bootIDs: map[string][]uint64{}, result: &wire.SiteStatus{}, done: done,
+	}
+	for _, store := range query.Stores {
+		a.bootIDs[store.Node] = store.BootIds
+	}
+	for _, replica := range query.Replicas {
+		if replica.Node == m.Env.Self.Name {
+			a.remaining = append(a.remaining, &wire.ShardAudit{ShardIndex: replica.ShardIndex})
+		}
+	}
+	a.scheduleStep()
+}
+
+func makeSet(names []string) map[string]bool {
+	set := map[string]bool{}
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
+}
+
+func (a *shardAuditor) scheduleStep() {
+	if len(a.remaining) > 0 {
+		a.manager.auditSteps.Add(a.auditNextRecords)
+		return
+	}
+	a.result.Unavailable = repair.SelectWorst(a.result.Unavailable)
+	a.done(a.result)
+}
+
+func (a *shardAuditor) auditNextRecords() {
+	audit := a.remaining[0]
+	shardKey := location.ShardKey(int(audit.ShardIndex))
+	records, isHeld := a.manager.Directory.ScanLocalShard(shardKey, a.afterKey, auditStepSize)
+	for _, listed := range records {
+		a.afterKey = listed.Key
+		if !listed.Record.Configuration.Deleted {
+			a.auditDocument(audit, listed.Key, listed.Record.Configuration)
+		}
+	}
+	if len(records) < auditStepSize {
+		a.remaining, a.afterKey = a.remaining[1:], ""
+		if isHeld {
+			audit.HasQuorum = a.checkQuorum(shardKey, a.manager.Engine.FindRecord(shardKey).Configuration) == ""
+			a.result.Audits = append(a.result.Audits, audit)
+		}
+	}
+	a.scheduleStep()
+}
+
+func (a *shardAuditor) auditDocument(audit *wire.ShardAudit, key string, configuration *wire.Configuration) {
+	audit.Documents++
+	if location.CountVoters(configuration) > a.manager.Repairer.GetVoterTarget() {
+		audit.OverReplicatedDocuments++
+	}
+	switch a.checkQuorum(key, configuration) {
+	case repair.ConditionLost:
+		audit.LostDocuments++
+		fallthrough
+	case repair.ConditionUnreachable:
+		audit.UnreachableDocuments++
+		fallthrough
+	case repair.ConditionNoQuorum:
+		audit.UnavailableDocuments++
+	}
+}
+
+// checkQuorum lists the group of key if it has no quorum, and then returns its condition.
+func (a *shardAuditor) checkQuorum(key string, configuration *wire.Configuration) (condition string) {
+	if location.HasQuorum(configuration, func(member *wire.Member) bool { return a.getPresence(member) == repair.ReplicaPresent }) {
+		return ""
+	}
+	split := repair.NewUnavailableSplit(key, configuration, a.getPresence)
+	a.result.Unavailable = repair.AppendUnavailable(a.result.Unavailable, split)
+	return split.Condition
+}
+
+func (a *shardAuditor) getPresence(member *wire.Member) repair.Presence {
+	switch node, bootIDs := member.Node, a.bootIDs[member.Node.Name]; {
+	case a.manager.Membership.IsLost(node):
+		return repair.NodeRemoved
+	case !a.reachableSites[node.Site] || a.unreachableNodes[node.Name]:
+		return repair.NodeUnreachable
+	case bootIDs != nil && !slices.Contains(bootIDs, member.BootId):
+		return repair.NodeEmptied
+	default:
+		return repair.ReplicaPresent
+	}
+}
