@@ -10,6 +10,46 @@ groups:
           summary: "{{ $value }} splits have no quorum."
           runbook: docs/runbooks.md#bivanesplitsunavailable
 
+      - alert: BivaneDocumentsUnreachable
+        expr: max by (job) (bivane_unreachable_documents unless bivane_isolated == 1) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} documents have no reachable replica."
+          runbook: docs/runbooks.md#bivanedocumentsunreachable
+
+      - alert: BivaneDocumentsLost
+        expr: max by (job) (bivane_lost_documents unless bivane_isolated == 1) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} documents have lost all their replicas."
+          runbook: docs/runbooks.md#bivanedocumentslost
+
+      - alert: BivaneHomeShardsUnavailable
+        expr: max by (job) (bivane_unavailable_home_shards unless bivane_isolated == 1) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} home shards have no quorum."
+          runbook: docs/runbooks.md#bivanehomeshardsunavailable
+
+      - alert: BivaneTooFewFailureDomains
+        expr: max by (job) (bivane_missing_failure_domains unless bivane_isolated == 1) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} more failure domains are needed to create documents."
+          runbook: docs/runbooks.md#bivanetoofewfailuredomains
+
+      - alert: BivaneClusterReportMissing
+        expr: max by (job) (bivane_cluster_reporter) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "No scraped node reports what the home shards register."
+          runbook: docs/runbooks.md#bivaneclusterreportmissing
+
       - alert: BivaneRecoveryBlocked
         expr: bivane_blocked_replicas > 0
         for: 2m

@@ -20,6 +20,81 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'bivane_unreachable_documents{job="bivane", instance="a"}', values: "0x9 3x60" }
+      - { series: 'bivane_unreachable_documents{job="bivane", instance="b"}', values: "0x70" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="BivaneDocumentsUnreachable"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneDocumentsUnreachable
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { job: bivane, severity: critical }
+            exp_annotations:
+              summary: "3 documents have no reachable replica."
+              runbook: docs/runbooks.md#bivanedocumentsunreachable
+
+  - interval: 1m
+    input_series:
+      - { series: 'bivane_lost_documents{job="bivane", instance="a"}', values: "0x9 3x60" }
+      - { series: 'bivane_lost_documents{job="bivane", instance="b"}', values: "0x70" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="BivaneDocumentsLost"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneDocumentsLost
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { job: bivane, severity: critical }
+            exp_annotations:
+              summary: "3 documents have lost all their replicas."
+              runbook: docs/runbooks.md#bivanedocumentslost
+
+  - interval: 1m
+    input_series:
+      - { series: 'bivane_unavailable_home_shards{job="bivane", instance="a"}', values: "0x9 3x60" }
+      - { series: 'bivane_unavailable_home_shards{job="bivane", instance="b"}', values: "0x70" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="BivaneHomeShardsUnavailable"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneHomeShardsUnavailable
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { job: bivane, severity: critical }
+            exp_annotations:
+              summary: "3 home shards have no quorum."
+              runbook: docs/runbooks.md#bivanehomeshardsunavailable
+
+  - interval: 1m
+    input_series:
+      - { series: 'bivane_missing_failure_domains{job="bivane", instance="a"}', values: "0x9 3x60" }
+      - { series: 'bivane_missing_failure_domains{job="bivane", instance="b"}', values: "0x70" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="BivaneTooFewFailureDomains"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneTooFewFailureDomains
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { job: bivane, severity: critical }
+            exp_annotations:
+              summary: "3 more failure domains are needed to create documents."
+              runbook: docs/runbooks.md#bivanetoofewfailuredomains
+
+  - interval: 1m
+    input_series:
+      - { series: 'bivane_cluster_reporter{job="bivane", instance="a"}', values: "1x9 0x60" }
+      - { series: 'bivane_cluster_reporter{job="bivane", instance="b"}', values: "0x70" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="BivaneClusterReportMissing"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneClusterReportMissing
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { job: bivane, severity: warning }
+            exp_annotations:
+              summary: "No scraped node reports what the home shards register."
+              runbook: docs/runbooks.md#bivaneclusterreportmissing
+
+  - interval: 1m
+    input_series:
       - { series: 'bivane_blocked_replicas{job="bivane", instance="a"}', values: "0x9 3x60" }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="BivaneRecoveryBlocked"}', eval_time: 9m, exp_samples: [] }

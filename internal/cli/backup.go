@@ -44,11 +44,21 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		outcome := bulkOutcome{summary.StartedAt, summary.DocumentCount, summary.FailureCount, summary.Failures}
+		warnOfLostDocuments(command, summary)
+		outcome := bulkOutcome{
+			summary.StartedAt, summary.DocumentCount, summary.FailureCount, summary.Failures, summary.LostCount, summary.LostDocumentIds,
+		}
 		return flags.printOutcome(command, outcome, fmt.Sprintf("Verified %s: %d documents as of %s.",
 			path, summary.DocumentCount, summary.StartedAt))
 	}
 	return command
+}
+
+func warnOfLostDocuments(command *cobra.Command, summary *archive.Summary) {
+	if documentIDs := summary.LostDocumentIds; summary.LostCount > 0 {
+		command.PrintErrf("Warning: the cluster had lost %d documents, among them %q. Only an earlier backup has them, so keep it.\n",
+			summary.LostCount, documentIDs[:min(len(documentIDs), maxPrintedFailures)])
+	}
 }
 
 // parsePartition parses I/N, in which I counts from 1.

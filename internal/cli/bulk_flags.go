@@ -33,6 +33,8 @@ type bulkOutcome struct {
 	DocumentCount   uint64   `json:"documents"`
 	FailureCount    uint64   `json:"failure_count"`
 	Failures        []string `json:"failures,omitempty"`
+	LostCount       uint64   `json:"lost_count,omitempty"`
+	LostDocumentIDs []string `json:"lost_document_ids,omitempty"`
 }
 
 func addBulkFlags(command *cobra.Command) *bulkFlags {

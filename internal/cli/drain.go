@@ -73,8 +73,8 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 			case node.State == operations.StateUnreachable:
 				return fmt.Sprintf("Waiting for node %q, which is unreachable.", node.Name), nil
 			case !node.Draining:
-				return "", fmt.Errorf("node %q is not draining: the drain was cancelled, or the node is new or has an empty disk",
-					node.Name)
+				return "", fmt.Errorf("node %q is not draining: the drain was cancelled, the node is new, "+
+					"or the drain is suspended until the cluster has another failure domain", node.Name)
 			default:
 				replicaCount += node.Replicas
 			}

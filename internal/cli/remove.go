@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -76,6 +77,12 @@ func drainAndRemove(command *cobra.Command, client admin.Client, target admin.Ta
 func describeRepairProgress(status *wire.ClusterStatus) (string, error) {
 	if status.UnderReplicatedSplits == 0 {
 		return "", nil
+	}
+	if status.UsableFailureDomains < status.TargetReplicas && status.UnreachableNodes == 0 {
+		return "", fmt.Errorf("the repair cannot finish: %s", strings.Join(status.Problems, "; "))
+	}
+	if status.UnderReplicatedSplits == status.LostDocuments {
+		return "", fmt.Errorf("%d documents are lost; `bivane status` lists them", status.LostDocuments)
 	}
 	return fmt.Sprintf("Splits left to repair: %d, of which %d have no quorum", status.UnderReplicatedSplits, status.UnavailableSplits), nil
 }

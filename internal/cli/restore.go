@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/operations/backup"
 	"github.com/bivane/fabric/internal/operations/backup/archive"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -22,11 +24,20 @@ func newRestoreCommand() *cobra.Command {
 	flags := addBulkFlags(command)
 	var options backup.RestoreOptions
 	command.Flags().StringArrayVar(&options.DocumentIDs, "document", nil, "restore only this document; may be repeated")
-	command.Flags().StringVar(&options.AddedPrefix, "add-prefix", "", "put this before each document ID")
+	command.Flags().StringVar(&options.AddedPrefix, "add-prefix", "", "put this before each document ID; needs --document, --prefix or --all")
+	command.Flags().StringArrayVar(&options.Prefixes, "prefix", nil, "restore only the documents that a token with this prefix covers; may be repeated")
+	isAllIntended := command.Flags().Bool("all", false, "with --add-prefix: copy every document of every tenant under that prefix")
+	refuseEmptyFlags(command.Flags(), "add-prefix")
+	command.MarkFlagsMutuallyExclusive("all", "document")
+	command.MarkFlagsMutuallyExclusive("all", "prefix")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		missingIDs := slices.Clone(options.DocumentIDs)
+		if slices.Contains(options.Prefixes, "") {
+			return errors.New("--prefix must not be empty")
+		}
+		missingIDs, missingPrefixes := slices.Clone(options.DocumentIDs), slices.Clone(options.Prefixes)
 		summary, err := scanBackupFile(command.Context(), arguments[0], func(document *archive.Document) {
 			missingIDs = slices.DeleteFunc(missingIDs, func(id string) bool { return id == document.Id })
+			missingPrefixes = slices.DeleteFunc(missingPrefixes, func(prefix string) bool { return auth.PrefixCovers(prefix, document.Id) })
 		})
 		if err != nil {
 			return err
@@ -34,6 +45,14 @@ func newRestoreCommand() *cobra.Command {
 		if len(missingIDs) > 0 {
 			return fmt.Errorf("--document: the backup does not hold %q", missingIDs)
 		}
+		if len(missingPrefixes) > 0 {
+			return fmt.Errorf("--prefix: the backup holds no document under %q", missingPrefixes)
+		}
+		if options.AddedPrefix != "" && options.SelectsAll() && !*isAllIntended {
+			return fmt.Errorf("--add-prefix would let every token that covers %q read all %d documents of the backup: "+
+				"select documents with --prefix or --document, or confirm with --all", options.AddedPrefix, summary.DocumentCount)
+		}
+		warnOfLostDocuments(command, summary)
 		if summary.FailureCount > 0 {
 			command.PrintErrf("Warning: the backup lacks %d documents or home shards; `bivane backup --verify` lists them.\n",
 				summary.FailureCount)
@@ -52,7 +71,8 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		outcome := bulkOutcome{
-			summary.StartedAt, cluster.Progress.DocumentCount.Load(), cluster.Progress.FailureCount.Load(), cluster.ListFailures(),
+			BackupStartedAt: summary.StartedAt, DocumentCount: cluster.Progress.DocumentCount.Load(),
+			FailureCount: cluster.Progress.FailureCount.Load(), Failures: cluster.ListFailures(),
 		}
 		return flags.printOutcome(command, outcome, fmt.Sprintf("Restored and verified %d documents as of %s.",
 			outcome.DocumentCount, summary.StartedAt))

@@ -27,7 +27,7 @@ With --accept-data-loss, restart each from its most recent surviving replica. Ac
 		options.DocumentIDs = documentIDs
 		options.OnFinding = func(finding backup.Finding) {
 			findings = append(findings, finding)
-			if finding.Condition != backup.ConditionRevived {
+			if finding.Condition != backup.ConditionRevived || finding.Reason != "" {
 				remainingCount++
 			}
 			if !flags.json {
@@ -43,7 +43,7 @@ With --accept-data-loss, restart each from its most recent surviving replica. Ac
 			err = errors.Join(err, printJSON(command.OutOrStdout(), map[string]any{"findings": findings}))
 		}
 		if err == nil && remainingCount > 0 {
-			err = fmt.Errorf("%d splits or home shards have no quorum or are undecided", remainingCount)
+			err = fmt.Errorf("%d splits or home shards have no quorum, are undecided or do not serve yet", remainingCount)
 		}
 		if err == nil {
 			err = summarizeFailures(command, cluster.Progress.FailureCount.Load(), cluster.ListFailures())
@@ -63,12 +63,17 @@ func describeFinding(finding backup.Finding) string {
 	case finding.Condition == backup.ConditionUndecided:
 		return finding.Reason
 	case finding.Condition == backup.ConditionDestroyed:
-		return lost + "; none survives, so only a backup has its content"
+		return lost + "; none survives: remove those nodes, and then restore it from a backup or delete it"
 	case finding.Condition == backup.ConditionRevivable:
 		return fmt.Sprintf("%s; --accept-data-loss revives it from %s", lost, finding.Survivor)
-	case finding.Seq == nil:
-		return fmt.Sprintf("%s; revived from %s; the last creations and deletions before the loss may be missing", lost, finding.Survivor)
-	default:
-		return fmt.Sprintf("%s; revived from %s; acknowledged edits after seq %d may be missing", lost, finding.Survivor, *finding.Seq)
 	}
+	missing := "the last creations and deletions before the loss"
+	if finding.Seq != nil {
+		missing = fmt.Sprintf("acknowledged edits after seq %d", *finding.Seq)
+	}
+	description := fmt.Sprintf("%s; revived from %s; %s may be missing", lost, finding.Survivor, missing)
+	if finding.Reason != "" {
+		description += "; " + finding.Reason
+	}
+	return description
 }

@@ -51,6 +51,7 @@ func newStatusCommand() *cobra.Command {
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		printSites(table, status.Sites)
 		printNodes(table, status.Nodes, *listsAllNodes || len(status.Nodes) <= maxListedNodes)
+		printUnavailable(table, status)
 		printSummary(table, status)
 		return table.Flush()
 	}
@@ -101,12 +102,11 @@ func printSummary(output io.Writer, status *wire.ClusterStatus) {
 	fmt.Fprintf(output, "Nodes:\t%d, of which %d unreachable\n", len(status.Nodes), status.UnreachableNodes)
 	fmt.Fprintf(output, "Documents:\t%d\nUnder-replicated splits:\t%d (of documents and home shards)\nUnavailable splits:\t%d\n",
 		status.Splits, status.UnderReplicatedSplits, status.UnavailableSplits)
+	printFaultCounts(output, status)
 	if removed := slices.Concat(status.RemovedSites, status.RemovedNodes); len(removed) > 0 {
 		fmt.Fprintf(output, "Removed:\t%s\n", strings.Join(removed, ", "))
 	}
-	if status.UnreachableNodes > 0 {
-		fmt.Fprintln(output, "A split whose replicas are all on unreachable nodes is in none of these counts.")
-	}
+	printProblems(output, status)
 	if slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.BlockedReplicas > 0 }) {
 		fmt.Fprintln(output,
 			"Restarted replicas wait for an unreachable node. Start it, or run `bivane node remove --lost NODE` if its disk is gone.")

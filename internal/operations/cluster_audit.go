@@ -2,6 +2,7 @@ package operations
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -163,4 +164,13 @@ func (r *auditResult) addToStatus(status *wire.ClusterStatus) {
 	status.UnavailableHomeShards, status.UnreachableHomeShards = max(status.UnavailableHomeShards, r.unavailableShards), r.unreachableShards
 	status.OverReplicatedSplits = documents.OverReplicatedDocuments
 	status.Unavailable = repair.SelectWorst(slices.Concat(r.unavailable, status.Unavailable))
+	if status.LostDocuments > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"%d documents are lost, because the nodes of all their replicas were removed: restore or delete them", status.LostDocuments))
+	}
+	if r.unreachableShards > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"%d home shards have no reachable replica, so the counts may lack some of their documents: bring back the unreachable nodes",
+			r.unreachableShards))
+	}
 }

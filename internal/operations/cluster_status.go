@@ -50,7 +50,7 @@ func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 func checkFailureDomains(status *wire.ClusterStatus) {
 	domains := map[string]bool{}
 	for _, node := range status.Nodes {
-		if !node.Draining && !slices.Contains([]string{StateUnreachable, StateFull, StateDiskStalled, StateStopping}, node.State) {
+		if !node.Draining && !slices.Contains([]string{StateUnreachable, StateFull, StateDiskStalled}, node.State) {
 			domains[node.FailureDomain] = true
 		}
 	}

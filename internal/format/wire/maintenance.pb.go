@@ -318,7 +318,7 @@ func (x *Inspection) GetRevive() bool {
 type Diagnosis struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Condition Condition              `protobuf:"varint,1,opt,name=condition,proto3,enum=bivane.wire.v1.Condition" json:"condition,omitempty"`
-	// Why the condition is undecided.
+	// Why the condition is undecided, or why a revived group does not serve yet.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The node with the most recent log.
 	Survivor  string   `protobuf:"bytes,3,opt,name=survivor,proto3" json:"survivor,omitempty"`

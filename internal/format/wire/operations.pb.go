@@ -728,11 +728,9 @@ func (x *ClusterStatus) GetProblems() []string {
 // UnavailableSplit is a document or a home shard without a quorum.
 type UnavailableSplit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Group:
-	//
-	//	*UnavailableSplit_DocumentId
-	//	*UnavailableSplit_HomeShard
-	Group isUnavailableSplit_Group `protobuf_oneof:"group"`
+	// One of these two is set.
+	DocumentId *string `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
+	HomeShard  *uint32 `protobuf:"varint,2,opt,name=home_shard,json=homeShard,proto3,oneof" json:"home_shard,omitempty"`
 	// no_quorum, unreachable (no replica answers) or lost (the nodes of all voters were removed).
 	Condition string `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The nodes to bring back.
@@ -774,27 +772,16 @@ func (*UnavailableSplit) Descriptor() ([]byte, []int) {
 	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *UnavailableSplit) GetGroup() isUnavailableSplit_Group {
-	if x != nil {
-		return x.Group
-	}
-	return nil
-}
-
 func (x *UnavailableSplit) GetDocumentId() string {
-	if x != nil {
-		if x, ok := x.Group.(*UnavailableSplit_DocumentId); ok {
-			return x.DocumentId
-		}
+	if x != nil && x.DocumentId != nil {
+		return *x.DocumentId
 	}
 	return ""
 }
 
 func (x *UnavailableSplit) GetHomeShard() uint32 {
-	if x != nil {
-		if x, ok := x.Group.(*UnavailableSplit_HomeShard); ok {
-			return x.HomeShard
-		}
+	if x != nil && x.HomeShard != nil {
+		return *x.HomeShard
 	}
 	return 0
 }
@@ -826,22 +813,6 @@ func (x *UnavailableSplit) GetRemovedNodes() []string {
 	}
 	return nil
 }
-
-type isUnavailableSplit_Group interface {
-	isUnavailableSplit_Group()
-}
-
-type UnavailableSplit_DocumentId struct {
-	DocumentId string `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3,oneof"`
-}
-
-type UnavailableSplit_HomeShard struct {
-	HomeShard uint32 `protobuf:"varint,2,opt,name=home_shard,json=homeShard,proto3,oneof"`
-}
-
-func (*UnavailableSplit_DocumentId) isUnavailableSplit_Group() {}
-
-func (*UnavailableSplit_HomeShard) isUnavailableSplit_Group() {}
 
 // SiteSummary sums the nodes of a site.
 type SiteSummary struct {
@@ -1488,17 +1459,18 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x0ftarget_replicas\x18\x19 \x01(\rR\x0etargetReplicas\x124\n" +
 	"\x16over_replicated_splits\x18\x1a \x01(\rR\x14overReplicatedSplits\x124\n" +
 	"\x16usable_failure_domains\x18\x1c \x01(\rR\x14usableFailureDomains\x12\x1a\n" +
-	"\bproblems\x18\x1b \x03(\tR\bproblems\"\xf4\x01\n" +
-	"\x10UnavailableSplit\x12!\n" +
+	"\bproblems\x18\x1b \x03(\tR\bproblems\"\x90\x02\n" +
+	"\x10UnavailableSplit\x12$\n" +
 	"\vdocument_id\x18\x01 \x01(\tH\x00R\n" +
-	"documentId\x12\x1f\n" +
+	"documentId\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"home_shard\x18\x02 \x01(\rH\x00R\thomeShard\x12\x1c\n" +
+	"home_shard\x18\x02 \x01(\rH\x01R\thomeShard\x88\x01\x01\x12\x1c\n" +
 	"\tcondition\x18\x03 \x01(\tR\tcondition\x12+\n" +
 	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\x12#\n" +
 	"\remptied_nodes\x18\x05 \x03(\tR\femptiedNodes\x12#\n" +
-	"\rremoved_nodes\x18\x06 \x03(\tR\fremovedNodesB\a\n" +
-	"\x05group\"\x81\x03\n" +
+	"\rremoved_nodes\x18\x06 \x03(\tR\fremovedNodesB\x0e\n" +
+	"\f_document_idB\r\n" +
+	"\v_home_shard\"\x81\x03\n" +
 	"\vSiteSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12\x14\n" +
@@ -1621,10 +1593,7 @@ func file_bivane_wire_v1_operations_proto_init() {
 	}
 	file_bivane_wire_v1_operations_proto_msgTypes[0].OneofWrappers = []any{}
 	file_bivane_wire_v1_operations_proto_msgTypes[1].OneofWrappers = []any{}
-	file_bivane_wire_v1_operations_proto_msgTypes[8].OneofWrappers = []any{
-		(*UnavailableSplit_DocumentId)(nil),
-		(*UnavailableSplit_HomeShard)(nil),
-	}
+	file_bivane_wire_v1_operations_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

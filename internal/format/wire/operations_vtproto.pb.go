@@ -269,10 +269,13 @@ func (m *UnavailableSplit) CloneVT() *UnavailableSplit {
 	}
 	r := new(UnavailableSplit)
 	r.Condition = m.Condition
-	if m.Group != nil {
-		r.Group = m.Group.(interface {
-			CloneVT() isUnavailableSplit_Group
-		}).CloneVT()
+	if rhs := m.DocumentId; rhs != nil {
+		tmpVal := *rhs
+		r.DocumentId = &tmpVal
+	}
+	if rhs := m.HomeShard; rhs != nil {
+		tmpVal := *rhs
+		r.HomeShard = &tmpVal
 	}
 	if rhs := m.UnreachableNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -298,24 +301,6 @@ func (m *UnavailableSplit) CloneVT() *UnavailableSplit {
 
 func (m *UnavailableSplit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
-}
-
-func (m *UnavailableSplit_DocumentId) CloneVT() isUnavailableSplit_Group {
-	if m == nil {
-		return (*UnavailableSplit_DocumentId)(nil)
-	}
-	r := new(UnavailableSplit_DocumentId)
-	r.DocumentId = m.DocumentId
-	return r
-}
-
-func (m *UnavailableSplit_HomeShard) CloneVT() isUnavailableSplit_Group {
-	if m == nil {
-		return (*UnavailableSplit_HomeShard)(nil)
-	}
-	r := new(UnavailableSplit_HomeShard)
-	r.HomeShard = m.HomeShard
-	return r
 }
 
 func (m *SiteSummary) CloneVT() *SiteSummary {
@@ -1160,15 +1145,6 @@ func (m *UnavailableSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if vtmsg, ok := m.Group.(interface {
-		MarshalToSizedBufferVT([]byte) (int, error)
-	}); ok {
-		size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-	}
 	if len(m.RemovedNodes) > 0 {
 		for iNdEx := len(m.RemovedNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RemovedNodes[iNdEx])
@@ -1203,35 +1179,21 @@ func (m *UnavailableSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
+	if m.HomeShard != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.HomeShard))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.DocumentId != nil {
+		i -= len(*m.DocumentId)
+		copy(dAtA[i:], *m.DocumentId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.DocumentId)))
+		i--
+		dAtA[i] = 0xa
+	}
 	return len(dAtA) - i, nil
 }
 
-func (m *UnavailableSplit_DocumentId) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *UnavailableSplit_DocumentId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.DocumentId)
-	copy(dAtA[i:], m.DocumentId)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DocumentId)))
-	i--
-	dAtA[i] = 0xa
-	return len(dAtA) - i, nil
-}
-func (m *UnavailableSplit_HomeShard) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *UnavailableSplit_HomeShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HomeShard))
-	i--
-	dAtA[i] = 0x10
-	return len(dAtA) - i, nil
-}
 func (m *SiteSummary) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2017,8 +1979,12 @@ func (m *UnavailableSplit) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if vtmsg, ok := m.Group.(interface{ SizeVT() int }); ok {
-		n += vtmsg.SizeVT()
+	if m.DocumentId != nil {
+		l = len(*m.DocumentId)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HomeShard != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.HomeShard))
 	}
 	l = len(m.Condition)
 	if l > 0 {
@@ -2046,25 +2012,6 @@ func (m *UnavailableSplit) SizeVT() (n int) {
 	return n
 }
 
-func (m *UnavailableSplit_DocumentId) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.DocumentId)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
-func (m *UnavailableSplit_HomeShard) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 1 + protohelpers.SizeOfVarint(uint64(m.HomeShard))
-	return n
-}
 func (m *SiteSummary) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4008,7 +3955,8 @@ func (m *UnavailableSplit) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Group = &UnavailableSplit_DocumentId{DocumentId: string(dAtA[iNdEx:postIndex])}
+			s := string(dAtA[iNdEx:postIndex])
+			m.DocumentId = &s
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -4029,7 +3977,7 @@ func (m *UnavailableSplit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Group = &UnavailableSplit_HomeShard{HomeShard: v}
+			m.HomeShard = &v
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Condition", wireType)

@@ -32,12 +32,20 @@ func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, parti
 	var outputMutex sync.Mutex
 	err := c.visitDocuments(ctx, partition, func(ctx context.Context, listed *wire.KeyedRecord) error {
 		document, err := c.copyDocument(ctx, listed, largeDocuments)
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
+		if errors.Is(err, errLost) {
+			// No later backup could copy it either, so it is no failure of this one.
+			summary.LostCount++
+			if summary.LostCount <= maxListedFailures {
+				summary.LostDocumentIds = append(summary.LostDocumentIds, location.DocumentID(listed.Key))
+			}
+			return nil
+		}
 		if err != nil {
 			return c.recordFailure(listed.Key, err)
 		}
 		c.Progress.DocumentCount.Add(1)
-		outputMutex.Lock()
-		defer outputMutex.Unlock()
 		return output.WriteDocument(document)
 	})
 	if err != nil {

@@ -26,6 +26,8 @@ const (
 	shardConcurrency  = 128
 )
 
+var errLost = errors.New("it is lost, because the nodes of all its replicas were removed")
+
 // Cluster is the target of one command.
 type Cluster struct {
 	// Call sends one step. An error means that the node cannot be used, and ends the command.
@@ -59,6 +61,9 @@ func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, requ
 		failure := result.Response.GetError()
 		if failure == nil {
 			return result.Response, nil
+		}
+		if failure.IsDocumentLost {
+			return nil, errLost
 		}
 		if !failure.IsRetryable() || time.Now().After(deadline) {
 			return nil, problem.FromWire(failure)

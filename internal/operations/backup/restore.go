@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/operations/backup/archive"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 // maxRestoringBytes bounds the documents that are in progress. A larger one runs alone.
@@ -24,8 +25,17 @@ const maxRestoringBytes = 64 << 20
 
 // RestoreOptions selects and renames documents. The zero value restores all under their own IDs.
 type RestoreOptions struct {
-	DocumentIDs []string
-	AddedPrefix string
+	// A document is selected if it is in DocumentIDs, or if one of Prefixes covers it.
+	DocumentIDs, Prefixes []string
+	AddedPrefix           string
+}
+
+// SelectsAll reports whether the options name no document and no prefix.
+func (o RestoreOptions) SelectsAll() bool { return len(o.DocumentIDs)+len(o.Prefixes) == 0 }
+
+func (o RestoreOptions) selectsDocument(documentID string) bool {
+	return o.SelectsAll() || slices.Contains(o.DocumentIDs, documentID) ||
+		slices.ContainsFunc(o.Prefixes, func(prefix string) bool { return auth.PrefixCovers(prefix, documentID) })
 }
 
 // RestoreBackup writes the documents of a backup to the cluster, and reads each back to verify it. It
@@ -42,7 +52,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 	restores.SetLimit(c.Concurrency)
 	memory := semaphore.NewWeighted(maxRestoringBytes)
 	_, scanErr := archive.Scan(file, func(document *archive.Document) error {
-		if len(options.DocumentIDs) > 0 && !slices.Contains(options.DocumentIDs, document.Id) {
+		if !options.selectsDocument(document.Id) {
 			return nil
 		}
 		document.Id = options.AddedPrefix + document.Id
@@ -167,7 +177,8 @@ func newContentDigest() *contentDigest { return &contentDigest{hash: xxhash.New(
 
 func (d *contentDigest) addContent(snapshot *wire.Snapshot, edits []*wire.Edit, endSeq uint64) {
 	if snapshot != nil {
-		_, _ = d.hash.Write(disk.Encode(snapshot))
+		// A read returns the snapshot without its flags.
+		_, _ = d.hash.Write(disk.Encode(&wire.Snapshot{Seq: snapshot.Seq, Data: snapshot.Data}))
 		d.snapshotSeq, d.seq = snapshot.Seq, snapshot.Seq
 	}
 	for _, edit := range edits {

@@ -101,9 +101,9 @@ func NewUnavailableSplit(key string, configuration *wire.Configuration, getPrese
 		split.Condition = ConditionUnreachable
 	}
 	if location.IsShardKey(key) {
-		split.Group = &wire.UnavailableSplit_HomeShard{HomeShard: uint32(location.HomeShardIndex(key))}
+		split.HomeShard = new(uint32(location.HomeShardIndex(key)))
 	} else {
-		split.Group = &wire.UnavailableSplit_DocumentId{DocumentId: location.DocumentID(key)}
+		split.DocumentId = new(location.DocumentID(key))
 	}
 	return split
 }

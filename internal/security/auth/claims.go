@@ -75,13 +75,16 @@ func (c *Claims) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// coversDocument keeps a prefix from ending inside a name: "team-7" covers "team-7" and "team-7/x",
-// and not "team-70/x".
 func (c *Claims) coversDocument(documentID string) bool {
 	if c.Document != nil {
 		return *c.Document == documentID
 	}
-	prefix := *c.Prefix
+	return PrefixCovers(*c.Prefix, documentID)
+}
+
+// PrefixCovers keeps a prefix from ending inside a name: "team-7" covers "team-7" and "team-7/x",
+// and not "team-70/x".
+func PrefixCovers(prefix, documentID string) bool {
 	rest, found := strings.CutPrefix(documentID, prefix)
 	return found && (prefix == "" || rest == "" || rest[0] == '/' || strings.Contains(prefixSeparators, prefix[len(prefix)-1:]))
 }

@@ -39,6 +39,15 @@ export interface OwnerChange {
   age_seconds: number;
 }
 
+export interface UnavailableSplit {
+  document_id?: string;
+  home_shard?: number;
+  condition: string;
+  unreachable_nodes: string[];
+  emptied_nodes: string[];
+  removed_nodes: string[];
+}
+
 export interface ClusterStatus {
   cluster_id: string;
   reported_by: string;
@@ -49,6 +58,11 @@ export interface ClusterStatus {
   sites: SiteSummary[];
   nodes: NodeStatus[];
   recent_moves: OwnerChange[];
+  unreachable_documents: number;
+  lost_documents: number;
+  unavailable_home_shards: number;
+  unavailable: UnavailableSplit[];
+  problems: string[];
 }
 
 export interface DocumentList {

@@ -1,4 +1,4 @@
-import type { NodeStatus, OwnerChange, SiteSummary } from "./api.ts";
+import type { NodeStatus, OwnerChange, SiteSummary, UnavailableSplit } from "./api.ts";
 import { createElement, createLinkButton, createStateLabel, formatDuration } from "./elements.ts";
 import type { Column } from "./table.ts";
 
@@ -79,5 +79,21 @@ export function listMoveColumns(locateDocument: (id: string) => void): Column<Ow
       getValue: (move) => move.age_seconds,
       render: (move) => formatDuration(move.age_seconds),
     },
+  ];
+}
+
+export function listUnavailableColumns(): Column<UnavailableSplit>[] {
+  const joinNames = (names: string[]) => names.join(", ") || undefined;
+  return [
+    { title: "Kind", getValue: (split) => (split.document_id ? "document" : "home shard") },
+    { title: "ID", getValue: (split) => split.document_id ?? String(split.home_shard) },
+    {
+      title: "Condition",
+      getValue: (split) => split.condition,
+      render: (split) => createElement("span", "critical", split.condition.replace("_", " ")),
+    },
+    { title: "Nodes to bring back", getValue: (split) => joinNames(split.unreachable_nodes) },
+    { title: "Emptied nodes", getValue: (split) => joinNames(split.emptied_nodes) },
+    { title: "Removed nodes", getValue: (split) => joinNames(split.removed_nodes) },
   ];
 }

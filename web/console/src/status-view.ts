@@ -1,8 +1,13 @@
 import { getElement } from "../../shared/dom.ts";
 import type { ClusterStatus, SiteSummary } from "./api.ts";
-import { listMoveColumns, listNodeColumns, listSiteColumns } from "./columns.ts";
+import {
+  listMoveColumns,
+  listNodeColumns,
+  listSiteColumns,
+  listUnavailableColumns,
+} from "./columns.ts";
 import { locateDocument } from "./document-search.ts";
-import { createDefinition, formatCount } from "./elements.ts";
+import { createDefinition, createElement, formatCount } from "./elements.ts";
 import { drawLatencyMap } from "./latency-map.ts";
 import { SortableTable } from "./table.ts";
 
@@ -23,6 +28,11 @@ export class StatusView {
     getElement("#moves table"),
     listMoveColumns(locateDocument),
     "No document has moved since the nodes started.",
+  );
+  private readonly unavailable = new SortableTable(
+    getElement("#unavailable table"),
+    listUnavailableColumns(),
+    "Every split is available.",
   );
   private status?: ClusterStatus;
   private selectedSite = "";
@@ -58,8 +68,23 @@ export class StatusView {
     this.nodes.setRows(status.nodes.filter((node) => node.site === selectedSite));
     this.moves.setRows(status.recent_moves);
     drawLatencyMap(getElement("#map svg"), status, selectedSite, (name) => this.selectSite(name));
+    this.unavailable.setRows(status.unavailable);
     drawTotals(status);
+    drawFaults(status);
   }
+}
+
+function drawFaults(status: ClusterStatus): void {
+  const problems = getElement("#problems");
+  problems.hidden = status.problems.length === 0;
+  problems.replaceChildren(...status.problems.map((problem) => createElement("li", "", problem)));
+  getElement("#unavailable").hidden = status.unavailable.length === 0;
+  getElement("#unavailable p").textContent = [
+    `${formatCount(status.unavailable.length)} of ${formatCount(status.unavailable_splits)} listed`,
+    `documents without a reachable replica: ${formatCount(status.unreachable_documents)}`,
+    `lost: ${formatCount(status.lost_documents)}`,
+    `home shards: ${formatCount(status.unavailable_home_shards)}`,
+  ].join(" · ");
 }
 
 function drawTotals(status: ClusterStatus): void {

@@ -117,3 +117,20 @@ test("lists a failed site first, and reports the failure of its own node", async
   await cluster.restartNode(cluster.getNode("london"));
   await expect.poll(() => failed.locator("#failure").isHidden()).toBe(true);
 });
+
+test("lists a document without a reachable replica, with the nodes to bring back", async () => {
+  const id = "<b>stranded</b>";
+  await runBivane("doc", "create", id);
+  const { replicas } = JSON.parse(await runBivane("doc", "locate", id, "--json")) as {
+    replicas: { site: string; node: string }[];
+  };
+  const page = await openConsole("new-york");
+  await pollFirstText(page, "#totals").toMatch(/Unavailable splits\s+0/);
+  expect(await page.locator("#unavailable").isHidden()).toBe(true);
+  for (const { site } of replicas) await cluster.killNode(cluster.getNode(site));
+  for (const expected of [id, "unreachable", ...replicas.map(({ node }) => node)]) {
+    await pollFirstText(page, "#unavailable tbody tr").toContain(expected);
+  }
+  await pollFirstText(page, "#unavailable p").toContain("home shards: 1,024");
+  await pollFirstText(page, "#problems").toContain("needs 3 failure domains, and only 2");
+});
