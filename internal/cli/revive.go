@@ -59,12 +59,12 @@ With --accept-data-loss, restart each from its most recent surviving replica. Ac
 
 func describeFinding(finding backup.Finding) string {
 	lost := "lost its replicas on " + strings.Join(finding.LostNodes, ", ")
-	switch {
-	case finding.Condition == backup.ConditionUndecided:
+	switch finding.Condition {
+	case backup.ConditionUndecided:
 		return finding.Reason
-	case finding.Condition == backup.ConditionDestroyed:
+	case backup.ConditionDestroyed:
 		return lost + "; none survives: remove those nodes, and then restore it from a backup or delete it"
-	case finding.Condition == backup.ConditionRevivable:
+	case backup.ConditionRevivable:
 		return fmt.Sprintf("%s; --accept-data-loss revives it from %s", lost, finding.Survivor)
 	}
 	missing := "the last creations and deletions before the loss"

@@ -278,6 +278,7 @@ type Request struct {
 	//	*Request_ShardList
 	//	*Request_Backup
 	//	*Request_Restore
+	//	*Request_Relocate
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -528,6 +529,15 @@ func (x *Request) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Request) GetRelocate() *Relocate {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Relocate); ok {
+			return x.Relocate
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -584,6 +594,10 @@ type Request_Restore struct {
 	Restore *Restore `protobuf:"bytes,52,opt,name=restore,proto3,oneof"`
 }
 
+type Request_Relocate struct {
+	Relocate *Relocate `protobuf:"bytes,53,opt,name=relocate,proto3,oneof"`
+}
+
 func (*Request_Append) isRequest_Operation() {}
 
 func (*Request_Read) isRequest_Operation() {}
@@ -609,6 +623,8 @@ func (*Request_ShardList) isRequest_Operation() {}
 func (*Request_Backup) isRequest_Operation() {}
 
 func (*Request_Restore) isRequest_Operation() {}
+
+func (*Request_Relocate) isRequest_Operation() {}
 
 // Append adds consecutive edits of one client. It creates the document if needed.
 type Append struct {
@@ -1150,6 +1166,59 @@ func (x *Move) GetSite() string {
 	return ""
 }
 
+// Relocate moves one replica to another node of its failure domain. It succeeds if the replica is gone.
+type Relocate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Destination   *Node                  `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relocate) Reset() {
+	*x = Relocate{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relocate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relocate) ProtoMessage() {}
+
+func (x *Relocate) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
+func (*Relocate) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Relocate) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *Relocate) GetDestination() *Node {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
 // ShardCommand is a write to a home shard, and the format of its log entries.
 type ShardCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1167,7 +1236,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1248,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1261,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -1233,7 +1302,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1314,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1327,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -1279,7 +1348,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1360,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1373,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardBatchRead) GetKeys() []string {
@@ -1324,7 +1393,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1405,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1418,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -1370,7 +1439,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1451,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1464,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -1424,7 +1493,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1505,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1518,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -1473,7 +1542,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1554,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1567,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -1551,7 +1620,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1632,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1645,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -1622,7 +1691,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1703,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1716,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -1722,7 +1791,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1803,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1816,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Response) GetError() *Error {
@@ -1892,7 +1961,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1973,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1986,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -1976,7 +2045,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2057,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2070,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -2062,7 +2131,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2143,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2156,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -2168,7 +2237,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2249,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2262,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -2241,7 +2310,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2322,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2335,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2321,7 +2390,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2402,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2415,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -2398,7 +2467,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2479,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2492,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -2451,7 +2520,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x9a\t\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xd2\t\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -2487,7 +2556,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"shard_list\x182 \x01(\v2\x19.bivane.wire.v1.ShardListH\x00R\tshardList\x120\n" +
 	"\x06backup\x183 \x01(\v2\x16.bivane.wire.v1.BackupH\x00R\x06backup\x123\n" +
-	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestoreB\v\n" +
+	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestore\x126\n" +
+	"\brelocate\x185 \x01(\v2\x18.bivane.wire.v1.RelocateH\x00R\brelocateB\v\n" +
 	"\toperation\"\xb7\x02\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
@@ -2525,7 +2595,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06Delete\"\b\n" +
 	"\x06Locate\"\x1a\n" +
 	"\x04Move\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\xe1\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"a\n" +
+	"\bRelocate\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x126\n" +
+	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xe1\x01\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
@@ -2686,7 +2760,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),        // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),           // 1: bivane.wire.v1.ErrorCode
@@ -2701,25 +2775,27 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Delete)(nil),           // 10: bivane.wire.v1.Delete
 	(*Locate)(nil),           // 11: bivane.wire.v1.Locate
 	(*Move)(nil),             // 12: bivane.wire.v1.Move
-	(*ShardCommand)(nil),     // 13: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),        // 14: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),   // 15: bivane.wire.v1.ShardBatchRead
-	(*ShardList)(nil),        // 16: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),     // 17: bivane.wire.v1.ShardListing
-	(*Backup)(nil),           // 18: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),    // 19: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),     // 20: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),          // 21: bivane.wire.v1.Restore
-	(*Response)(nil),         // 22: bivane.wire.v1.Response
-	(*Ack)(nil),              // 23: bivane.wire.v1.Ack
-	(*Edit)(nil),             // 24: bivane.wire.v1.Edit
-	(*Page)(nil),             // 25: bivane.wire.v1.Page
-	(*Location)(nil),         // 26: bivane.wire.v1.Location
-	(*Error)(nil),            // 27: bivane.wire.v1.Error
-	(*Interest)(nil),         // 28: bivane.wire.v1.Interest
-	(*Delivery)(nil),         // 29: bivane.wire.v1.Delivery
-	(*KeyedRecord)(nil),      // 30: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),           // 31: bivane.wire.v1.Record
+	(*Relocate)(nil),         // 13: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),     // 14: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),        // 15: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),   // 16: bivane.wire.v1.ShardBatchRead
+	(*ShardList)(nil),        // 17: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),     // 18: bivane.wire.v1.ShardListing
+	(*Backup)(nil),           // 19: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),    // 20: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),     // 21: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),          // 22: bivane.wire.v1.Restore
+	(*Response)(nil),         // 23: bivane.wire.v1.Response
+	(*Ack)(nil),              // 24: bivane.wire.v1.Ack
+	(*Edit)(nil),             // 25: bivane.wire.v1.Edit
+	(*Page)(nil),             // 26: bivane.wire.v1.Page
+	(*Location)(nil),         // 27: bivane.wire.v1.Location
+	(*Error)(nil),            // 28: bivane.wire.v1.Error
+	(*Interest)(nil),         // 29: bivane.wire.v1.Interest
+	(*Delivery)(nil),         // 30: bivane.wire.v1.Delivery
+	(*Node)(nil),             // 31: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),      // 32: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),           // 33: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	4,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
@@ -2729,44 +2805,46 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	10, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
 	11, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
 	12, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	13, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	14, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	15, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	16, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	18, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
-	21, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	5,  // 13: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	28, // 14: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	8,  // 15: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	30, // 16: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	30, // 17: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	30, // 18: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	31, // 19: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	30, // 20: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	19, // 21: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	7,  // 22: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	24, // 23: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	20, // 24: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	27, // 25: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	31, // 26: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	23, // 27: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	25, // 28: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	26, // 29: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	31, // 30: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	17, // 31: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	19, // 32: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	7,  // 33: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	24, // 34: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	31, // 35: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 36: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 37: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 38: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	25, // 39: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	14, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	15, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	16, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	17, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	19, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
+	22, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	13, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	5,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	29, // 15: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	8,  // 16: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	31, // 17: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	32, // 18: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	32, // 19: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	32, // 20: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	33, // 21: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	32, // 22: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	20, // 23: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	7,  // 24: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	25, // 25: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	21, // 26: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	28, // 27: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	33, // 28: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	24, // 29: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	26, // 30: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	27, // 31: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	33, // 32: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	18, // 33: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	20, // 34: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	7,  // 35: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	25, // 36: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	33, // 37: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 38: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 39: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 40: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	26, // 41: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -2789,17 +2867,18 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_ShardList)(nil),
 		(*Request_Backup)(nil),
 		(*Request_Restore)(nil),
+		(*Request_Relocate)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[15].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -154,7 +154,9 @@ func TestReviveAfterTwoDisksAreLost(t *testing.T) {
 		require.NoError(t, errors.Join(node.WipeDisk(), node.Start(), node.WaitReady(newContext(t))))
 	}
 	require.Contains(t, runCommand(t, cluster, "revive", "--accept-data-loss"), "edits after seq 2 may be missing")
-	ack, err := session.Append(newContext(t), []byte("c"))
+	_, err = session.Append(newContext(t), []byte("c"))
+	require.ErrorIs(t, err, client.ErrHistoryLost, "the session may have seen edits that the survivor lacks")
+	ack, err := openSession(t, c, "notes", client.SessionOptions{}).Append(newContext(t), []byte("c"))
 	require.NoError(t, err)
 	require.EqualValues(t, 3, ack.Seq)
 	require.GreaterOrEqual(t, len(ack.StoredAt), 2)
