@@ -34,5 +34,5 @@ Only the third was built; the figures of the first two are arithmetic.
 
 ## Known gaps
 
-A split whose replicas are all unreachable is in no count; finding it would take a scan of the home shards. A site
+The census sees no split whose replicas are all unreachable; [an audit of the home shards](health-audit.md) adds those. A site
 that is down is forgotten if no table or cache holds it, and then needs `--force`.

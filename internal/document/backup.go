@@ -13,7 +13,11 @@ func (s *Split) Backup(request *wire.Backup, reply func(*wire.Response)) {
 		if hasMore {
 			read.Limit = new(uint32(0))
 		}
-		return &wire.Response{Clients: clients, MoreClients: hasMore, Page: s.readPage(read, assembled)}
+		page := s.readPage(read, assembled)
+		if shared := page.Snapshot; shared != nil {
+			page.Snapshot = &wire.Snapshot{Seq: shared.Seq, Data: shared.Data, IsOpaque: s.state.IsSnapshotOpaque}
+		}
+		return &wire.Response{Clients: clients, MoreClients: hasMore, Page: page}
 	})
 }
 

@@ -1,6 +1,9 @@
 package fabric_test
 
 import (
+	"bytes"
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -8,6 +11,8 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/operations/backup"
+	"github.com/bivane/fabric/internal/operations/backup/archive"
 )
 
 func TestMalformedMaintenanceCallsAreRefused(t *testing.T) {
@@ -54,4 +59,32 @@ func TestDocumentThatARestoreCreatesServesNoClientBeforeItsFirstPart(t *testing.
 	require.Nil(t, restorePart(0))
 	c.appendEdits(4, 1, "b")
 	require.Equal(t, []string{"a", "b"}, c.readEdits(0, 0))
+}
+
+func TestRestoredSnapshotStaysOpaque(t *testing.T) {
+	c := newSizedCluster(t, 3, 3)
+	c.appendEdits(0, 1, "a")
+	c.startSnapshots(0, &wire.Snapshot{Seq: 1, Data: []byte("opaque"), IsOpaque: true})()
+	var worldMutex sync.Mutex
+	callNode := func(_ context.Context, call *wire.MaintenanceCall) (result *wire.MaintenanceResult, _ error) {
+		worldMutex.Lock()
+		defer worldMutex.Unlock()
+		node := c.getOperatorNode()
+		node.Do(func() {
+			getFabric(node).Maintenance().Execute(call, func(actual *wire.MaintenanceResult) { result = actual })
+		})
+		c.RunUntil(time.Minute, func() bool { return result != nil })
+		return result, nil
+	}
+	var file bytes.Buffer
+	commands := &backup.Cluster{Call: callNode, Concurrency: 1}
+	partition := backup.Partition{Index: location.HomeShardIndex(location.DocumentKey(documentID)), Count: location.ShardCount}
+	require.NoError(t, commands.WriteBackup(t.Context(), archive.NewWriter(&file), partition))
+	require.NoError(t, commands.RestoreBackup(t.Context(), &file, backup.RestoreOptions{AddedPrefix: "copy/"}))
+	require.Empty(t, commands.ListFailures())
+
+	for _, skipsOpaque := range []bool{false, true} {
+		read := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{SkipOpaque: skipsOpaque}}}
+		require.Equal(t, skipsOpaque, c.Submit(c.Nodes()[0], "copy/"+documentID, read).Page.Snapshot == nil)
+	}
 }
