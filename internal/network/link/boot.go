@@ -144,6 +144,11 @@ func (p *Peer) discardPreviousBoot() {
 			p.manager.discardConnection(c, errRestarted)
 		}
 	}
+	if p.hasDiscarded {
+		// The first hello then has the reset. In a later one it would fail the new boot's first calls.
+		p.hasDiscarded = false
+		p.resetLink()
+	}
 	p.restartDetector()
 }
 

@@ -51,7 +51,7 @@ func (m *Manager) JoinCluster(clusterID uint64) {
 func (m *Manager) FoundCluster(clusterID uint64) {
 	m.clusterID = clusterID
 	for _, c := range m.connections {
-		c.predatesCluster = true
+		c.predatesCluster = !c.isInquiry
 	}
 	m.announceState()
 }

@@ -22,17 +22,6 @@ func (m *Manager) SubscribeState(onChange func(changed []*wire.ClusterEntry)) {
 	m.stateSubscribers = append(m.stateSubscribers, onChange)
 }
 
-// SubscribeBoots is SubscribeState for the new boots of nodes.
-func (m *Manager) SubscribeBoots(onBoot func(nodeName string)) {
-	m.SubscribeState(func(changed []*wire.ClusterEntry) {
-		for _, entry := range changed {
-			if name, isBoot := strings.CutPrefix(entry.Key, bootKeyPrefix); isBoot {
-				onBoot(name)
-			}
-		}
-	})
-}
-
 // SendState sends the changes of the cluster state that the peer may lack, without waiting for a message.
 func (p *Peer) SendState() {
 	if p.IsSelf() || p.IsSuspected() && !p.IsConnected() {
@@ -42,6 +31,12 @@ func (p *Peer) SendState() {
 		c.needsState = true
 		p.manager.scheduleFrame(c)
 	}
+}
+
+// needsStateChanges reports whether frame must carry the unsent changes. The overlay's messages are hints (I1),
+// and need no fences. The hello of a new cluster needs its proposal, and a superseded boot has itself refused.
+func (m *Manager) needsStateChanges(c *connection, frame *wire.Frame) bool {
+	return c.outboxPayloadBytes > 0 || c.needsState || frame.Hello != nil && c.predatesCluster || m.standing.phase >= bootSuperseded
 }
 
 func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {

@@ -175,7 +175,7 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	if c.acknowledgedNumber < c.helloNumber {
 		frame.Hello = m.buildHello(c)
 	}
-	c.stream.FillFrame(frame, c.acknowledgedNumber, len(c.outbox) > 0 || c.needsState || frame.Hello != nil && !c.isInquiry)
+	c.stream.FillFrame(frame, c.acknowledgedNumber, m.needsStateChanges(c, frame))
 	size := m.env.Network.Send(c.id, frame)
 	m.countFrame(c, frame, size)
 	if c.isBulk && len(c.outbox) > 0 || !c.isBulk && len(c.unacknowledged) < maxTrackedFrames {

@@ -131,8 +131,8 @@ func (p *Peer) setAddress(address string) {
 	}
 }
 
-// noteAddress takes an address at which the peer may also be reachable, such as that of a seed.
-func (p *Peer) noteAddress(address string) {
+// NoteAddress takes an address at which the peer may also be reachable, such as that of a seed.
+func (p *Peer) NoteAddress(address string) {
 	if address != "" && address != p.node.Address && address != p.alternateAddress {
 		p.alternateAddress = address
 		if p.health.isSuspected {

@@ -86,7 +86,7 @@ func (p *Peer) establishConnection(c *connection, hello *wire.Hello) {
 		p.node = hello.Node
 	}
 	p.failedDialCount = 0
-	p.noteAddress(c.address)
+	p.NoteAddress(c.address)
 	c.isEstablished, c.progressAt = true, m.env.Clock.Now()
 	c.helloTimer.Stop()
 	m.endDial(c, dialUncounted, true)

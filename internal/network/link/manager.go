@@ -117,7 +117,7 @@ func (m *Manager) GetPeer(node *wire.Node) *Peer {
 		m.peersByName[node.GetName()] = peer
 		m.peers = append(m.peers, peer)
 	} else if node.GetAddress() != peer.node.GetAddress() && !m.HasStarted(node.GetName()) {
-		peer.noteAddress(node.GetAddress())
+		peer.NoteAddress(node.GetAddress())
 	}
 	return peer
 }

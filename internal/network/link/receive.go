@@ -154,7 +154,7 @@ func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
 func (m *Manager) deliverFrame(c *connection, frame *wire.Frame) {
 	p := c.peer
 	m.runCallbacks()
-	if !m.standing.admitFrame() {
+	if !m.standing.admitFrame(frame) {
 		return
 	}
 	if frame.Piggyback != nil && !c.isClosed {

@@ -70,7 +70,7 @@ func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
 		m.joiner.HandleClusterContact(detail.ClusterId, false)
 	case detail.ClusterId == 0 && c.peer == nil && p != nil:
 		// A seed with an empty disk and a new address rejoins when this node dials it there by name.
-		p.noteAddress(c.address)
+		p.NoteAddress(c.address)
 	}
 }
 

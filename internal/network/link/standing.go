@@ -30,7 +30,7 @@ type standing struct {
 type bootPhase uint8
 
 const (
-	// bootStarting ends with the first frame that a peer has accepted this boot for.
+	// bootStarting ends when a peer acknowledges a frame of this boot.
 	bootStarting bootPhase = iota
 	bootAccepted
 	bootSuperseded
@@ -47,9 +47,11 @@ func (m *Manager) CheckStanding() error {
 
 // admitFrame reports whether this boot may handle a frame. A superseded one may not, because the sender means
 // the other process: it could count a vote that was given to that one.
-func (s *standing) admitFrame() bool {
-	s.phase = max(s.phase, bootAccepted)
-	return s.phase == bootAccepted
+func (s *standing) admitFrame(frame *wire.Frame) bool {
+	if frame.Acknowledged > 0 {
+		s.phase = max(s.phase, bootAccepted)
+	}
+	return s.phase < bootSuperseded
 }
 
 func (s *standing) applyEntry(entry *wire.ClusterEntry) {

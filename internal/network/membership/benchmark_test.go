@@ -23,8 +23,11 @@ var (
 	seedFlag  = flag.Uint64("seed", 1, "seed of the simulated network")
 )
 
+// floodTail is the time after a phase whose traffic still counts toward it.
+const floodTail = 6 * time.Second
+
 // traffic counts the bytes that all nodes send.
-type traffic struct{ stateBytes, totalBytes int }
+type traffic struct{ stateBytes, seedStateBytes, totalBytes int }
 
 func measureStateBytes(frame *wire.Frame) int {
 	return (&wire.Frame{ClusterUpdate: frame.ClusterUpdate, BucketDigests: frame.BucketDigests}).SizeVT()
@@ -38,8 +41,12 @@ func BenchmarkClusterState(b *testing.B) {
 		require.NoError(b, err)
 		cluster := overlaytest.NewCluster(sites, *seedFlag, overlay.Config{})
 		var sent traffic
-		cluster.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
-			sent = traffic{sent.stateBytes + measureStateBytes(frame), sent.totalBytes + frame.SizeVT()}
+		cluster.OnSend = func(from, _ *world.Node, frame *wire.Frame) bool {
+			sent.stateBytes += measureStateBytes(frame)
+			sent.totalBytes += frame.SizeVT()
+			if from.Index == 0 {
+				sent.seedStateBytes += measureStateBytes(frame)
+			}
 			return true
 		}
 		measurePhase := func(name string, run func()) {
@@ -47,7 +54,9 @@ func BenchmarkClusterState(b *testing.B) {
 			startedAt := cluster.Now()
 			run()
 			b.ReportMetric((cluster.Now() - startedAt).Seconds(), name+"/s")
+			cluster.RunFor(floodTail)
 			b.ReportMetric(float64(sent.stateBytes/len(cluster.Nodes()))/1000, name+"/state-KB/node")
+			b.ReportMetric(float64(sent.seedStateBytes)/1000, name+"/state-KB/seed")
 			b.ReportMetric(float64(sent.totalBytes/len(cluster.Nodes()))/1000, name+"/total-KB/node")
 		}
 		measurePhase("first-start", func() {
@@ -66,13 +75,12 @@ func BenchmarkClusterState(b *testing.B) {
 			restartNodes(cluster.ListLiveNodes()...)
 			require.NoError(b, cluster.WaitUntil(time.Minute, cluster.CheckConverged))
 		})
-		cluster.RunFor(15 * time.Second)
 		measurePhase("churn", func() { measureDials(b, cluster) })
 	}
 }
 
 func measureDials(b *testing.B, cluster *overlaytest.Cluster) {
-	const dialCount, dialsPerRestart = 2000, 200
+	const dialCount, dialsPerRestart = 2000, 400
 	nodes := cluster.ListLiveNodes()
 	cluster.Random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	restarting, stable := nodes[:dialCount/dialsPerRestart], nodes[dialCount/dialsPerRestart:]
@@ -80,6 +88,7 @@ func measureDials(b *testing.B, cluster *overlaytest.Cluster) {
 	cluster.OnReceive = func(from, to *world.Node, frame *wire.Frame) {
 		pairBytes[[2]*world.Node{from, to}] += measureStateBytes(frame)
 	}
+	request := &wire.Message{Body: &wire.Message_Routed{Routed: &wire.Routed{Final: true, Payload: &wire.Message{}}}}
 	var roundTrips, stateBytes []float64
 	for index := range dialCount {
 		if index%dialsPerRestart == 0 {
@@ -89,7 +98,7 @@ func measureDials(b *testing.B, cluster *overlaytest.Cluster) {
 		startedAt := cluster.Now()
 		if peer := from.Links.GetPeer(to.Self); peer.BootID() == 0 && !peer.IsSuspected() {
 			from.Do(func() {
-				peer.Call(&wire.Message{Body: &wire.Message_Overlay{Overlay: &wire.OverlayMessage{}}}, time.Minute, func(_ *wire.Message, err error) {
+				peer.Call(request, time.Minute, func(_ *wire.Message, err error) {
 					require.NoError(b, err)
 					roundTrips = append(roundTrips, float64(cluster.Now()-startedAt)/float64(cluster.Map.RTT(from.SiteIndex, to.SiteIndex)))
 					stateBytes = append(stateBytes, float64(pairBytes[[2]*world.Node{from.Node, to.Node}]+pairBytes[[2]*world.Node{to.Node, from.Node}]))

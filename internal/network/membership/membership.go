@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -16,9 +15,6 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
-
-// floodInterval is the least time between two floods, so that a burst of changes shares frames.
-const floodInterval = 50 * time.Millisecond
 
 var clusterKey = disk.TableNode.Key("cluster")
 
@@ -35,9 +31,6 @@ type Membership struct {
 	domains  failureDomains
 	// ownRefusal is why the cluster state excludes this node itself, or nil.
 	ownRefusal error
-
-	floodTimer  *host.Timer
-	nextFloodAt time.Duration
 }
 
 // New applies the stored state to links and ring, and starts to join a cluster if the node has none.
@@ -46,7 +39,7 @@ func New(env *host.Environment, links *link.Manager, ring *overlay.Overlay, onCh
 	m := &Membership{env: env, links: links, overlay: ring, state: links.State(), onChange: onChange}
 	m.domains = failureDomains{env: env, links: links, overlay: ring, state: m.state}
 	m.joiner = newJoiner(m)
-	m.floodTimer = env.Clock.NewTimer(m.floodChanges)
+	startFlooder(env, links, ring)
 	links.SetJoiner(m.joiner)
 	m.loadCluster()
 	m.removals = listRemovals(m.state)
@@ -143,7 +136,6 @@ func (m *Membership) registerOwnSite() {
 }
 
 func (m *Membership) handleStateChange(changed []*wire.ClusterEntry) {
-	m.floodTimer.RunWithin(max(0, m.nextFloodAt-m.env.Clock.Now()))
 	m.registerOwnSite()
 	hasKeyPrefix := func(prefix string) bool {
 		return slices.ContainsFunc(changed, func(entry *wire.ClusterEntry) bool { return strings.HasPrefix(entry.Key, prefix) })
@@ -154,13 +146,6 @@ func (m *Membership) handleStateChange(changed []*wire.ClusterEntry) {
 		m.onChange()
 	} else if hasKeyPrefix(domainKeyPrefix) {
 		m.applyAdmission()
-	}
-}
-
-func (m *Membership) floodChanges() {
-	m.nextFloodAt = m.env.Clock.Now() + floodInterval
-	for _, peer := range m.overlay.GossipPeers() {
-		peer.SendState()
 	}
 }
 

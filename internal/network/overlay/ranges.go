@@ -76,6 +76,8 @@ func (o *Overlay) getPeer(node *Node) *link.Peer {
 	}
 	if node.peer == nil {
 		node.peer = o.links.GetPeer(node.Node)
+		// The descriptor may be newer than the cluster state, which arrives only over links that work.
+		node.peer.NoteAddress(node.Node.Address)
 	}
 	return node.peer
 }
