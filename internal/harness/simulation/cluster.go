@@ -41,9 +41,9 @@ type cluster struct {
 	machines  []*machine // by node index
 	// violation is the first one. The run ends soon after it.
 	violation *invariant.Violation
-	// isBeyondFaultBound ends the run without a verdict on what follows.
-	isBeyondFaultBound bool
-	counters           Counters
+	// isBeyondFaultBound ends the run without a verdict on what follows. Only a run with random faults may end so.
+	isBeyondFaultBound, mayExceedFaultBound bool
+	counters                                Counters
 	// onStep sees each protocol step as it is sent, and drops its frame by returning false.
 	onStep func(step string, from, to *world.Node, message *wire.Message) bool
 }
@@ -136,6 +136,12 @@ func (c *cluster) handleReceive(from, to *world.Node, frame *wire.Frame) {
 
 func (c *cluster) hasEnded() bool { return c.violation != nil || c.isBeyondFaultBound }
 
+func (c *cluster) endBeyondBound(bound string) {
+	c.counters["run.beyond_"+bound+"_bound"]++
+	c.tracef("END the damage exceeds the %s bound", bound)
+	c.isBeyondFaultBound = true
+}
+
 func (c *cluster) reportViolation(violation *invariant.Violation) {
 	if !c.hasEnded() {
 		c.violation = &invariant.Violation{Kind: violation.Kind, Detail: fmt.Sprintf("at %v: %s", c.Now(), violation.Detail)}
@@ -164,7 +170,11 @@ func (c *cluster) waitUntil(kind string, timeout time.Duration, check func() err
 		}
 		return check()
 	})
-	if err != nil {
+	switch {
+	case err == nil:
+	case c.mayExceedFaultBound && !c.monitor.IsWithinLivenessBound():
+		c.endBeyondBound("liveness")
+	default:
 		c.reportf(kind, "after %v: %v", timeout, err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/node/fabric"
 )
 
 // convergenceTimeout covers the repair of closed documents and the expiry of abandoned transfers.
@@ -36,7 +37,10 @@ func (c *cluster) waitForConvergence() {
 	checks := []struct {
 		kind  string
 		check func() error
-	}{{"not fully replicated", c.checkReplication}, {"not published", c.checkPublication}, {"leak", c.checkLeaks}}
+	}{
+		{"not fully replicated", c.checkReplication}, {"not published", c.checkPublication}, {"leak", c.checkLeaks},
+		{"not ready", c.checkEachNode("ready", (*fabric.Fabric).IsReady)},
+	}
 	for isStable := false; !isStable && !c.hasEnded(); {
 		start := c.Now()
 		for _, step := range checks {

@@ -62,7 +62,7 @@ func (d *document) submitOnce(edit *wire.Append, done func()) {
 		switch seq := d.group.FindSeq(edit.ClientId, edit.FirstClientSeq); {
 		case response.Error == nil && response.Acks[0].FirstSeq != seq:
 			d.reportf("I2 ack without commit", "%s acknowledged %s as seq %d", d.id, effect, response.Acks[0].FirstSeq)
-		case response.Error != nil && !response.Error.IsRetryable() && seq != 0 && !d.isDeleted():
+		case response.Error != nil && d.openRequestCounts[effect] == 0 && seq != 0 && !d.isDeleted():
 			d.reportf("I11 effect despite terminal error", "%s refused %s, which has seq %d", d.id, effect, seq)
 		}
 		done()

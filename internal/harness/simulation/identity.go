@@ -79,9 +79,15 @@ func (n *injector) misconfigureFailureDomain(targets []*world.Node) func() {
 		node.Start()
 	}
 	wrongDomain := drawOne(n.cluster, "unknown", n.FailureDomains[n.drawNode().Self.Site])
-	return onEachNode(
-		func(node *world.Node) { restartInDomain(node, wrongDomain) },
-		func(node *world.Node) { restartInDomain(node, n.FailureDomains[node.Self.Site]) })(n, targets)
+	for _, node := range targets {
+		restartInDomain(node, wrongDomain)
+	}
+	return func() {
+		// A clone that was made meanwhile has the wrong value too.
+		for _, node := range n.listMachines(targets) {
+			restartInDomain(node, n.FailureDomains[node.Self.Site])
+		}
+	}
 }
 
 // changeReplicaCount switches between 3 and 5 replicas. It restarts targets now, and the others at the heal.

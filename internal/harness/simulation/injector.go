@@ -52,7 +52,7 @@ func (n *injector) enableRandomFaults() {
 	n.outages, n.disturbances = drawSubset(n.cluster, outages), drawSubset(n.cluster, listEnabled(disturbances))
 	n.nodeRemovals, n.diskLosses = drawSubset(n.cluster, nodeRemovals), drawSubset(n.cluster, listEnabled(diskLosses))
 	n.IsUnusedAddressSilent = n.DrawBool(0.5)
-	n.monitor.OnBoundChange = n.checkFaultBound
+	n.mayExceedFaultBound, n.monitor.OnBoundChange = true, n.checkFaultBound
 	n.repeatEvery(pollInterval, n.monitor.NoteRepairs)
 }
 
@@ -60,9 +60,7 @@ func (n *injector) enableRandomFaults() {
 // already proposed promotes a learner whose disk is lost.
 func (n *injector) checkFaultBound() {
 	if !n.hasEnded() && !n.monitor.IsWithinFaultBound(nil) {
-		n.counters["run.beyond_fault_bound"]++
-		n.tracef("END the damage exceeds the fault bound")
-		n.isBeyondFaultBound = true
+		n.endBeyondBound("fault")
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // disabledKinds names the faults and checks that the protocol does not pass yet.
-var disabledKinds = "clone,new_address,swapped_address,wrong_failure_domain,replica_count"
+var disabledKinds = "replica_count"
 
 func isEnabled(kind string) bool { return !slices.Contains(strings.Split(disabledKinds, ","), kind) }
 

@@ -22,11 +22,23 @@ type Losses map[string]host.Reader
 func (m *Monitor) IsWithinFaultBound(planned Losses) bool {
 	m.NoteRepairs()
 	for _, group := range m.groups {
-		if !m.hasTolerableVoterDamage(group, planned) || location.IsShardKey(group.key) && m.hasUninformedMajority(group, planned) {
+		if !m.hasTolerableDamage(group, location.IsVoter, planned) || location.IsShardKey(group.key) && m.hasUninformedMajority(group, planned) {
 			return false
 		}
 	}
 	return !m.hasExceededTokenBound
+}
+
+// IsWithinLivenessBound reports whether every group must recover without an operator. Retired voters
+// count here: the others may not know that the joint configuration has ended, and then need its old half.
+func (m *Monitor) IsWithinLivenessBound() bool {
+	isNotLearner := func(member *wire.Member) bool { return member.Role != wire.Role_ROLE_LEARNER }
+	for _, group := range m.groups {
+		if !m.hasTolerableDamage(group, isNotLearner, nil) {
+			return false
+		}
+	}
+	return true
 }
 
 // NoteRepairs ends the damage of each replica that is intact and has the committed log now.
@@ -80,11 +92,11 @@ func (m *Monitor) isDamaged(group *Group, member *wire.Member, planned Losses) b
 	return isPlanned || node.isDeclaredLost || len(node.machines) != 1 || group.repairedLossCounts[member.ReplicaId] < len(node.lostDisks)
 }
 
-// hasTolerableVoterDamage reports whether the damaged voters lie in one failure domain and exclude a sole voter.
-func (m *Monitor) hasTolerableVoterDamage(group *Group, planned Losses) bool {
+// hasTolerableDamage reports whether the damaged members that count lie in one failure domain and exclude a sole voter.
+func (m *Monitor) hasTolerableDamage(group *Group, counts func(*wire.Member) bool, planned Losses) bool {
 	configuration, damagedDomain := cmp.Or(group.Configuration(), group.chosen), ""
 	for _, member := range configuration.GetMembers() {
-		if location.IsVoter(member) && m.isDamaged(group, member, planned) {
+		if counts(member) && m.isDamaged(group, member, planned) {
 			domain := m.nodes[member.Node.Name].failureDomain
 			damagedDomain = cmp.Or(damagedDomain, domain)
 			if domain != damagedDomain || location.HasSingleVoter(configuration) {
