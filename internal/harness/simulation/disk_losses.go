@@ -24,6 +24,11 @@ func (n *injector) copyDisks() {
 	n.images = append(n.images, images)
 }
 
+// drawImages returns the copies from one time, which is often the last.
+func (n *injector) drawImages() map[string]world.Image {
+	return drawOne(n.cluster, n.images[len(n.images)-1], drawOne(n.cluster, n.images...))
+}
+
 func (n *injector) wipeDisks(targets []*world.Node) func() { return n.replaceDisks(targets, nil) }
 
 // rollBackDisks restores copies from one time, or from a different time for each of targets.
@@ -32,7 +37,7 @@ func (n *injector) rollBackDisks(targets []*world.Node) func() {
 	var source map[string]world.Image
 	for _, node := range targets {
 		if source == nil || !isSimultaneous {
-			source = drawOne(n.cluster, n.images[len(n.images)-1], drawOne(n.cluster, n.images...))
+			source = n.drawImages()
 		}
 		if image, found := source[node.Self.Name]; found {
 			images[node.Self.Name] = image
@@ -75,13 +80,18 @@ func (n *injector) loseDisksRepeatedly(targets []*world.Node) func() {
 	return n.wipeDisks(targets)
 }
 
-// startClones does what a hypervisor does with machines that it believes dead: it starts copies of
-// their disks elsewhere. The originals, which were paused or fine, run too. The heal destroys one
-// machine of each pair, and restarts the other, which may have been superseded.
+// startClones does what a hypervisor does with machines that it believes dead: it starts present or
+// old copies of their disks elsewhere. The originals, which were paused or fine, run too. The heal
+// destroys one machine of each pair.
 func (n *injector) startClones(targets []*world.Node) func() {
-	planned := invariant.Losses{}
+	n.copyDisks()
+	planned, images := invariant.Losses{}, n.drawImages()
 	for _, node := range targets {
-		planned[node.Self.Name] = node.Disk.Synced()
+		image, found := images[node.Self.Name]
+		if !found {
+			return nil
+		}
+		planned[node.Self.Name] = image.Contents()
 	}
 	if len(n.listMachines(targets)) > len(planned) || !n.monitor.IsWithinFaultBound(planned) {
 		return nil
@@ -89,19 +99,16 @@ func (n *injector) startClones(targets []*world.Node) func() {
 	if n.DrawBool(0.8) {
 		n.healAfter(n.drawLogUniform(300*time.Millisecond, 20*time.Second), n.injectFault(pauseFault, targets))
 	}
-	var pairs [][2]*world.Node
+	var duplicates []*world.Node
 	for _, original := range targets {
 		clone := n.cloneNode(original)
+		clone.Disk.RollBack(images[original.Self.Name])
 		clone.Start()
-		pairs = append(pairs, drawOne(n.cluster, [2]*world.Node{original, clone}, [2]*world.Node{clone, original}))
+		duplicates = append(duplicates, drawOne(n.cluster, original, clone))
 	}
+	destroyDuplicates := onEachNode(func(*world.Node) {}, n.destroyNode)(n, duplicates)
 	return func() {
-		for _, pair := range pairs {
-			if survivor := pair[0]; !n.machines[survivor.Index].isDestroyed {
-				n.destroyNode(pair[1])
-				restartNode(survivor)
-			}
-		}
+		destroyDuplicates()
 		n.repairSeeds()
 	}
 }

@@ -31,6 +31,7 @@ func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 	for _, entry := range listEnabled(slices.Concat(outages, disturbances, nodeRemovals, diskLosses)) {
 		expected = append(expected, "fault."+entry.choice.name)
 	}
+	require.Less(t, total["run.beyond_fault_bound"]+total["run.beyond_liveness_bound"], fixedSeedCount/20, "too many runs ended early")
 	for _, name := range expected {
 		require.Positive(t, total[name], "no seed reached %s", name)
 	}

@@ -1,7 +1,7 @@
 // Command mutation measures the simulator's strength. It plants each bug of bugs.toml with
 // `go build -overlay`, which changes no file, and reports which seeds and scripted tests find it.
 //
-//	go run ./internal/harness/simulation/mutation [-runs N] [BUG...]
+//	go run ./internal/harness/simulation/mutation [-runs N] [-quick] [BUG...]
 package main
 
 import (
@@ -33,6 +33,7 @@ type bug struct{ Name, File, Old, New string }
 
 func main() {
 	runCount := flag.Int("runs", 5000, "most seeds for each bug")
+	isQuick := flag.Bool("quick", false, "stop at the first seed or test that finds each bug")
 	flag.Parse()
 	var listed struct{ Bugs []bug }
 	if err := toml.Unmarshal(bugsFile, &listed); err != nil {
@@ -41,7 +42,7 @@ func main() {
 	var failures []error
 	for _, planted := range listed.Bugs {
 		if flag.NArg() == 0 || slices.Contains(flag.Args(), planted.Name) {
-			if err := measureBug(planted, *runCount); err != nil {
+			if err := measureBug(planted, *runCount, *isQuick); err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", planted.Name, err))
 			}
 		}
@@ -51,7 +52,7 @@ func main() {
 	}
 }
 
-func measureBug(planted bug, runCount int) error {
+func measureBug(planted bug, runCount int, isQuick bool) error {
 	directory, err := os.MkdirTemp("", "bivane-mutation-")
 	if err != nil {
 		return err
@@ -69,7 +70,10 @@ func measureBug(planted bug, runCount int) error {
 	if err != nil {
 		return err
 	}
-	failedTests := listFailedTests(overlay)
+	var failedTests []string
+	if finding == "" || !isQuick {
+		failedTests = listFailedTests(overlay, isQuick)
+	}
 	fmt.Printf("%s | %s | %s\n", planted.Name, finding, strings.Join(failedTests, " "))
 	if finding == "" && len(failedTests) == 0 {
 		return fmt.Errorf("neither %d seeds nor the scripted tests found the bug", runCount)
@@ -112,9 +116,10 @@ func findFirstViolation(binary string, runCount int) (string, error) {
 	return strings.Join(strings.SplitN(line, ":", 3)[:2], ":"), nil
 }
 
-func listFailedTests(overlay string) (names []string) {
+func listFailedTests(overlay string, isQuick bool) (names []string) {
 	// A failure is the expected result.
-	output, _ := exec.Command("go", "test", "-overlay", overlay, "-skip", "Seed|Churn", "./internal/harness/simulation", "./internal/consensus/...", "./internal/node/fabric",
+	output, _ := exec.Command("go", "test", "-overlay", overlay, fmt.Sprint("-failfast=", isQuick), "-skip", "FixedSeeds|SeedGives|Churn",
+		"./internal/harness/simulation", "./internal/consensus/...", "./internal/node/fabric",
 		"./internal/network/link", "./internal/network/membership").Output()
 	for _, match := range failedTestPattern.FindAllStringSubmatch(string(output), -1) {
 		names = append(names, match[1])
