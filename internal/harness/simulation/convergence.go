@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -98,6 +99,11 @@ func (c *cluster) checkLeaks() error {
 }
 
 func (c *cluster) checkStore(node *world.Node) (err error) {
+	if node.Disk.HasDamage() {
+		return errors.New("the node has not handled the damage of its disk")
+	}
+	// After damage to its catalog, a node keeps the data of no known replica for a week.
+	_, keepsOrphans := node.Disk.Written().Get(disk.TableNode.Key("orphan-expiry"))
 	engine := getFabric(node).Engine()
 	storageIDs := map[uint64]bool{}
 	engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
@@ -110,10 +116,10 @@ func (c *cluster) checkStore(node *world.Node) (err error) {
 		}
 		return err == nil
 	})
-	for _, table := range []disk.Table{disk.TableDormant, disk.TableIncomplete, disk.TableReplicaData} {
+	for _, table := range []disk.Table{disk.TableDormant, disk.TableIncomplete, disk.TableQuarantined, disk.TableReplicaData} {
 		start, end := table.Bounds()
 		node.Environment().Disk.Scan(start, end, func(key, _ []byte) bool {
-			if err == nil && (table != disk.TableReplicaData || !storageIDs[binary.BigEndian.Uint64(key[1:])]) {
+			if err == nil && (table != disk.TableReplicaData || !keepsOrphans && !storageIDs[binary.BigEndian.Uint64(key[1:])]) {
 				err = fmt.Errorf("key %q belongs to no started replica", key)
 			}
 			return err == nil

@@ -14,6 +14,7 @@ var diskLosses = []weighted[fault]{
 	{2, fault{"wipe", (*injector).wipeDisks}},
 	{2, fault{"repeated_disk_loss", (*injector).loseDisksRepeatedly}},
 	{3, cloneFault},
+	{4, fault{"damaged_block", (*injector).damageBlocks}},
 }
 
 func (n *injector) copyDisks() {

@@ -174,6 +174,8 @@ func (n *injector) healAll() {
 	for _, node := range n.listAllNodes() {
 		setDraining(node, false)
 	}
+	// A copy of a disk has its latent damage too.
+	scrubDisks(n.listAllNodes())
 	n.completeRemovals()
 	n.tracef("HEAL all")
 }

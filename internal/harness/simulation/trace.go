@@ -30,6 +30,9 @@ func (c *cluster) traceNodes() {
 	for _, node := range c.listNodes((*world.Node).IsRunning) {
 		engine := getFabric(node).Engine()
 		c.tracef("FINAL %s %+v", node, getFabric(node).Statistics())
+		if node.Disk.HasDamage() {
+			continue
+		}
 		engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
 			replica := engine.Find(key)
 			last, pending := engine.InspectLog(key, state)

@@ -53,6 +53,9 @@ func (s *Store) InjectDamage(damaged disk.KeyRange) {
 	}
 }
 
+// HasDamage reports whether any injected damage is still to be found or acknowledged.
+func (s *Store) HasDamage() bool { return s.hasDamage() }
+
 // Scrub finds all injected damage.
 func (s *Store) Scrub() {
 	s.device.found, s.device.latent = append(s.device.found, s.device.latent...), nil

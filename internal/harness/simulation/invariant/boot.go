@@ -14,6 +14,8 @@ import (
 // bootHistory is what one boot has stored and received. It wraps the boot's store.
 type bootHistory struct {
 	host.Store
+	// written reads the store without finding its damage, which would change the run.
+	written  host.Reader
 	monitor  *Monitor
 	node     *world.Node
 	env      *host.Environment
@@ -32,7 +34,7 @@ type call struct {
 }
 
 type replicaHistory struct {
-	isRecovering, isRemoved bool
+	isRecovering, isRemoved, isQuarantined bool
 	// configurationCount is the number of configurations that were committed before the boot.
 	configurationCount int
 	// committed is the last entry that was committed before the boot.
@@ -48,7 +50,7 @@ type replicaHistory struct {
 
 func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *bootHistory {
 	b := &bootHistory{
-		Store: env.Disk.Store, monitor: monitor, node: node, env: env,
+		Store: env.Disk.Store, written: node.Disk.Written(), monitor: monitor, node: node, env: env,
 		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{},
 		queries: map[call]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
 	}
@@ -88,6 +90,9 @@ func (b *bootHistory) decodeReplica(storeKey, value []byte) (key string, state *
 func (b *bootHistory) Set(storeKey, value []byte) {
 	b.Store.Set(storeKey, value)
 	table := disk.Table(storeKey[0])
+	if table == disk.TableQuarantined && b.isAlive() {
+		b.noteQuarantine(storeKey, disk.Decode[wire.ReplicaState](value))
+	}
 	if table != disk.TableReplicaState && table != disk.TableDormant || !b.isAlive() {
 		return
 	}
@@ -119,16 +124,16 @@ func (b *bootHistory) Delete(storeKey []byte) {
 		return
 	}
 	key := string(storeKey[1:])
-	state := ReadState(b.Store, key)
+	state := ReadState(b.written, key)
 	b.Store.Delete(storeKey)
 	// A state transfer deletes a replica and stores it again within one turn.
 	b.env.Clock.AfterFunc(0, func() {
-		if state == nil || ReadState(b.Store, key).GetReplicaId() == state.ReplicaId || !b.isAlive() {
+		if state == nil || ReadState(b.written, key).GetReplicaId() == state.ReplicaId || !b.isAlive() {
 			return
 		}
-		b.replicas[getReplicaName(state)].isRemoved = true
-		group := b.monitor.GetGroup(key)
-		if isErased := group.Configuration().Deleted && group.IsPublished(); !isErased &&
+		group, replica := b.monitor.GetGroup(key), b.replicas[getReplicaName(state)]
+		replica.isRemoved = true
+		if isErased := group.Configuration().Deleted && group.IsPublished(); !isErased && !replica.isQuarantined &&
 			!location.IsRemoved(group.Configuration(), state.ReplicaId) {
 			b.monitor.reportf("I7 member deleted", "%s deleted replica %d of %s", b.node, state.ReplicaId, key)
 		}

@@ -24,16 +24,16 @@ func (g *Group) notePromise(response *wire.RaftMessage) {
 // hasKeptPromises reports whether the replica of key has forgotten no vote and no ack of any boot. Only
 // then may it resume by a token, whatever the holders have said.
 func (b *bootHistory) hasKeptPromises(key string) bool {
-	state := ReadState(b.Store, key)
+	state := ReadState(b.written, key)
 	promise := b.monitor.GetGroup(key).promises[state.ReplicaId]
-	return state.Term > promise.Term ||
-		state.Term == promise.Term && replication.HasStoredEntry(b.Store, state, replication.Position{Index: promise.Index})
+	return state.Term > promise.Term || b.mayLackSyncedKeys(key) ||
+		state.Term == promise.Term && replication.HasStoredEntry(b.written, state, replication.Position{Index: promise.Index})
 }
 
 // noteStopToken applies the last clause of the fault bound at the start of a boot: no copy of a cleanly
 // stopped disk starts while all of a group's token holders are removed or duplicated but still run.
 func (b *bootHistory) noteStopToken() {
-	stored, found := b.Get(disk.TableNode.Key("clean-stop"))
+	stored, found := b.written.Get(disk.TableNode.Key("clean-stop"))
 	if !found {
 		return
 	}
@@ -44,7 +44,7 @@ func (b *bootHistory) noteStopToken() {
 	}
 	for key := range m.groups {
 		var holderCount, fencedCount int
-		for _, member := range ReadState(b.Store, key).GetRecord().GetConfiguration().GetMembers() {
+		for _, member := range ReadState(b.written, key).GetRecord().GetConfiguration().GetMembers() {
 			if holder := m.nodes[member.Node.Name]; slices.Contains(stop.Holders, member.Node.Name) {
 				holderCount++
 				if len(holder.machines) > 1 || holder.isDeclaredLost && len(holder.machines) > 0 {

@@ -33,7 +33,7 @@ func (b *bootHistory) checkElectedLog(group *Group, replicaID, term uint64) {
 	if won.term != term || !won.last.IsBefore(won.committed) {
 		return
 	}
-	kind, used := "I8 owner lacks a commit", ReadState(b.Store, group.key).Record.Configuration
+	kind, used := "I8 owner lacks a commit", ReadState(b.written, group.key).Record.Configuration
 	if used.Index < group.Configuration().Index {
 		kind = "I9 superseded configuration elects an owner"
 	}

@@ -22,11 +22,15 @@ type Losses map[string]host.Reader
 func (m *Monitor) IsWithinFaultBound(planned Losses) bool {
 	m.NoteRepairs()
 	for _, group := range m.groups {
-		if !m.hasTolerableDamage(group, location.IsVoter, planned) || location.IsShardKey(group.key) && m.hasUninformedMajority(group, planned) {
+		if !m.isGroupWithinBound(group, planned) {
 			return false
 		}
 	}
 	return !m.hasExceededTokenBound
+}
+
+func (m *Monitor) isGroupWithinBound(group *Group, planned Losses) bool {
+	return m.hasTolerableDamage(group, location.IsVoter, planned) && (!location.IsShardKey(group.key) || !m.hasUninformedMajority(group, planned))
 }
 
 // IsWithinLivenessBound reports whether every group must recover without an operator. Retired voters
@@ -60,29 +64,29 @@ func (m *Monitor) addMembers(group *Group, configuration *wire.Configuration) {
 			continue
 		}
 		group.repairedLossCounts[member.ReplicaId] = m.bootLossCounts[member.BootId]
-		if node := m.nodes[member.Node.Name]; node.getSoleBootID() == member.BootId {
+		if node := m.nodes[member.Node.Name]; node.getHealthyBootID() == member.BootId {
 			group.repairedLossCounts[member.ReplicaId] = len(node.lostDisks)
 		}
 	}
 	m.OnBoundChange()
 }
 
-// getSoleBootID returns 0 unless the node has one machine, and that runs.
-func (n *nodeHistory) getSoleBootID() uint64 {
-	if len(n.machines) != 1 || !n.machines[0].IsRunning() {
+// getHealthyBootID returns 0 unless the node has one machine, which runs and has no unhandled damage.
+func (n *nodeHistory) getHealthyBootID() uint64 {
+	if len(n.machines) != 1 || !n.machines[0].IsRunning() || n.machines[0].Disk.HasDamage() {
 		return 0
 	}
 	return n.machines[0].Environment().BootID
 }
 
 func (n *nodeHistory) hasIntactReplica(group *Group, member *wire.Member) bool {
-	if n.getSoleBootID() == 0 {
+	if n.getHealthyBootID() == 0 {
 		return false
 	}
 	machine := n.machines[0]
-	synced, state := machine.Disk.Synced(), ReadState(machine.Environment().Disk, group.key)
+	synced, state := machine.Disk.Synced(), ReadState(machine.Disk.Written(), group.key)
 	minimum := replication.Position{Term: state.GetMinimumTerm(), Index: state.GetMinimumIndex()}
-	return state.GetRecoveredBootId() == n.getSoleBootID() && group.IsStoredBy(synced, member) &&
+	return state.GetRecoveredBootId() == n.getHealthyBootID() && group.IsStoredBy(synced, member) &&
 		(!group.LastCommitted().IsBefore(minimum) || replication.HasStoredEntry(synced, state, minimum))
 }
 

@@ -124,7 +124,10 @@ func (m *Monitor) checkDurability(group *Group) {
 	var domains []string
 	hasSynced := func(member *wire.Member) bool {
 		node := m.nodes[member.Node.Name]
-		if !node.hasDisk(func(store host.Reader) bool { return group.IsStoredBy(store, member) }) {
+		mayHaveSynced := func(store host.Reader) bool {
+			return group.IsStoredBy(store, member) || node.mayLackSyncedKeys(group.key, ReadState(store, group.key))
+		}
+		if !node.hasDisk(mayHaveSynced) && group.repairedLossCounts[member.ReplicaId] != unrepaired {
 			return false
 		}
 		if !slices.Contains(domains, node.failureDomain) {

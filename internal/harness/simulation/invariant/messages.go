@@ -66,7 +66,8 @@ func (b *bootHistory) checkReports(answered call, reports []*wire.Report) {
 	for index, query := range b.receivedQueries[answered].GetQueries() {
 		report, state := reports[index], ReadState(synced, query.Key)
 		if state.GetReplicaId() == query.ReplicaId && (state.Term < report.Term ||
-			state.Term == report.LastTerm && !replication.HasStoredEntry(synced, state, replication.Position{Index: report.LastIndex})) {
+			state.Term == report.LastTerm && !replication.HasStoredEntry(synced, state, replication.Position{Index: report.LastIndex})) &&
+			!b.mayLackSyncedKeys(query.Key) {
 			b.monitor.reportf("I8 report before sync", "%s reported term %d and index %d of %s",
 				b.node, report.Term, report.LastIndex, query.Key)
 		}
@@ -96,7 +97,7 @@ func (b *bootHistory) checkRaftMessage(key string, message *wire.RaftMessage) {
 		b.monitor.reportf("I8 support for a stale log",
 			"%s sent %s for %s, which had committed %v before the boot", b.node, messageType, key, replica.committed)
 	}
-	if message.Reject || messageType != raftpb.MsgAppResp && messageType != raftpb.MsgVoteResp || replica.isRemoved {
+	if message.Reject || messageType != raftpb.MsgAppResp && messageType != raftpb.MsgVoteResp || replica.isRemoved || replica.isQuarantined {
 		return
 	}
 	if messageType == raftpb.MsgAppResp && message.Index == 0 {
@@ -113,7 +114,7 @@ func (b *bootHistory) checkRaftMessage(key string, message *wire.RaftMessage) {
 			isDurable = replication.HasStoredEntry(synced, state, replication.Position{Index: message.Index})
 		}
 	}
-	if !isDurable {
+	if !isDurable && !b.mayLackSyncedKeys(key) {
 		b.monitor.reportf("I2 response before sync", "%s sent %s for %s in term %d with index %d",
 			b.node, messageType, key, message.Term, message.Index)
 	}

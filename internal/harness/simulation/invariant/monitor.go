@@ -54,6 +54,8 @@ type nodeHistory struct {
 	finalIndexes map[*Group]uint64
 	// lostDisks holds what the disk held each time that it was wiped or rolled back.
 	lostDisks []host.Reader
+	// damagedRanges holds the keys of every block that was damaged.
+	damagedRanges []disk.KeyRange
 }
 
 // hasDisk reports whether any synced disk that the node has or has lost matches.

@@ -10,7 +10,7 @@ import (
 
 func (b *bootHistory) noteReports(reporter string, queries []*wire.Query, reports []*wire.Report) {
 	for index, query := range queries {
-		state := ReadState(b.Store, query.Key)
+		state := ReadState(b.written, query.Key)
 		if state == nil {
 			continue
 		}
@@ -36,7 +36,7 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.acceptors, member.Node.Name)
 	}
 	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
-	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.Store, key).Record.Configuration, hasAccepted) && b.hasKeptPromises(key) {
+	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.written, key).Record.Configuration, hasAccepted) && b.hasKeptPromises(key) {
 		replica.committed = replication.Position{}
 		return
 	}
@@ -46,7 +46,7 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 			return
 		}
 	}
-	if len(candidates) > 0 {
+	if len(candidates) > 0 && !b.mayLackSyncedKeys(key) {
 		b.monitor.reportf("I8 recovery without every voter", "%s recovered %s with reports from %v", b.node, key, replica.reporters)
 	}
 }

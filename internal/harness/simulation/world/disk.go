@@ -26,7 +26,7 @@ type Disk struct {
 type Image struct{ store *memory.Store }
 
 // Contents returns what the copy holds.
-func (i Image) Contents() host.Reader { return i.store }
+func (i Image) Contents() host.Reader { return i.store.Inspect() }
 
 // Synced returns what the disk would hold after a power loss now.
 func (d *Disk) Synced() host.Reader { return d.CopyImage().store.Inspect() }
@@ -52,6 +52,12 @@ func (d *Disk) InjectDamage(damaged disk.KeyRange) {
 	}
 	d.store.InjectDamage(damaged)
 }
+
+// HasDamage reports whether the node has yet to handle any injected damage.
+func (d *Disk) HasDamage() bool { return d.store.HasDamage() }
+
+// Written returns the running boot's view of the disk. Reading it does not find damage.
+func (d *Disk) Written() host.Reader { return d.store.Inspect() }
 
 // Scrub makes the store find all its damage.
 func (d *Disk) Scrub() {
