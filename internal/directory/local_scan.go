@@ -6,15 +6,18 @@ import (
 )
 
 // ScanLocalShard returns up to limit records that follow afterKey in this node's replica of a home shard,
-// and whether it has that replica. It needs no quorum, so the records may be stale.
+// and whether it has that replica undamaged. It needs no quorum, so the records may be stale.
 func (d *Directory) ScanLocalShard(shardKey, afterKey string, limit int) (records []*wire.KeyedRecord, isHeld bool) {
 	replica := d.engine.Load(shardKey)
-	if replica == nil {
-		return nil, false
-	}
-	records = replica.StateMachine().(*Shard).scanRecords(afterKey, limit)
-	// A follower of an idle shard never hears of the last commit.
-	replica.ScanUnappliedCommands(maxUnappliedCommandCount, func(entry *wire.Entry) {
+	isHeld = replica != nil && replica.TryRead(func() { records = replica.StateMachine().(*Shard).scanHints(afterKey, limit) })
+	return records, isHeld
+}
+
+// scanHints is scanRecords with the updates that are not applied yet, because a follower of an idle shard
+// never hears of the last commit.
+func (s *Shard) scanHints(afterKey string, limit int) []*wire.KeyedRecord {
+	records := s.scanRecords(afterKey, limit)
+	s.replica.ScanUnappliedCommands(maxUnappliedCommandCount, func(entry *wire.Entry) {
 		for _, update := range disk.Decode[wire.ShardCommand](entry.Data).Updates {
 			for _, listed := range records {
 				if listed.Key == update.Key && isUpdateOf(update.Record, listed.Record) {
@@ -23,5 +26,5 @@ func (d *Directory) ScanLocalShard(shardKey, afterKey string, limit int) (record
 			}
 		}
 	})
-	return records, true
+	return records
 }

@@ -16,8 +16,8 @@ import (
 const (
 	// maxAuditBootCount bounds the boot IDs that an audit sends to every site.
 	maxAuditBootCount = 256
-	// Pollers reuse an audit for so long that its traffic, and its share of each event loop, are the same
-	// in a cluster of any size.
+	// Pollers reuse an audit for so long that its rate of messages, and its share of each event loop, are the
+	// same in a cluster of any size.
 	auditLifetimePerSite   = 200 * time.Millisecond
 	auditLifetimePerRecord = 100 * time.Microsecond
 )

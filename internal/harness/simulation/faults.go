@@ -122,10 +122,7 @@ func (n *injector) haltBoot(boot testbed.Connection) {
 }
 
 func setDraining(node *world.Node, isDraining bool) {
-	node.Do(func() {
-		ring := getFabric(node).Overlay()
-		ring.SetDraining(isDraining)
-	})
+	node.Do(func() { getFabric(node).Operations().SetLocalDraining(isDraining, 0) })
 }
 
 func (n *injector) isolateNodes(targets []*world.Node) func() { return n.Isolate(targets...).Heal }

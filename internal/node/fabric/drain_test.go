@@ -104,3 +104,15 @@ func TestRemovalWaitsForDormantReplicas(t *testing.T) {
 	})
 	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "has reported 1 replicas")
 }
+
+func TestDrainingFlagOfDiskFormat2BecomesAClusterEntry(t *testing.T) {
+	c := newSizedCluster(t, 4, 3)
+	node := c.getSiteNodes(2)[0]
+	node.Do(func() { getFabric(node).Overlay().SetDraining(true) })
+	c.RunFor(time.Second)
+	c.restartNodes([]*world.Node{node})
+	node.Disk.Wipe()
+	node.Start()
+	c.RunFor(10 * time.Second)
+	c.requireDraining(node, true)
+}

@@ -49,6 +49,7 @@ func TestLostDocumentIsRestoredUnderItsID(t *testing.T) {
 	c.declareNodesLost(holders[:2])
 	failure := c.submitRequest(0, newRestoreRequest(1, "a")).Error
 	require.True(t, failure.IsRetryable() && !failure.IsDocumentLost, "one voter may still return: %v", failure)
+	require.Contains(t, failure.Message, holders[2].Self.Name)
 
 	c.declareNodesLost(holders[2:])
 	require.True(t, c.submitRead(1, 0).Error.GetIsDocumentLost())
@@ -109,5 +110,39 @@ func TestOneOfConcurrentRestoresOfLostDocumentWins(t *testing.T) {
 	require.Len(t, c.listHolders(), 3)
 	for _, node := range c.Nodes()[:sitesPerArea*nodesPerSite] {
 		require.Empty(t, getFabric(node).Engine().ListDormant(1))
+	}
+}
+
+func TestRestoreNamesTheEmptiedNodesThatAreNotRemoved(t *testing.T) {
+	c := newCluster(t)
+	holders, _ := c.crashAllHolders()
+	for _, node := range holders {
+		node.Disk.Wipe()
+		node.Start()
+	}
+	c.RunFor(10 * time.Second)
+	require.Regexp(t, holders[0].Self.Name+".*remove all of them", c.submitRequest(0, newRestoreRequest(1, "a")).Error.GetMessage())
+}
+
+func TestOldDisksWithReplicasOfTheLostGenerationAreSuperseded(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a", "b")
+	c.RunFor(time.Second)
+	formerHolders := c.listHolders()
+	var images []world.Image
+	for _, node := range formerHolders {
+		images = append(images, node.Disk.CopyImage())
+	}
+	holders, _ := c.crashAllHolders()
+	c.declareNodesLost(holders)
+	require.Nil(t, c.submitRequest(5, newRestoreRequest(1, "restored")).Error)
+	for index, node := range formerHolders {
+		node.Disk.RollBack(images[index])
+		node.Start()
+	}
+	require.Equal(t, []string{"restored"}, c.readEdits(0, 0))
+	c.RunFor(10 * time.Second)
+	for _, node := range formerHolders {
+		require.NotContains(t, listNames(c.listHolders()), node.Self.Name)
 	}
 }

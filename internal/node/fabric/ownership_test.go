@@ -112,7 +112,7 @@ func TestDrainedSiteHoldsNothing(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "a")
 	for _, node := range c.getSiteNodes(0) {
-		node.Do(func() { getFabric(node).Overlay().SetDraining(true) })
+		setLocalDraining(node, true)
 	}
 	c.RunFor(30 * time.Second)
 	for _, node := range c.getSiteNodes(0) {

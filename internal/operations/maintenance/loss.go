@@ -31,21 +31,28 @@ func (e *Executor) hasRemainingVoter(configuration *wire.Configuration) bool {
 // deletion or a restore, it starts the next generation. request may be nil. done receives the newest
 // record, or why the document stays unavailable.
 func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done func(*wire.Record, *wire.Error)) {
-	if e.checkLoss(loss.Newest) == nil {
+	// Only a restore is told which nodes it waits for, because every slow failover gets here too.
+	if e.checkLoss(loss.Newest) == nil && request.GetRestore() == nil {
 		done(loss.Newest, nil)
 		return
 	}
 	// The voters may have moved the document to their learners before they were removed.
 	started := &inspection{Executor: e, key: loss.Key, newest: loss.Newest}
 	started.done = func(answers []*answer) {
+		refuse := func(format string, arguments ...any) {
+			done(loss.Newest, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...))
+		}
 		loss.Newest = started.newest
 		failure := e.checkLoss(loss.Newest)
 		switch diagnosis, _ := started.diagnoseGroup(answers); {
-		case failure == nil:
+		case diagnosis.Condition == wire.Condition_CONDITION_INTACT:
 			done(loss.Newest, nil)
-		case diagnosis.Condition != wire.Condition_CONDITION_DESTROYED:
-			done(nil, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-				"the document's voters were removed during a move, and another node may have a copy: run `bivane revive`"))
+		case diagnosis.Condition == wire.Condition_CONDITION_UNDECIDED:
+			refuse("the document has no quorum, and %s", diagnosis.Reason)
+		case diagnosis.Condition == wire.Condition_CONDITION_REVIVABLE:
+			refuse("the document has no quorum, but node %q has a replica: run `bivane revive`", diagnosis.Survivor)
+		case failure == nil:
+			refuse("no replica of the document survives on the nodes %q: bring back one of their disks, or remove all of them", diagnosis.LostNodes)
 		case request.GetDelete() != nil:
 			e.Directory.DeleteLostDocument(loss, done)
 		case request.GetRestore() != nil:

@@ -67,7 +67,7 @@ type Repairer struct {
 	closed         closedSweep
 	shards         shardKeeper
 	census         censusSweep
-	orphans        orphanSweep
+	obsolete       obsoleteSweep
 	rebalancer     rebalancer
 	target         voterTarget
 }
@@ -83,8 +83,8 @@ func New(dependencies Dependencies) *Repairer {
 	r.census.sweep = r.Engine.NewSweep(1, &r.census)
 	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1)}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
-	r.orphans = orphanSweep{repairer: r}
-	r.orphans.sweep = r.Engine.NewSweep(maxRepairCount, &r.orphans)
+	r.obsolete = obsoleteSweep{repairer: r}
+	r.obsolete.sweep = r.Engine.NewSweep(maxRepairCount, &r.obsolete)
 	r.rebalancer = rebalancer{repairer: r, changedAt: map[*link.Peer]time.Duration{}}
 	r.rebalancer.sweep = r.Engine.NewSweep(maxRelocationCount, &r.rebalancer)
 	r.target = voterTarget{repairer: r, settings: map[string]replicaSetting{}}
@@ -99,7 +99,7 @@ func (r *Repairer) CompletedCount() uint64 { return r.completedCount }
 // HandleHealthChange schedules the repairs that follow if peer stays unavailable.
 func (r *Repairer) HandleHealthChange(peer *link.Peer) {
 	r.rebalancer.handleHealthChange(peer)
-	r.orphans.handleHealthChange(peer)
+	r.obsolete.handleHealthChange(peer)
 	if !peer.IsAvailable() && r.Engine.SharedCount(peer) > 0 {
 		r.closed.sweep.RequestPass(max(0, closedRepairDelay-peer.DownDuration()))
 	}
@@ -109,7 +109,7 @@ func (r *Repairer) HandleHealthChange(peer *link.Peer) {
 func (r *Repairer) HandleMembershipChange() {
 	r.target.updateCount()
 	r.reviewTimer.RunWithin(0)
-	r.orphans.sweep.RequestPass(orphanCheckDelay)
+	r.obsolete.sweep.RequestPass(obsoleteCheckDelay)
 	r.closed.sweep.RequestUrgentPass(reviewInterval)
 	r.shards.timer.RunWithin(shardReviewDelay)
 }

@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	// orphanCheckDelay lets the links settle after a failure or a heal.
-	orphanCheckDelay    = 3 * time.Second
-	maxOrphanRetryDelay = time.Minute
+	// obsoleteCheckDelay lets the links settle after a failure or a heal.
+	obsoleteCheckDelay    = 3 * time.Second
+	maxObsoleteCheckDelay = time.Minute
 )
 
-// orphanSweep discards the replicas that were replaced while this node was away, and whose former peers
+// obsoleteSweep discards the replicas that were replaced while this node was away, and whose former peers
 // cannot say so because they are down or removed by now. Such a replica looks like the survivor of a
 // split without a quorum, and only the home shard can tell the two apart.
-type orphanSweep struct {
+type obsoleteSweep struct {
 	repairer *Repairer
 	sweep    *replication.Sweep
 	// failedShards holds the home shards that have not answered in the running pass.
@@ -28,30 +28,30 @@ type orphanSweep struct {
 
 // handleHealthChange starts a pass when a replica may have lost its quorum, or a home shard that has not
 // answered may be reachable again. A failure's own failovers go first.
-func (o *orphanSweep) handleHealthChange(peer *link.Peer) {
+func (o *obsoleteSweep) handleHealthChange(peer *link.Peer) {
 	if peer.IsAvailable() && len(o.failedShards) > 0 {
-		o.sweep.RequestPass(orphanCheckDelay)
+		o.sweep.RequestPass(obsoleteCheckDelay)
 	} else if !peer.IsAvailable() && o.repairer.Engine.SharedCount(peer) > 0 {
 		o.sweep.RequestPass(openRepairDelay)
 	}
 }
 
 // StartPass implements replication.SweepHandler.
-func (o *orphanSweep) StartPass() { o.failedShards = map[string]bool{} }
+func (o *obsoleteSweep) StartPass() { o.failedShards = map[string]bool{} }
 
 // EndPass implements replication.SweepHandler.
-func (o *orphanSweep) EndPass() {
+func (o *obsoleteSweep) EndPass() {
 	o.sweep.DelayNextPass()
 	if len(o.failedShards) == 0 {
 		o.failedPassCount = 0
 		return
 	}
 	o.failedPassCount++
-	o.sweep.RequestPass(o.repairer.Env.DrawBackoff(orphanCheckDelay, maxOrphanRetryDelay, o.failedPassCount, 2))
+	o.sweep.RequestPass(o.repairer.Env.DrawBackoff(obsoleteCheckDelay, maxObsoleteCheckDelay, o.failedPassCount, 2))
 }
 
 // VisitReplica implements replication.SweepHandler.
-func (o *orphanSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
+func (o *obsoleteSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	r := o.repairer
 	if location.HasQuorum(state.Record.Configuration, r.isReachable) {
 		done()
