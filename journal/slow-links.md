@@ -46,4 +46,4 @@ Random bytes, one run each on a busy machine, through a proxy that passes 125,00
 With all five rules changed, Chromium's upload still took 60 s. The page that returns an edit to its author overtook the
 ack, which then waited for that download. The gateway now holds such a page until the result is queued. A 4 MB
 `bivane doc append` then still took 65 s, because the result and the page shared one WebSocket message, which the Go
-library decodes only as a whole. A large message now gets its own.
+library decodes only as a whole. A large message now gets its own, and the command takes 32 s.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"time"
@@ -30,11 +31,16 @@ func (n *node) checkHealth() *wire.Error {
 	return nil
 }
 
+// checkLocalFaults adds to checkHealth what a restart would not repair.
+func (n *node) checkLocalFaults() *wire.Error {
+	return cmp.Or(n.checkHealth(), n.secrets.tokenClock.checkOffset())
+}
+
 // serveReadiness lets a load balancer keep a node whose replicas are recovering, because it still routes.
 func (n *node) serveReadiness(w http.ResponseWriter, request *http.Request) {
 	check := n.checkReadiness
 	if request.URL.Query().Get("exclude") == "recovery" && n.state.readinessRefusal.Load() == refusalRecovering && !n.isStopping.Load() {
-		check = n.checkHealth
+		check = n.checkLocalFaults
 	}
 	serveProbe(check).ServeHTTP(w, request)
 }
@@ -47,7 +53,7 @@ func (n *node) checkReadiness() *wire.Error {
 	case n.isStopping.Load():
 		return refusalStopping
 	case refusal == nil:
-		return n.checkHealth()
+		return n.checkLocalFaults()
 	case refusal == refusalRecovering:
 		return n.state.recoveryProgress.Load()
 	case peerRefusal != "":
