@@ -19,7 +19,7 @@ const (
 	maxTimeSlice = 4 * time.Millisecond
 )
 
-// flusher writes the deliveries of large audiences outside the event loop. A connection is pending at
+// flusher writes the deliveries to many subscribers outside the event loop. A connection is pending at
 // most once, so its deliveries share a write when the workers fall behind.
 type flusher struct {
 	mutex       sync.Mutex

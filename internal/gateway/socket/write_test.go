@@ -80,7 +80,7 @@ func TestUnreadBacklogClosesConnection(t *testing.T) {
 	require.Eventually(t, func() bool { return hub.Statistics() == Statistics{SlowConsumerCount: 1} }, testTimeout, time.Millisecond)
 }
 
-func TestLargeAudienceReceivesRepliesAndDeliveriesInOrder(t *testing.T) {
+func TestManySubscribersReceiveRepliesAndDeliveriesInOrder(t *testing.T) {
 	const turnCount = 100
 	hub := NewHub(Limits{}, nil)
 	conns, clients := connectClients(t, hub, 2*maxInlineDeliveries)

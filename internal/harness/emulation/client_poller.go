@@ -11,13 +11,13 @@ const minPollInterval = 100 * time.Microsecond
 
 const (
 	processorsPerPoller = 2
-	// minBurstSize is the number of readable sockets in one poll that indicates a large audience.
+	// minBurstSize is the number of readable sockets in one poll that indicates a document with many subscribers.
 	minBurstSize = 16
 )
 
 // clientPoller reads client sockets periodically. Their delays start at the kernel's arrival time, so
 // reading early gains nothing. Waiting in Go's poller would make each write of a node wake this process,
-// which a remote client does not cost it, and would pass a whole audience through one thread.
+// which a remote client does not cost it, and would pass all subscribers through one thread.
 type clientPoller struct {
 	scheduler *scheduler
 	timer     *Timer
@@ -35,7 +35,7 @@ var getClientPollers = sync.OnceValues(func() (pollers []*clientPoller, err erro
 	for range pollerCount {
 		s := getScheduler()
 		if pollerCount > 1 {
-			s = newScheduler() // The reads of a large audience must not delay the timers that send edits.
+			s = newScheduler() // The reads of a document with many subscribers must not delay the timers that send edits.
 		}
 		p := &clientPoller{scheduler: s, conns: map[int]*clientConn{}, interval: maxPollInterval}
 		if p.descriptors, err = newDescriptorSet(); err != nil {

@@ -27,7 +27,7 @@ func TestOnlyAReadWithinAKnownSeqSkipsTheQuorum(t *testing.T) {
 	}
 }
 
-func TestLargeAudienceReceivesEveryEditOnceWithoutReads(t *testing.T) {
+func TestManySubscribersReceiveEveryEditOnceWithoutReads(t *testing.T) {
 	c, expected := newCluster(t), []string{"0"}
 	c.appendEdits(0, 1, expected...)
 	viewers := make([]*recorder, 600)

@@ -28,8 +28,8 @@ type feed struct {
 	head *wire.Page
 	// presence is nil until the feed sees any.
 	presence *feedPresence
-	// audience is nil unless the feed has many sessions and a recent page.
-	audience *audience
+	// batcher is nil unless the feed has many sessions and a recent page.
+	batcher *deliveryBatcher
 	// inlineHead backs head, which every edit reads.
 	inlineHead wire.Page
 }

@@ -22,8 +22,8 @@ func (f *feed) startHistory(page *wire.Page) {
 	f.head = nil
 	f.advanceHead(page)
 	f.sendPage(page)
-	if f.audience != nil {
-		f.audience.seq = page.Seq
+	if f.batcher != nil {
+		f.batcher.seq = page.Seq
 	}
 	for _, replaced := range slices.Clone(f.sessions) {
 		replaced.handlePages()

@@ -12,7 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// overloadDelay follows a refused read, for which the owner has read a page in vain.
+// overloadDelay follows a refused read, for which the owner has read and discarded a page.
 const overloadDelay = time.Second
 
 // session is one client's open document.

@@ -81,7 +81,7 @@ func TestEveryEditIsMeasuredAndDelivered(t *testing.T) {
 	require.NotZero(t, group.Read.Count())
 }
 
-func TestLargeAudienceIsMeasuredInFull(t *testing.T) {
+func TestManySubscribersAreMeasuredInFull(t *testing.T) {
 	measured := runGenerator(t, `[[documents]]
 name = "lecture"
 count = 1
