@@ -24,6 +24,19 @@ func TestDeletedTextIsErasedWhenANativeYjsEditorLeaves(t *testing.T) {
 	require.NotContains(t, string(f.service.ReadAll("notes").Snapshot.Data), "secret")
 }
 
+func TestYjsSessionStoresOnlyTheEditsBeforeAnInvalidOne(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	s := f.dialSocket()
+	s.sendMessages(openYjsEditor)
+	for ackCount, prefix := range []string{"", fmt.Sprintf("edits: %q", yjstest.EncodeInsertion(1, 0, "a"))} {
+		s.sendMessages(fmt.Sprintf(`id: 1 append {first_client_seq: 1 %s edits: "text" edits: ""}`, prefix))
+		result := s.readResult()
+		require.Equal(t, protocol.CodeInvalidYjsUpdate, result.Error.GetCode())
+		require.Len(t, result.Acks, ackCount)
+		require.EqualValues(t, ackCount, f.service.ReadAll("notes").Seq)
+	}
+}
+
 func TestOnlyAYjsEditorMakesADocumentKeepDeletedContent(t *testing.T) {
 	f := startGateway(t, gateway.Config{})
 	s := f.dialSocket()

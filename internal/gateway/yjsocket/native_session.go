@@ -1,10 +1,12 @@
 package yjsocket
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -38,13 +40,32 @@ func (h *Handler) OpenSession(options service.OpenOptions, listener service.List
 	return s
 }
 
+// Append stores the edits before the first invalid one. If that is the first, it calls done before it returns.
 func (s *nativeSession) Append(edits *wire.Append, done func(*wire.Response)) {
-	edits.Flags = getAppendFlags(s.options.KeepsDeleted)
+	validCount, refusal := s.countValidEdits(edits.Edits)
+	if validCount == 0 {
+		done(&wire.Response{Error: refusal})
+		return
+	}
+	edits.Edits, edits.Flags = edits.Edits[:validCount], getAppendFlags(s.options.KeepsDeleted)
 	s.referenceCount.Add(1)
 	s.Session.Append(edits, func(response *wire.Response) {
+		response.Error = cmp.Or(response.Error, refusal)
 		done(response)
 		s.releaseReference()
 	})
+}
+
+func (s *nativeSession) countValidEdits(edits [][]byte) (int, *wire.Error) {
+	for index, data := range edits {
+		release := s.handler.admitInput(len(data))
+		_, err := yjs.ParseClientUpdate(data)
+		release()
+		if err != nil && len(data) > 0 {
+			return index, wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE, "the edit is an %v", err)
+		}
+	}
+	return len(edits), nil
 }
 
 func (s *nativeSession) SetPresence(data []byte) {

@@ -1,0 +1,39 @@
+package socket
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// pipeStream is a Stream without a buffer.
+type pipeStream struct{ net.Conn }
+
+func (pipeStream) TryWrite([]byte) (int, error) { return 0, nil }
+func (pipeStream) CloseWrite() error            { return nil }
+
+func TestSilentClientTimesOutOnlyAfterItsDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond, secondCount = 1000, 600
+		server, client := net.Pipe()
+		conn := newConn(NewHub(Limits{}, nil), WrapStream(pipeStream{server}), bufio.NewReader(server), Options{})
+		defer conn.closeSocket()
+		conn.Send(make([]byte, bytesPerSecond*secondCount))
+		go func() {
+			for err := error(nil); err == nil; {
+				time.Sleep(time.Second)
+				_, err = io.CopyN(io.Discard, client, bytesPerSecond)
+			}
+		}()
+		startedAt := time.Now()
+		_, err := conn.ReadMessage(1)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Greater(t, time.Since(startedAt), secondCount*time.Second)
+	})
+}
