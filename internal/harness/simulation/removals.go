@@ -139,18 +139,29 @@ func (n *injector) runRemoval(planned *removal, operator *world.Node, mode opera
 	})
 }
 
-// completeRemovals stops the removed nodes, and forces each removal that no node has recorded.
+// completeRemovals stops the removed nodes, and forces their removal.
 func (n *injector) completeRemovals() {
 	for _, planned := range n.removals {
 		n.destroyMachines(planned.nodes)
 	}
 	for _, planned := range n.removals {
-		hasRecorded := func(node *world.Node) bool { return getFabric(node).Membership().IsLost(planned.nodes[0].Self) }
-		if len(n.listNodes(hasRecorded)) == 0 {
-			n.runRemoval(planned, n.drawOperator(nil), operations.RemoveForced)
-			n.checkFaultBound()
-		}
+		n.forceRemoval(planned)
 	}
+}
+
+// forceRemoval repeats the command until a node has recorded it. Its node may restart before that.
+func (n *injector) forceRemoval(planned *removal) {
+	hasRecorded := func(node *world.Node) bool {
+		return node.IsRunning() && getFabric(node).Membership().IsLost(planned.nodes[0].Self)
+	}
+	if len(n.listNodes(hasRecorded)) > 0 {
+		return
+	}
+	if operator := n.drawOperator(nil); operator != nil {
+		n.runRemoval(planned, operator, operations.RemoveForced)
+		n.checkFaultBound()
+	}
+	n.scheduleFault(time.Second, func() { n.forceRemoval(planned) })
 }
 
 // destroyMachines destroys nodes and their clones.

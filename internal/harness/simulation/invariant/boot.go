@@ -20,8 +20,10 @@ type bootHistory struct {
 	node     *world.Node
 	env      *host.Environment
 	replicas map[replicaName]*replicaHistory
-	// These hold the query batches that the boot has sent and received.
-	queries, receivedQueries map[call]*wire.QueryBatch
+	// queries holds the batches that the boot has sent. Each peer has its own call IDs, so two batches
+	// share a call if the address of one peer now reaches another.
+	queries         map[call][]*wire.QueryBatch
+	receivedQueries map[call]*wire.QueryBatch
 	// arrivals holds the received requests by their operation, which a forward shares.
 	arrivals map[any]*wire.Request
 }
@@ -52,7 +54,7 @@ func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *
 	b := &bootHistory{
 		Store: env.Disk.Store, written: node.Disk.Written(), monitor: monitor, node: node, env: env,
 		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{},
-		queries: map[call]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
+		queries: map[call][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
 	}
 	for _, table := range []disk.Table{disk.TableDormant, disk.TableReplicaState} {
 		start, end := table.Bounds()

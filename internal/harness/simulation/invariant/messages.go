@@ -23,7 +23,8 @@ func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) 
 	case *wire.Message_Request:
 		boot.checkForward(message.Key, body.Request)
 	case *wire.Message_QueryBatch:
-		boot.queries[call{to, message.CallId}] = body.QueryBatch
+		sent := call{to, message.CallId}
+		boot.queries[sent] = append(boot.queries[sent], body.QueryBatch)
 	case *wire.Message_ReportBatch:
 		boot.checkReports(call{to, message.ReplyTo}, body.ReportBatch.Reports)
 	}
@@ -56,7 +57,11 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 		return
 	}
 	answered := call{from, message.ReplyTo}
-	boot.noteReports(from.Self.Name, boot.queries[answered].GetQueries(), message.GetReportBatch().Reports)
+	for _, batch := range boot.queries[answered] {
+		if reports := message.GetReportBatch().Reports; len(reports) == len(batch.Queries) {
+			boot.noteReports(from.Self.Name, batch.Queries, reports)
+		}
+	}
 	delete(boot.queries, answered)
 }
 
