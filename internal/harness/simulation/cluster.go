@@ -39,6 +39,8 @@ type cluster struct {
 	monitor   *invariant.Monitor
 	documents []*document
 	machines  []*machine // by node index
+	// convergedNodeCount is the number of nodes that existed when the cluster was last fully joined.
+	convergedNodeCount int
 	// violation is the first one. The run ends soon after it.
 	violation *invariant.Violation
 	// isBeyondFaultBound ends the run without a verdict on what follows. Only a run with random faults may end so.
@@ -218,4 +220,5 @@ func (c *cluster) initializeCluster() {
 		return lastError
 	})
 	c.waitUntil("init", time.Minute, c.checkEachNode("ready", (*fabric.Fabric).IsReady))
+	c.convergedNodeCount = len(c.Nodes())
 }

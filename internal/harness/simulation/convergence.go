@@ -49,6 +49,7 @@ func (c *cluster) waitForConvergence() {
 		}
 		isStable = c.Now() == start
 	}
+	c.convergedNodeCount = len(c.Nodes())
 }
 
 func (c *cluster) listKeys() (keys []string) {

@@ -30,7 +30,7 @@ func (c *cluster) allocateAddress() string {
 // cloneNode returns a stopped machine at a new address, with the name of node and a copy of its disk.
 // The cluster converges only after one of the two is destroyed.
 func (c *cluster) cloneNode(node *world.Node) *world.Node {
-	c.machines = append(c.machines, &machine{})
+	c.machines = append(c.machines, &machine{isRemoved: c.machines[node.Index].isRemoved})
 	return node.Clone(c.allocateAddress())
 }
 
@@ -74,6 +74,10 @@ func (n *injector) swapAddresses(targets []*world.Node) func() {
 
 // misconfigureFailureDomain runs targets with the failure domain of another site, or with an unknown one.
 func (n *injector) misconfigureFailureDomain(targets []*world.Node) func() {
+	// The cluster may not know a new site yet, and would then record the wrong value as the true one.
+	if slices.ContainsFunc(targets, func(node *world.Node) bool { return node.Index >= n.convergedNodeCount }) {
+		return nil
+	}
 	restartInDomain := func(node *world.Node, domain string) {
 		node.Reconfigure(func(self *wire.Node) { self.FailureDomain = domain })
 		node.Start()

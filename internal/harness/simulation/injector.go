@@ -49,8 +49,8 @@ func (c *cluster) drawLogUniform(minimum, maximum time.Duration) time.Duration {
 // enableRandomFaults draws the kinds of fault of the run. A failure that needs three particular
 // kinds in a row is far likelier in a run that has few others.
 func (n *injector) enableRandomFaults() {
-	n.outages, n.disturbances = drawSubset(n.cluster, outages), drawSubset(n.cluster, listEnabled(disturbances))
-	n.nodeRemovals, n.diskLosses = drawSubset(n.cluster, nodeRemovals), drawSubset(n.cluster, listEnabled(diskLosses))
+	n.outages, n.disturbances = drawSubset(n.cluster, outages), drawSubset(n.cluster, disturbances)
+	n.nodeRemovals, n.diskLosses = drawSubset(n.cluster, nodeRemovals), drawSubset(n.cluster, diskLosses)
 	n.IsUnusedAddressSilent = n.DrawBool(0.5)
 	n.mayExceedFaultBound, n.monitor.OnBoundChange = true, n.checkFaultBound
 	n.repeatEvery(pollInterval, n.monitor.NoteRepairs)

@@ -32,7 +32,7 @@ func (n *injector) runBurst(clients *workload) {
 func (n *injector) runDegradedBurst(clients *workload) {
 	n.openDocuments(clients)
 	target := n.drawTarget(drawOne(n.cluster, n.documents...).group.Configuration())
-	lasting := n.injectFault(drawOne(n.cluster, drawMix(n.cluster, listEnabled(degradations))...), n.drawScope(target))
+	lasting := n.injectFault(drawOne(n.cluster, drawMix(n.cluster, degradations)...), n.drawScope(target))
 	n.pauseSequence(clients)
 	n.runBurst(clients)
 	n.healOthers(lasting)

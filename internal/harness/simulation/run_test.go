@@ -28,7 +28,7 @@ func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 		"client.ERROR_CODE_DELETED", "client.ERROR_CODE_NOT_FOUND", "client.ERROR_CODE_SITE_ISOLATED", "fault.at_protocol_step",
 		"fault.clean_stop", "removal.site", "removal.drained", "removal.lost", "removal.forced",
 	}, triggerSteps...)
-	for _, entry := range listEnabled(slices.Concat(outages, disturbances, nodeRemovals, diskLosses)) {
+	for _, entry := range slices.Concat(outages, disturbances, nodeRemovals, diskLosses) {
 		expected = append(expected, "fault."+entry.choice.name)
 	}
 	require.Less(t, total["run.beyond_fault_bound"]+total["run.beyond_liveness_bound"], fixedSeedCount/20, "too many runs ended early")

@@ -16,7 +16,7 @@ import (
 // TestEveryFaultAtEveryStep injects each fault at the sender and at the receiver of each step.
 func TestEveryFaultAtEveryStep(t *testing.T) {
 	var allFaults []fault
-	for _, entry := range listEnabled(slices.Concat(outages, disturbances, nodeRemovals, diskLosses)) {
+	for _, entry := range slices.Concat(outages, disturbances, nodeRemovals, diskLosses) {
 		allFaults = append(allFaults, entry.choice)
 	}
 	for _, operation := range []struct {
