@@ -31,18 +31,21 @@ export class EditorPage {
     await this.page.getByRole("textbox").focus();
   }
 
-  /** Selects about `length` code units from `fraction` of the document, and divides no pair. */
+  /** Selects about `length` code units from `fraction` of the document, as a user could. */
   selectText(fraction: number, length: number): Promise<void> {
     return this.page.evaluate(
       ({ fraction, length }) => {
         const { editor } = window.example;
         const { doc } = editor.state;
-        const alignPosition = (position: number) => {
-          const end = Math.min(position + 1, doc.content.size);
-          return /[\udc00-\udfff]/.test(doc.textBetween(end - 1, end)) ? end : position;
+        const alignPosition = (position: number): number | undefined => {
+          for (; position < doc.content.size; position++) {
+            const isInPair = /[\udc00-\udfff]/.test(doc.textBetween(position, position + 1));
+            if (doc.resolve(position).parent.inlineContent && !isInPair) return position;
+          }
         };
         const from = alignPosition(Math.floor(fraction * doc.content.size));
-        editor.commands.setTextSelection({ from, to: alignPosition(from + length) });
+        if (from)
+          editor.commands.setTextSelection({ from, to: alignPosition(from + length) ?? from });
       },
       { fraction, length },
     );

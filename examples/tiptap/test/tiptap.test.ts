@@ -41,6 +41,7 @@ test.each(SEEDS)("what says Saved is stored, with seed %i", { timeout: 900_000 }
   context.on("console", (message) => {
     if (message.type() === "warning") scenario.log.push(`  ${message.text()}`);
   });
+  context.on("weberror", (event) => scenario.log.push(`  ${event.error().stack}`));
   onTestFailed(() => console.log(scenario.log.join("\n")));
   await scenario.runSteps();
   expect(scenario.comparisonCount).toBeGreaterThan(editors.length);
