@@ -31,6 +31,18 @@ test("saves the undo of a deletion above the edit limit", async () => {
   expect((await readStoredText()) === `later${"x".repeat(6_000_000)}`).toBe(true);
 });
 
+test("saves the typing after a value that nodes refuse, once that is deleted", async () => {
+  const { provider, doc, text } = openEditor();
+  text.insert(0, "first");
+  await provider.waitSaved();
+  doc.getMap("map").set("nested", JSON.parse("[".repeat(600) + "]".repeat(600)));
+  text.insert(5, " later");
+  await expect.poll(() => provider.state.refusal?.code).toBe("invalid_yjs_update");
+  doc.getMap("map").delete("nested");
+  await provider.waitSaved();
+  expect(await readStoredText()).toBe("first later");
+});
+
 test("imports a document above the edit limit, and sends nothing when its cache loads", async () => {
   const source = new Y.Doc();
   source.getText().insert(0, "x".repeat(5 * MIB));
