@@ -31,6 +31,30 @@ Median ack latency of 100 edits at the owner's site, in three alternating runs o
 
 The store costs 0.4 to 1.2 ms, so it is on by default.
 
+## Who sends stored edits, and when
+
+At first only the next session of the same document sent them, with whatever token it had. An edit
+before `destroy()`, before a navigation or in a closed tab stayed in IndexedDB while the application was
+online, and a second user of the browser profile published the first one's draft.
+
+| Question | Options | Choice |
+|---|---|---|
+| When to look | A message between tabs cannot be sent by a tab that crashes. Waiting on every queue's lock needs to know the queues first | A connected client lists the unlocked queues every 2 s. A session takes precedence, so that its edits stay behind the restored ones |
+| Whose they are | A store name for each user was the documented remedy, but not a default | The token's `sub`, stored with each batch |
+| A page that is offline has no token | Treating its edits as nobody's publishes them as anybody. Showing the last user's drafts leaks them to the next one | Writes go to the last known subject and are corrected by the first token. Reads wait for a token or the `subject` option |
+| Schema | Version 2 would be blocked by any open tab of the first release, which has no `versionchange` handler | Version 1 with optional fields. Old edits have no subject, and anyone sends them as before |
+| Two clusters on one origin | A background sender would move one cluster's edits into the other | A queue names its client's first URL and its history ID, and one of them must match |
+| A restore has lost the edits before a queue | It got `client_seq_gap` and was deleted. A random new client ID would duplicate edits after an interrupted attempt | A client ID that is a hash of the old one and the first `client_seq` |
+| Conditional appends | A custom store or an old tab would drop the condition and apply the edit unconditionally | Still not stored |
+
+The guess that Yjs updates need no deduplication, because they are idempotent, was wrong in one respect:
+an edit just before `destroy()` was sent by the session and again from the store, and the log had it twice.
+Stored updates now try their original IDs first.
+
+Strict durability has no measurable cost, because the write runs beside the send. Median ack latency of 100
+edits in Chromium, in three alternating runs on a heavily loaded machine, was 12.7, 10.9 and 12.4 ms without
+a store, 12.0, 12.2 and 12.6 with default durability, and 11.8, 13.3 and 12.4 with strict.
+
 ## Liveness without byte counts
 
 The Go library treats any received byte as progress. The WebSocket API delivers only whole messages,
