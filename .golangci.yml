@@ -29,6 +29,10 @@ linters:
             - { pkg: github.com/bivane/fabric/internal/gateway, desc: the gateway is above the protocol packages }
             - { pkg: github.com/bivane/fabric/internal/node, desc: the node is above the protocol packages }
             - { pkg: github.com/bivane/fabric/internal/harness, desc: the fabric learns distances by measuring }
+        product:
+          files: ["**/internal/**", "!**/internal/{cli,harness}/**", "!**/overlaytest/**", "!$test"]
+          deny:
+            - { pkg: github.com/bivane/fabric/internal/harness, desc: a harness supplies a node.Platform instead }
         client:
           files: ["**/client/*.go", "**/client/protocol/*.go", "!$test"]
           deny:

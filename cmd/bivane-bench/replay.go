@@ -1,13 +1,11 @@
 package main
 
 import (
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/bivane/fabric/internal/harness/bench/replay"
 	"github.com/bivane/fabric/internal/harness/bench/result"
-	"github.com/bivane/fabric/internal/placement"
 )
 
 func newReplayCommand() *cobra.Command {
@@ -27,7 +25,7 @@ func newReplayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			run, err := replay.Run(command.Context(), loaded, placement.Config{Mode: placement.Mode(flags.Placement)})
+			run, err := replay.Run(command.Context(), loaded, flags.Placement)
 			if err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bivane/fabric/internal/harness/nodeplatform"
 	"github.com/bivane/fabric/internal/node"
 	"github.com/bivane/fabric/internal/node/config"
 )
@@ -26,7 +27,7 @@ BIVANE_DATA_DIR. Flags override variables, which override the file.`,
 			if err != nil {
 				return err
 			}
-			err = node.Run(command.Context(), settings, command.ErrOrStderr())
+			err = node.Run(command.Context(), settings, nodeplatform.Load, command.ErrOrStderr())
 			if node.NeedsNewProcess(err) && command.Context().Err() == nil {
 				return errors.Join(err, replaceProcess())
 			}

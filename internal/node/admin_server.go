@@ -27,8 +27,8 @@ func (n *node) startAdminServer(context.Context) error {
 	protected.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	protected.Handle("/", n.newFabricHandler())
-	if n.emulator != nil {
-		protected.HandleFunc("POST "+admin.PathReloadFaults, n.serveFaultReload)
+	for path, action := range n.platform.AdminActions {
+		protected.Handle("POST "+path, n.servePlatformAction(action))
 	}
 
 	// Probes need no token: load balancers have none, and the replies reveal only the node's health.
@@ -93,13 +93,15 @@ func serveJSON(endpoint func(*http.Request) (any, error)) http.Handler {
 	})
 }
 
-func (n *node) serveFaultReload(w http.ResponseWriter, _ *http.Request) {
-	if err := n.emulator.ReloadFaults(); err != nil {
-		problem.Write(w, protocol.NewError(protocol.CodeInvalidRequest, "%v", err))
-		return
-	}
-	n.loop.Post(n.updateWallTime)
-	w.WriteHeader(http.StatusNoContent)
+func (n *node) servePlatformAction(action func() error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if err := action(); err != nil {
+			problem.Write(w, protocol.NewError(protocol.CodeInvalidRequest, "%v", err))
+			return
+		}
+		n.loop.Post(n.updateWallTime)
+		w.WriteHeader(http.StatusNoContent)
+	})
 }
 
 func (n *node) initializeCluster(r *http.Request) (any, error) {

@@ -20,7 +20,6 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -35,7 +34,7 @@ import (
 // errSuperseded ends a process that must start again, because the cluster has seen a later start of its node.
 var errSuperseded = errors.New("data_dir is older than the last start of this node, so the process starts again")
 
-// node holds the parts of a running node. Only the event loop uses env, fabric and ownership.
+// node holds the parts of a running node. Only the event loop uses env and fabric.
 type node struct {
 	config      *config.Config
 	self        *wire.Node
@@ -43,9 +42,7 @@ type node struct {
 	secrets     *secrets
 	metrics     *metrics
 	descriptors descriptorBudget
-	// emulator and ownership are nil outside emulation.
-	emulator  *emulation.Emulator
-	ownership *ownershipLog
+	platform    Platform
 
 	loop       *eventloop.Loop
 	turn       socket.Turn
@@ -66,7 +63,7 @@ type node struct {
 
 // Run runs a node until ctx ends, and then stops it gracefully. After an error the process must
 // end, because Run leaves its sockets and files open. NeedsNewProcess tells whether a new one serves again.
-func Run(ctx context.Context, config *config.Config, logOutput io.Writer) error {
+func Run(ctx context.Context, config *config.Config, loadPlatform PlatformLoader, logOutput io.Writer) error {
 	configureCollector()
 	logger := newLogger(logOutput, config)
 	defer logger.Flush()
@@ -75,7 +72,7 @@ func Run(ctx context.Context, config *config.Config, logOutput io.Writer) error 
 	n.metrics.addCounter("bivane_dropped_log_lines_total", "Log lines that a slow or absent reader did not get.", logger.CountDroppedLines)
 	stopped := make(chan error, 1)
 	// A store operation that fails never returns, so this goroutine only waits for the outcome.
-	go n.endBootOnDamage(func() { stopped <- n.serveUntil(ctx) })
+	go n.endBootOnDamage(func() { stopped <- n.serveUntil(ctx, loadPlatform) })
 	select {
 	case err := <-stopped:
 		return err
@@ -98,13 +95,17 @@ func (n *node) reportFailure(err error) {
 	}
 }
 
-func (n *node) serveUntil(ctx context.Context) error {
+func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) error {
 	// The handler is installed first and stays installed, because the default action of SIGHUP would end
 	// a node that is starting, waiting for disk space or stopping.
 	reloadRequests := make(chan os.Signal, 1)
 	signal.Notify(reloadRequests, syscall.SIGHUP)
+	setPlatform := func(context.Context) (err error) {
+		n.platform, err = loadPlatform(n.config, n.self)
+		return err
+	}
 	for _, step := range []func(context.Context) error{
-		n.readDescriptorLimit, n.loadIdentity, n.bindPorts, n.loadEmulation, n.startAdminServer, n.openStore, n.startFabric, n.startGateway,
+		n.readDescriptorLimit, n.loadIdentity, n.bindPorts, setPlatform, n.startAdminServer, n.openStore, n.startFabric, n.startGateway,
 	} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil
@@ -146,19 +147,6 @@ func (n *node) bindPorts(ctx context.Context) (err error) {
 	return err
 }
 
-// loadEmulation follows bindPorts: a change of the faults either precedes it or finds the admin port open.
-func (n *node) loadEmulation(context.Context) (err error) {
-	if n.config.EmulationFile == "" {
-		return nil
-	}
-	if n.emulator, err = emulation.Load(n.config.EmulationFile, n.self.Name); err != nil {
-		return fmt.Errorf("emulation_file: %w", err)
-	}
-	limitProcessors(n.emulator.Processors)
-	n.ownership, err = openOwnershipLog(n.emulator.EventDirectory, n.self)
-	return err
-}
-
 func (n *node) startFabric(context.Context) error {
 	n.transport = transport.New(n.buildTransportConfig())
 	var seed [32]byte
@@ -179,37 +167,32 @@ func (n *node) startFabric(context.Context) error {
 
 func (n *node) endTurn() {
 	n.fabric.Flush()
-	n.ownership.flushEvents()
+	if n.platform.OnTurnEnd != nil {
+		n.platform.OnTurnEnd()
+	}
 	n.publishState()
 	n.turn.End()
 }
 
 func (n *node) buildTransportConfig() transport.Config {
-	config := transport.Config{
-		Listener: nonblocking.Listener{Listener: n.peerListener}, Credentials: n.secrets.credentials,
+	return transport.Config{
+		Listener: n.platform.WrapListener(n.peerListener), Credentials: n.secrets.credentials,
 		Now: n.loop.Now, Post: n.loop.PostBlocking, Logger: n.logger,
-		Dial: nonblocking.Dial, MaxInboundHandshakes: n.descriptors.peerHandshakes,
+		Dial: n.platform.Dial, MaxInboundHandshakes: n.descriptors.peerHandshakes,
 	}
-	if n.emulator != nil {
-		config.Listener, config.Dial = n.emulator.WrapListener(n.peerListener), n.emulator.Dial
-	}
-	return config
 }
 
 func (n *node) buildFabricConfig() fabric.Config {
-	config := fabric.Config{
+	return fabric.Config{
 		Overlay: overlay.Config{
 			Seeds: n.config.Seeds, ClientURL: n.config.ClientAdvertise, AdminURL: n.config.AdminAdvertise,
 		},
-		Placement:              placement.Config{Mode: placement.Mode(n.config.Placement), CentralSite: n.config.CentralSite},
+		Placement:              placement.Config{Policy: n.platform.PlacementPolicy},
+		Observer:               n.platform.Observer,
 		ReplicaCount:           n.config.Replicas,
 		TransferBytesPerSecond: n.config.GetTransferBytesPerSecond(),
 		MaxReplicas:            n.config.MaxReplicas,
 	}
-	if n.ownership != nil {
-		config.Observer.OnOwnership = n.ownership.recordEvent
-	}
-	return config
 }
 
 func (n *node) startGateway(context.Context) (err error) {

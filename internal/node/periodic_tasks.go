@@ -39,9 +39,5 @@ func (n *node) reloadSecrets() {
 
 // updateWallTime makes the fabric follow steps of the system's clock.
 func (n *node) updateWallTime() {
-	now := time.Now().Round(0)
-	if n.emulator != nil {
-		now = now.Add(n.emulator.ClockOffset())
-	}
-	n.env.Clock.SetWallTime(now)
+	n.env.Clock.SetWallTime(n.platform.GetWallTime().Round(0))
 }

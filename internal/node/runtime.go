@@ -2,7 +2,6 @@ package node
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 )
 
@@ -15,6 +14,3 @@ func configureCollector() {
 		debug.SetGCPercent(garbagePercent)
 	}
 }
-
-// limitProcessors lets many emulated nodes share a machine.
-func limitProcessors(count int) { runtime.GOMAXPROCS(count) }

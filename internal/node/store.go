@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -23,16 +21,9 @@ const (
 
 var identityKey = disk.TableNode.Key("identity")
 
-func (n *node) getFS() vfs.FS {
-	if n.emulator != nil {
-		return n.emulator.NewFS(storage.DiskFS, n.config.DataDirectory)
-	}
-	return storage.DiskFS
-}
-
 func (n *node) openStore(ctx context.Context) (err error) {
 	n.store, err = storage.Open(storage.Config{
-		Directory: n.config.DataDirectory, FS: n.getFS(), CacheBytes: int64(n.config.CacheMB) << 20,
+		Directory: n.config.DataDirectory, FS: n.platform.FS, CacheBytes: int64(n.config.CacheMB) << 20,
 		MaxOpenFiles: n.descriptors.storeFiles, OnSync: n.handleSync, OnFailure: n.reportFailure, Logger: n.logger,
 	})
 	if errors.Is(err, storage.ErrDiskFull) {
@@ -62,7 +53,7 @@ func (n *node) waitForDiskSpace(ctx context.Context) {
 	n.clientServer.listener.Close()
 	for ctx.Err() == nil {
 		time.Sleep(diskFullPollInterval)
-		if !errors.Is(storage.CheckFreeSpace(n.getFS(), n.config.DataDirectory), storage.ErrDiskFull) {
+		if !errors.Is(storage.CheckFreeSpace(n.platform.FS, n.config.DataDirectory), storage.ErrDiskFull) {
 			return
 		}
 	}
@@ -112,7 +103,7 @@ func (n *node) hasStoredReplicas() (found bool) {
 
 // checkDiskSpace makes the fabric refuse new replicas while the disk is low.
 func (n *node) checkDiskSpace() {
-	usage, err := n.getFS().GetDiskUsage(n.config.DataDirectory)
+	usage, err := n.platform.FS.GetDiskUsage(n.config.DataDirectory)
 	if err != nil {
 		n.reportFailure(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, err))
 		return

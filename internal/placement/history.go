@@ -118,9 +118,10 @@ func computeEntryDigest(entries []weightedSite) (digest uint32) {
 // DescribeReason says why an owned document is at this site.
 func (p *Placer) DescribeReason(replica *replication.Replica) string {
 	history := readHistory(replica)
+	requiredSite, policyReason := p.findRequiredSite(replica.Key())
 	switch site := p.env.Self.Site; {
-	case p.config.Mode == ModeCentral && site == p.config.CentralSite:
-		return "the central site owns every document"
+	case site == requiredSite:
+		return policyReason
 	case history.TargetSite == "" && replica.ID() == 1:
 		return "created here"
 	case history.SourceSite == site:

@@ -19,21 +19,10 @@ import (
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
-// Mode selects the product's placement or one of the baselines that benchmarks compare it with.
-type Mode string
-
-// The placement modes.
-const (
-	ModeFollow  Mode = "follow"
-	ModeStatic  Mode = "static"
-	ModeCentral Mode = "central"
-)
-
-// Config selects the placement. The zero value is ModeFollow.
+// Config selects the placement.
 type Config struct {
-	Mode Mode
-	// CentralSite owns every document in ModeCentral.
-	CentralSite string
+	// Policy is nil in production, where documents follow their editors.
+	Policy Policy
 }
 
 // EditorSource reports the connected editors of an owned document.
@@ -86,15 +75,16 @@ func (p *Placer) ChooseInitialMembers(key string, done func([]*wire.Member, erro
 			done(members, err)
 		})
 	}
-	if p.config.Mode != ModeCentral {
+	requiredSite, _ := p.findRequiredSite(key)
+	if requiredSite == "" {
 		reserve(p.ListNearbySites()...)
 		return
 	}
-	p.overlay.PeekOrResolveSite(p.config.CentralSite, func(central *overlay.Site, err error) {
+	p.overlay.PeekOrResolveSite(requiredSite, func(site *overlay.Site, err error) {
 		if err != nil {
 			done(nil, err)
 		} else {
-			reserve(central)
+			reserve(site)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/baseline"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
 )
@@ -295,9 +296,9 @@ func TestOnlyANewEditorEndsTheHoldOfAnOperatorMove(t *testing.T) {
 }
 
 func TestBaselinesIgnoreEditors(t *testing.T) {
-	for mode, expected := range map[placement.Mode]int{placement.ModeStatic: west, placement.ModeCentral: middle} {
-		t.Run(string(mode), func(t *testing.T) {
-			c := startCluster(t, placement.Config{Mode: mode, CentralSite: getSiteName(middle)})
+	for name, expected := range map[string]int{"static": west, "central": middle} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, placement.Config{Policy: baseline.FindPolicy(name, getSiteName(middle))})
 			c.openSession(east, true).typeFor(time.Minute)
 			require.Equal(t, []int{expected, 0}, []int{c.owner, c.moveCount})
 		})

@@ -59,8 +59,8 @@ func (t *tracker) reviewPlacement() {
 		t.scheduleReview(busyRetryDelay)
 	case p.links.QueueingDelay() > maxQueueingDelay:
 		t.scheduleReview(reviewInterval)
-	case p.config.Mode == ModeCentral:
-		t.returnToCentralSite()
+	case !p.followsEditors():
+		t.returnToRequiredSite()
 	default:
 		t.isStable = true
 		t.reviewOwner()

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/bivane/fabric/internal/harness/baseline"
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/harness/simulation/invariant"
@@ -57,7 +58,7 @@ func drawClusterConfig(seed uint64) clusterConfig {
 		},
 		fabric: fabric.Config{
 			ReplicaCount: []int{3, 3, 3, 5}[random.IntN(4)],
-			Placement:    placement.Config{Mode: []placement.Mode{placement.ModeFollow, placement.ModeStatic}[random.IntN(2)]},
+			Placement:    placement.Config{Policy: []placement.Policy{nil, baseline.Static{}}[random.IntN(2)]},
 		},
 	}
 	config.fabric.Overlay.SiteCacheSize = -random.IntN(2)

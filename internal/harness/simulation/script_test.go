@@ -15,11 +15,11 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/baseline"
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
-	"github.com/bivane/fabric/internal/placement"
 )
 
 var isTraced = flag.Bool("trace-script", false, "print the trace of a scripted test")
@@ -62,7 +62,7 @@ func newScriptConfig() clusterConfig {
 	config := clusterConfig{
 		sites: geography.NewMap(sites), nodeCounts: slices.Repeat([]int{1}, len(sites)), documentIDs: []string{scriptDocumentID},
 	}
-	config.fabric.ReplicaCount, config.fabric.Placement.Mode = 3, placement.ModeStatic
+	config.fabric.ReplicaCount, config.fabric.Placement.Policy = 3, baseline.Static{}
 	if *isTraced {
 		config.trace = os.Stdout
 	}
@@ -100,7 +100,7 @@ func newScript(t *testing.T, edits ...func(*clusterConfig)) *script {
 
 func useFiveReplicas(config *clusterConfig) { config.fabric.ReplicaCount = 5 }
 
-func followEditors(config *clusterConfig) { config.fabric.Placement.Mode = placement.ModeFollow }
+func followEditors(config *clusterConfig) { config.fabric.Placement.Policy = nil }
 
 func isAtSite(node *world.Node, sites string) bool {
 	return sites == anySite || strings.Contains(sites, node.Self.Site)

@@ -9,7 +9,6 @@ import (
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/node/fabric"
-	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/storage"
 )
 
@@ -77,7 +76,7 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 		"MiB for the store's block cache; a busy node also fills memtables of twice this size")
 	keys.IntVar(&c.MaxConnections, "max-connections", socket.DefaultMaxConnections, "limit on WebSocket connections")
 	keys.IntVar(&c.MessagesPerSecond, "messages-per-second", socket.DefaultMessagesPerSecond, "rate limit of a WebSocket connection")
-	keys.StringVar(&c.Placement, "placement", string(placement.ModeFollow), "follow, or the benchmark baselines static and central")
+	keys.StringVar(&c.Placement, "placement", "follow", "follow, or the benchmark baselines static and central")
 	keys.StringVar(&c.CentralSite, "central-site", "", "site that owns every document with central placement")
 	keys.DurationVar(&c.StopTimeout, "stop-timeout", 20*time.Second, "how long SIGTERM waits until stopping is safe")
 	keys.StringVar(&c.LogLevel, "log-level", "info", "debug, info, warn or error")

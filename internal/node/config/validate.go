@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/gateway/origin"
-	"github.com/bivane/fabric/internal/placement"
 )
 
 const (
@@ -51,8 +50,8 @@ func (c *Config) validateKeys() (err error) {
 	check("cache_mb", checkCount(c.CacheMB, minCacheMB))
 	check("max_connections", checkCount(c.MaxConnections, 1))
 	check("messages_per_second", checkCount(c.MessagesPerSecond, 1))
-	check("placement", checkOneOf(placement.Mode(c.Placement), placement.ModeFollow, placement.ModeStatic, placement.ModeCentral))
-	if placement.Mode(c.Placement) == placement.ModeCentral {
+	check("placement", checkOneOf(c.Placement, "follow", "static", "central"))
+	if c.Placement == "central" {
 		check("central_site", checkPresent(c.CentralSite))
 	}
 	if c.StopTimeout < 0 {

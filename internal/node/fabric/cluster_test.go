@@ -11,6 +11,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/baseline"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
@@ -72,7 +73,7 @@ func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 		NewProgram: func(_ *world.Node, env *host.Environment) world.Program {
 			return fabric.New(env, fabric.Config{
 				Overlay:   overlay.Config{Seeds: []string{"site0-0", "site4-0"}},
-				Placement: placement.Config{Mode: placement.ModeStatic}, ReplicaCount: c.replicaCount,
+				Placement: placement.Config{Policy: baseline.Static{}}, ReplicaCount: c.replicaCount,
 			})
 		},
 	})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/baseline"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
@@ -43,7 +44,7 @@ type run struct {
 }
 
 // Run replays a valid scenario.
-func Run(ctx context.Context, s *scenario.Scenario, policy placement.Config) (*result.Result, error) {
+func Run(ctx context.Context, s *scenario.Scenario, placementName string) (*result.Result, error) {
 	if len(s.Faults) > 0 {
 		return nil, errors.New("a replay cannot inject [[faults]]; use `bivane-bench run`")
 	}
@@ -51,7 +52,7 @@ func Run(ctx context.Context, s *scenario.Scenario, policy placement.Config) (*r
 	if err != nil {
 		return nil, err
 	}
-	r := newRun(plan, policy)
+	r := newRun(plan, placementName)
 	if err := r.Initialize(); err != nil {
 		return nil, err
 	}
@@ -72,11 +73,11 @@ func Run(ctx context.Context, s *scenario.Scenario, policy placement.Config) (*r
 	for _, d := range documents {
 		d.finishWorkload()
 	}
-	setup := result.Setup{Scenario: *s, Disk: "simulated", Placement: string(policy.Mode), HostCount: 1, Sites: plan.Sites}
+	setup := result.Setup{Scenario: *s, Disk: "simulated", Placement: placementName, HostCount: 1, Sites: plan.Sites}
 	return &result.Result{Setup: setup, HostIndexes: []int{0}, Measurements: r.measurements}, nil
 }
 
-func newRun(plan *workload.Plan, policy placement.Config) *run {
+func newRun(plan *workload.Plan, placementName string) *run {
 	s := plan.Scenario
 	r := &run{plan: plan, documents: map[string]*document{}, origin: workload.Never}
 	r.measurements.Groups = make([]result.Group, len(s.Documents))
@@ -86,7 +87,7 @@ func newRun(plan *workload.Plan, policy placement.Config) *run {
 	r.checker = &checker.Checker{FailureDomains: plan.FailureDomains, Report: func(violation checker.Violation) {
 		r.measurements.RecordViolation(violation, r.getTime())
 	}}
-	policy.CentralSite = plan.Sites[0].Name
+	policy := placement.Config{Policy: baseline.FindPolicy(placementName, plan.Sites[0].Name)}
 	config := fabric.Config{Placement: policy, Observer: fabric.Observer{OnOwnership: r.observeOwnership}}
 	config.Overlay.Seeds = []string{plan.Sites[0].FormatNodeName(0)}
 	r.Cluster = testbed.New(testbed.Config{

@@ -8,7 +8,6 @@ import (
 	"github.com/bivane/fabric/internal/harness/bench/replay"
 	"github.com/bivane/fabric/internal/harness/bench/report"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
-	"github.com/bivane/fabric/internal/placement"
 )
 
 const offlineTravel = `
@@ -22,10 +21,10 @@ expect = [{ key = "moves.count", min = 4, max = 4 }, { key = "moves.follow_ms.ma
 `
 
 func TestOnlyFollowPlacementMeetsTheBounds(t *testing.T) {
-	for mode, problemCount := range map[placement.Mode]int{placement.ModeFollow: 0, placement.ModeStatic: 2} {
+	for placementName, problemCount := range map[string]int{"follow": 0, "static": 2} {
 		parsed, err := scenario.Parse([]byte(offlineTravel))
 		require.NoError(t, err)
-		run, err := replay.Run(t.Context(), parsed, placement.Config{Mode: mode})
+		run, err := replay.Run(t.Context(), parsed, placementName)
 		require.NoError(t, err)
 		built, err := report.Build(run)
 		require.NoError(t, err)

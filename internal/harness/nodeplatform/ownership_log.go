@@ -1,4 +1,4 @@
-package node
+package nodeplatform
 
 import (
 	"bytes"
@@ -52,7 +52,7 @@ func findHandoverSite(configuration *wire.Configuration, previousSite string) st
 
 // flushEvents writes the events of a turn. They are diagnostics, so a failed write loses them and no more.
 func (l *ownershipLog) flushEvents() {
-	if l != nil && l.buffer.Len() > 0 {
+	if l.buffer.Len() > 0 {
 		l.writtenBytes += l.buffer.Len()
 		_, _ = l.file.Write(l.buffer.Bytes())
 		l.buffer.Reset()

@@ -1,0 +1,40 @@
+// Package nodeplatform builds the platform of a node from the configuration keys that only harnesses set.
+package nodeplatform
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/baseline"
+	"github.com/bivane/fabric/internal/harness/emulation"
+	"github.com/bivane/fabric/internal/node"
+	"github.com/bivane/fabric/internal/node/admin"
+	"github.com/bivane/fabric/internal/node/config"
+)
+
+// Load is a node.PlatformLoader. Without emulation_file and a baseline placement, it returns the system's platform.
+func Load(settings *config.Config, self *wire.Node) (node.Platform, error) {
+	platform := node.NewSystemPlatform()
+	platform.PlacementPolicy = baseline.FindPolicy(settings.Placement, settings.CentralSite)
+	if settings.EmulationFile == "" {
+		return platform, nil
+	}
+	emulator, err := emulation.Load(settings.EmulationFile, self.Name)
+	if err != nil {
+		return platform, fmt.Errorf("emulation_file: %w", err)
+	}
+	ownership, err := openOwnershipLog(emulator.EventDirectory, self)
+	if err != nil {
+		return platform, err
+	}
+	// Many emulated nodes share a machine.
+	runtime.GOMAXPROCS(emulator.Processors)
+	platform.FS = emulator.NewFS(platform.FS, settings.DataDirectory)
+	platform.Dial, platform.WrapListener = emulator.Dial, emulator.WrapListener
+	platform.GetWallTime = func() time.Time { return time.Now().Add(emulator.ClockOffset()) }
+	platform.Observer.OnOwnership, platform.OnTurnEnd = ownership.recordEvent, ownership.flushEvents
+	platform.AdminActions = map[string]func() error{admin.PathReloadFaults: emulator.ReloadFaults}
+	return platform, nil
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/nonblocking"
+	"github.com/bivane/fabric/internal/node/config"
+	"github.com/bivane/fabric/internal/node/fabric"
+	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/storage"
+)
+
+// Platform is the part of a node's surroundings that a harness may replace.
+type Platform struct {
+	// FS holds data_dir.
+	FS vfs.FS
+	// Dial connects to a peer, and WrapListener adapts the listener of the peer port.
+	Dial         func(ctx context.Context, address string) (net.Conn, error)
+	WrapListener func(net.Listener) net.Listener
+	// GetWallTime returns the calendar time of the fabric.
+	GetWallTime func() time.Time
+
+	// The remaining fields are optional.
+	PlacementPolicy placement.Policy
+	Observer        fabric.Observer
+	// OnTurnEnd runs on the event loop.
+	OnTurnEnd func()
+	// AdminActions maps a path of the admin port to what a POST request there does. An action may step the clock.
+	AdminActions map[string]func() error
+}
+
+// PlatformLoader returns the platform of the node self. The node's ports are open when it runs, so a
+// change to the files that it reads either precedes it or can be announced at the admin port.
+type PlatformLoader func(settings *config.Config, self *wire.Node) (Platform, error)
+
+// NewSystemPlatform returns the operating system's disk, network and clock.
+func NewSystemPlatform() Platform {
+	return Platform{
+		FS: storage.DiskFS, Dial: nonblocking.Dial, GetWallTime: time.Now,
+		WrapListener: func(listener net.Listener) net.Listener { return nonblocking.Listener{Listener: listener} },
+	}
+}

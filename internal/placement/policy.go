@@ -1,0 +1,29 @@
+package placement
+
+import "github.com/bivane/fabric/internal/format/wire"
+
+// Policy places documents without regard to their editors.
+type Policy interface {
+	// ChooseSite returns the site that must own the document with key, and the reason that its location
+	// then reports. If site is empty, the document stays where it is.
+	ChooseSite(key string) (site, reason string)
+}
+
+func (p *Placer) followsEditors() bool { return p.config.Policy == nil }
+
+// findRequiredSite returns the policy's choice for key, which is empty without a policy.
+func (p *Placer) findRequiredSite(key string) (site, reason string) {
+	if p.followsEditors() {
+		return "", ""
+	}
+	return p.config.Policy.ChooseSite(key)
+}
+
+// returnToRequiredSite undoes a failover.
+func (t *tracker) returnToRequiredSite() {
+	name, _ := t.placer.findRequiredSite(t.replica.Key())
+	ring := t.placer.overlay
+	if site := ring.FindSite(name); site != nil && site != ring.LocalSite() && site.CanHost() {
+		t.runPlan(t.buildPlan(site, wire.MoveReason_MOVE_REASON_UNSPECIFIED), 0)
+	}
+}
