@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/storage"
 )
 
@@ -191,6 +193,28 @@ func TestCompactionsPassADamagedBlockAndItsFilesAreKeptUntilDiscarded(t *testing
 			waitUntil(func() bool { return len(listFiles(t, fs, ".quarantined")) == 0 })
 		})
 	}
+}
+
+func TestErasureReachesTheTablesThatAQuarantineHasCut(t *testing.T) {
+	directory := t.TempDir()
+	store := openDirectory(t, directory)
+	store.fill("r", 200, 1000)
+	value, _ := store.Get([]byte("r00000100"))
+	store.close()
+	openDirectory(t, directory).close()
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
+	flipBit(t, vfs.Default, paths[0], bytes.Index(readFile(t, vfs.Default, paths[0]), value[500:516]))
+
+	store = openDirectory(t, directory)
+	defer store.close()
+	require.NotNil(t, host.CatchDamage(func() { readContents(store) }))
+	store.AcknowledgeDamage(1)
+	store.DiscardDamagedFiles()
+	require.Eventually(t, func() bool {
+		store.Commit(0)
+		return len(listFilesContaining(directory, [][]byte{value[100:116]})) == 0
+	}, time.Minute, 20*time.Millisecond)
+	require.Greater(t, len(readContents(store)), 180)
 }
 
 func TestScrubIsPacedAndResumesAfterRestarts(t *testing.T) {

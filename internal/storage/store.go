@@ -9,6 +9,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -220,7 +221,19 @@ func (s *Store) AcknowledgeDamage(count int) {
 }
 
 // DiscardDamagedFiles implements host.Quarantine.
-func (s *Store) DiscardDamagedFiles() { trySend(s.quarantine.discardRequests, struct{}{}) }
+func (s *Store) DiscardDamagedFiles() {
+	trySend(s.quarantine.discardRequests, struct{}{})
+	// A table keeps the bytes that were cut out of it, where no erasure of their range reaches them. The
+	// erasure of an unused key makes Pebble rewrite each remaining part, and then delete the table.
+	for _, table := range s.quarantine.tables.listLiveTables(s.db) {
+		for _, part := range table.parts {
+			if table.isCut {
+				unused := disk.NewPointRange(slices.Concat(part.Start, []byte{0}, []byte(rand.Text())))
+				s.EraseRange(unused.Start, unused.End)
+			}
+		}
+	}
+}
 
 // CountReadErrors returns the number of reads of a block that have failed since Open. It is safe for concurrent use.
 func (s *Store) CountReadErrors() uint64 { return s.checksums.errorCount.Load() }

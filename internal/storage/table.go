@@ -30,8 +30,9 @@ func (d tableDirectory) getPath(name string) string { return d.options.FS.PathJo
 type liveTable struct {
 	path      string
 	sizeBytes uint64
-	// parts holds the ranges in use. There are several if a quarantine has cut ranges out of the file.
+	// parts holds the ranges in use. isCut is set if a quarantine has cut a range out of the file.
 	parts []disk.KeyRange
+	isCut bool
 }
 
 func (t *liveTable) getBounds() disk.KeyRange {
@@ -53,7 +54,7 @@ func (d tableDirectory) listLiveTables(db *pebble.DB) map[uint64]*liveTable {
 	for _, info := range slices.Concat(levels...) {
 		number := uint64(info.BackingSSTNum)
 		if tables[number] == nil {
-			tables[number] = &liveTable{path: d.getPath(fmt.Sprintf("%06d%s", number, tableExtension))}
+			tables[number] = &liveTable{path: d.getPath(fmt.Sprintf("%06d%s", number, tableExtension)), isCut: info.Virtual}
 		}
 		part := disk.KeyRange{Start: info.Smallest.UserKey, End: info.Largest.UserKey}
 		if !info.Largest.IsExclusiveSentinel() {
