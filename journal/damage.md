@@ -62,6 +62,12 @@ A table whose index or footer is damaged loses its whole range. A flushed table 
 unless the table was still open. The test that flips bits in three small tables, mostly in their last 2 KB, got 58 refusals and 68
 confined losses. Rebuilding an index from the data blocks would avoid those refusals, and is not built.
 
+## Status
+
+The first version reported no unavailable document while two or three of its replicas were quarantined. Health had relied on a new boot to
+suspect a replica. A quarantined replica now tells its group's members every few seconds, and the audit of the home shards gets a bounded
+list of such replicas. A document that loses all its replicas to damage in catalogs is in neither, and is not counted.
+
 ## The manifest
 
 The first idea was to parse the MANIFEST and look for a valid record after an invalid one. That misses damage in the last record, a

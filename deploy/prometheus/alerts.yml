@@ -130,6 +130,13 @@ groups:
           summary: "Syncs hang, or 1% of them take over 100 ms."
           runbook: docs/runbooks.md#bivanediskslow
 
+      - alert: BivaneDiskDamaged
+        expr: increase(bivane_disk_read_errors_total[1h]) > 0 or bivane_quarantined_replicas > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk has returned damaged data."
+          runbook: docs/runbooks.md#bivanediskdamaged
+
       - alert: BivaneNodeNearlyFull
         expr: bivane_disk_free_bytes < 0.15 * bivane_disk_size_bytes or bivane_full == 1
         for: 10m

@@ -312,3 +312,22 @@ tests:
             exp_annotations:
               summary: "The node's certificate expires within 30 days."
               runbook: docs/runbooks.md#bivanecertificateexpiring
+
+  - interval: 1m
+    input_series:
+      - { series: 'bivane_disk_read_errors_total{job="bivane", instance="a"}', values: "0x9 3x60" }
+      - { series: 'bivane_quarantined_replicas{job="bivane", instance="b"}', values: "0x9 2x60" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="BivaneDiskDamaged"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneDiskDamaged
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { job: bivane, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The disk has returned damaged data."
+              runbook: docs/runbooks.md#bivanediskdamaged
+          - exp_labels: { job: bivane, instance: b, severity: warning }
+            exp_annotations:
+              summary: "The disk has returned damaged data."
+              runbook: docs/runbooks.md#bivanediskdamaged

@@ -107,6 +107,12 @@ func printSummary(output io.Writer, status *wire.ClusterStatus) {
 		fmt.Fprintf(output, "Removed:\t%s\n", strings.Join(removed, ", "))
 	}
 	printProblems(output, status)
+	for _, node := range status.Nodes {
+		if node.DamagedRanges+node.QuarantinedReplicas > 0 {
+			fmt.Fprintf(output, "Node %s has found damage on its disk, and %d of its replicas await repair. Check the disk, and do not empty it.\n",
+				node.Name, node.QuarantinedReplicas)
+		}
+	}
 	if slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.BlockedReplicas > 0 }) {
 		fmt.Fprintln(output,
 			"Restarted replicas wait for an unreachable node. Start it, or run `bivane node remove --lost NODE` if its disk is gone.")

@@ -16,6 +16,8 @@ import (
 const (
 	// maxAuditBootCount bounds the boot IDs that an audit sends to every site.
 	maxAuditBootCount = 256
+	// These bound the quarantined replicas in the same way. The census of an intact voter counts the others.
+	maxQuarantinedPerNode, maxAuditQuarantinedCount = 256, 2048
 	// Pollers reuse an audit for so long that its rate of messages, and its share of each event loop, are the
 	// same in a cluster of any size.
 	auditLifetimePerSite   = 200 * time.Millisecond
@@ -70,7 +72,7 @@ func (m *Manager) auditHomeShards(collected *collection, isFresh bool, done func
 }
 
 func buildAuditQuery(collected *collection) *wire.AuditQuery {
-	query := &wire.AuditQuery{}
+	query := &wire.AuditQuery{Quarantined: collected.quarantined[:min(len(collected.quarantined), maxAuditQuarantinedCount)]}
 	for _, site := range collected.status.Sites {
 		if site.State != StateUnreachable {
 			query.ReachableSites = append(query.ReachableSites, site.Name)
@@ -113,7 +115,7 @@ func (a *clusterAudit) queryCandidates(done func()) {
 	sites := slices.DeleteFunc(slices.Clone(a.collection.sites), func(site *overlay.Site) bool { return replicasBySite[site.Name()] == nil })
 	host.RunForEach(sites, func(site *overlay.Site, finish func()) {
 		query := &wire.AuditQuery{
-			Replicas: replicasBySite[site.Name()], Stores: a.query.Stores,
+			Replicas: replicasBySite[site.Name()], Stores: a.query.Stores, Quarantined: a.query.Quarantined,
 			ReachableSites: a.query.ReachableSites, UnreachableNodes: a.query.UnreachableNodes,
 		}
 		a.manager.querySite(site, &wire.StatusQuery{WholeSite: true, Audit: query}, func(status *wire.SiteStatus) {

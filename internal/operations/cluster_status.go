@@ -19,6 +19,7 @@ type collection struct {
 	sitesByNode   map[string]string
 	shardReplicas []*wire.ShardReplica
 	stores        []*wire.StoreHistory
+	quarantined   []*wire.QuarantinedReplica
 }
 
 // CollectStatus returns the status of every site. Unless isFresh is set, nodes may reuse a recent
@@ -96,6 +97,7 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 			}
 			collected.shardReplicas = append(collected.shardReplicas, status.ShardReplicas...)
 			collected.stores = append(collected.stores, status.Stores...)
+			collected.quarantined = append(collected.quarantined, status.Quarantined...)
 			finish()
 		})
 	}, func() {

@@ -20,6 +20,8 @@ type shardAuditor struct {
 	manager                          *Manager
 	reachableSites, unreachableNodes map[string]bool
 	bootIDs                          map[string][]uint64
+	// isQuarantined is keyed by group ID and replica ID.
+	isQuarantined map[[2]uint64]bool
 	// remaining starts with the audit in progress, which has reached afterKey.
 	remaining []*wire.ShardAudit
 	afterKey  string
@@ -30,10 +32,13 @@ type shardAuditor struct {
 func (m *Manager) auditLocalShards(query *wire.AuditQuery, done func(*wire.SiteStatus)) {
 	a := &shardAuditor{
 		manager: m, reachableSites: makeSet(query.ReachableSites), unreachableNodes: makeSet(query.UnreachableNodes),
-		bootIDs: map[string][]uint64{}, result: &wire.SiteStatus{}, done: done,
+		bootIDs: map[string][]uint64{}, isQuarantined: map[[2]uint64]bool{}, result: &wire.SiteStatus{}, done: done,
 	}
 	for _, store := range query.Stores {
 		a.bootIDs[store.Node] = store.BootIds
+	}
+	for _, replica := range query.Quarantined {
+		a.isQuarantined[[2]uint64{replica.GroupId, replica.ReplicaId}] = true
 	}
 	for _, replica := range query.Replicas {
 		if replica.Node == m.Env.Self.Name {
@@ -99,21 +104,22 @@ func (a *shardAuditor) auditDocument(audit *wire.ShardAudit, key string, configu
 
 // checkQuorum lists the group of key if it has no quorum, and then returns its condition.
 func (a *shardAuditor) checkQuorum(key string, configuration *wire.Configuration) (condition string) {
-	if location.HasQuorum(configuration, func(member *wire.Member) bool { return a.getPresence(member) == repair.ReplicaPresent }) {
+	getPresence := func(member *wire.Member) repair.Presence { return a.getPresence(configuration.GroupId, member) }
+	if location.HasQuorum(configuration, func(member *wire.Member) bool { return getPresence(member) == repair.ReplicaPresent }) {
 		return ""
 	}
-	split := repair.NewUnavailableSplit(key, configuration, a.getPresence)
+	split := repair.NewUnavailableSplit(key, configuration, getPresence)
 	a.result.Unavailable = repair.AppendUnavailable(a.result.Unavailable, split)
 	return split.Condition
 }
 
-func (a *shardAuditor) getPresence(member *wire.Member) repair.Presence {
+func (a *shardAuditor) getPresence(groupID uint64, member *wire.Member) repair.Presence {
 	switch node, bootIDs := member.Node, a.bootIDs[member.Node.Name]; {
 	case a.manager.Membership.IsLost(node):
 		return repair.NodeRemoved
 	case !a.reachableSites[node.Site] || a.unreachableNodes[node.Name]:
 		return repair.NodeUnreachable
-	case bootIDs != nil && !slices.Contains(bootIDs, member.BootId):
+	case bootIDs != nil && !slices.Contains(bootIDs, member.BootId), a.isQuarantined[[2]uint64{groupID, member.ReplicaId}]:
 		return repair.NodeEmptied
 	default:
 		return repair.ReplicaPresent

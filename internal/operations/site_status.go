@@ -57,6 +57,7 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 		done(&wire.SiteStatus{
 			Nodes: []*wire.NodeStatus{m.describeLocalNode(census, len(dormant))}, RecentMoves: m.listOwnerChanges(),
 			ShardReplicas: census.Shards, Stores: m.describeStore(census.Inventory, dormant),
+			Quarantined: m.Engine.ListQuarantined(maxQuarantinedPerNode),
 			Unavailable: repair.SelectWorst(census.Unavailable), UnavailableHomeShards: uint32(census.UnavailableShardCount),
 		})
 	}
@@ -87,6 +88,7 @@ func (m *Manager) queryLocalNodes(query *wire.StatusQuery, done func(*wire.SiteS
 			merged.DocumentIds = mergeDocumentIDs(merged.DocumentIds, status.DocumentIds)
 			merged.ShardReplicas = append(merged.ShardReplicas, status.ShardReplicas...)
 			merged.Stores = append(merged.Stores, status.Stores...)
+			merged.Quarantined = append(merged.Quarantined, status.Quarantined...)
 			merged.Audits = append(merged.Audits, status.Audits...)
 			merged.Unavailable = repair.SelectWorst(append(merged.Unavailable, status.Unavailable...))
 			merged.UnavailableHomeShards += status.UnavailableHomeShards
@@ -139,6 +141,7 @@ func (m *Manager) describeLocalNode(census repair.Census, dormantCount int) *wir
 	// A dormant replica may be a voter of a registered document, so a removal must wait for it too.
 	status.Replicas = uint32(replicas.StoredReplicas + dormantCount)
 	status.RecoveringReplicas = uint32(replicas.RecoveringReplicas)
+	status.DamagedRanges, status.QuarantinedReplicas = uint32(replicas.DamagedRanges), uint32(replicas.QuarantinedReplicas)
 	status.BlockedReplicas = uint32(census.BlockedReplicas)
 	status.Sessions = uint32(m.Sessions.SessionCount())
 	status.EditsPerSecond = m.activity.edits.computeRate(now, time.Second)

@@ -53,6 +53,12 @@ func (r *Recovery) IsDeficient(key string, replicaID uint64) bool {
 	return r.findings.deficient[memberKey{key, replicaID}] > 0
 }
 
+// HandleQuarantinedMember counts the replica as deficient. The comparisons renew that until it is replaced.
+func (r *Recovery) HandleQuarantinedMember(key string, peer *link.Peer, replicaID uint64) {
+	r.findings.markDeficient(key, replicaID)
+	r.compareAgain(key, peer)
+}
+
 // VerifyAgain compares every replica shared with peer in the next pass. Until then peer is unverified.
 func (r *Recovery) VerifyAgain(peer *link.Peer) {
 	r.findings.markUnverified(peer)

@@ -25,5 +25,8 @@ func TestLossBetweenRoundsIsDetected(t *testing.T) {
 	present, lost := &wire.Report{}, &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}
 	require.True(t, newRound(present, lost).hasLossSince(newRound(present, present)))
 	require.False(t, newRound(present, lost).hasLossSince(newRound(present, lost)))
+	quarantined := &wire.Report{Status: lost.Status, Quarantined: true}
+	require.True(t, newRound(quarantined).hasLossSince(newRound(lost)), "a learner may have had state between the rounds")
+	require.False(t, newRound(quarantined).hasLossSince(newRound(quarantined)))
 	require.False(t, newRound(present, nil).hasLossSince(newRound(present, present)))
 }

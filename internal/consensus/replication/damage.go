@@ -55,9 +55,9 @@ type damageScan struct {
 
 // applyStoredDamage handles the ranges that an earlier boot left, before anything else reads the catalog.
 func (e *Engine) applyStoredDamage() {
-	e.damage = damageScan{engine: e}
-	e.damage.sweep = e.NewSweep(1, &e.damage)
 	ranges := e.env.Disk.ListDamage()
+	e.damage = damageScan{engine: e, acknowledged: slices.Clone(ranges)}
+	e.damage.sweep = e.NewSweep(1, &e.damage)
 	if len(ranges) > 0 {
 		// If a read below finds further damage, the boot ends and this write is not committed.
 		e.env.Disk.AcknowledgeDamage(len(ranges))

@@ -59,6 +59,8 @@ type Handler interface {
 	HandleUnknownSender(key string, sender *link.Peer, senderID uint64)
 	// HandleUnrepairedLoss reports that a leader has stopped before it replaced a lost member on peer.
 	HandleUnrepairedLoss(peer *link.Peer)
+	// HandleQuarantinedMember reports that peer has lost the replica replicaID of key to a damaged block.
+	HandleQuarantinedMember(key string, peer *link.Peer, replicaID uint64)
 	// HandleUnload reports that an idle replica has left memory.
 	HandleUnload(state *wire.ReplicaState)
 	// ReadHomeShard reads the registered record of key, linearizably.
@@ -68,6 +70,8 @@ type Handler interface {
 // Statistics counts a node's replicas and elections.
 type Statistics struct {
 	StoredReplicas, LoadedReplicas, RecoveringReplicas, OwnedGroups int
+	// DamagedRanges counts the ranges of the store that this boot has found damaged.
+	DamagedRanges int
 	// QuarantinedReplicas have damaged data and await their repair. They are not among StoredReplicas.
 	QuarantinedReplicas int
 	Elections           uint64
@@ -153,6 +157,7 @@ func (e *Engine) SharedCount(peer *link.Peer) int { return e.sharedCounts[peer] 
 func (e *Engine) Statistics() Statistics {
 	statistics := e.statistics
 	statistics.LoadedReplicas = len(e.loaded)
+	statistics.DamagedRanges = len(e.damage.acknowledged) + len(e.damage.current)
 	return statistics
 }
 

@@ -15,10 +15,13 @@ const formerHolderPrefix = "\x00"
 // Erase removes every replica of a deleted document. The home shard must have committed the deletion.
 func (r *Replica) Erase() {
 	members := slices.Clone(r.Configuration().Members)
-	r.Values().Scan(formerHolderPrefix, formerHolderPrefix+"\xff", func(_, value []byte) bool {
+	addHolder := func(_, value []byte) bool {
 		members = append(members, &wire.Member{Node: disk.Decode[wire.Node](value)})
 		return true
-	})
+	}
+	if !r.TryRead(func() { r.Values().Scan(formerHolderPrefix, formerHolderPrefix+"\xff", addHolder) }) {
+		return
+	}
 	for _, member := range members {
 		r.engine.announceRemoval(r.key, r.state.Record, member)
 	}

@@ -64,6 +64,16 @@ func (q *quarantine) addReplica(key string, id storageID) {
 	e.env.Clock.AfterFunc(0, func() { q.reportLoss(key, state, 0) })
 }
 
+// ListQuarantined returns up to limit quarantined replicas. They are in key order, so that several nodes list the same groups.
+func (e *Engine) ListQuarantined(limit int) (replicas []*wire.QuarantinedReplica) {
+	for _, key := range slices.Sorted(maps.Keys(e.quarantine.states)) {
+		for _, state := range e.quarantine.states[key] {
+			replicas = append(replicas, &wire.QuarantinedReplica{GroupId: state.Record.Configuration.GroupId, ReplicaId: state.ReplicaId})
+		}
+	}
+	return replicas[:min(len(replicas), limit)]
+}
+
 // forbidsReplica reports whether replicaID is a quarantined replica of the group, or an earlier one on this node.
 func (q *quarantine) forbidsReplica(key string, groupID, replicaID uint64) bool {
 	return slices.ContainsFunc(q.states[key], func(state *wire.ReplicaState) bool {

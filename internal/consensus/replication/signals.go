@@ -10,6 +10,9 @@ import (
 
 // HandleSignal processes a signal from another replica.
 func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) {
+	if signal.Kind == wire.SignalKind_SIGNAL_KIND_QUARANTINED {
+		e.handler.HandleQuarantinedMember(key, from, signal.From)
+	}
 	switch signal.Kind {
 	case wire.SignalKind_SIGNAL_KIND_CHECK_LEADER, wire.SignalKind_SIGNAL_KIND_WAKE, wire.SignalKind_SIGNAL_KIND_DRAINING:
 		if replica := e.findRecipient(from, key, signal); replica != nil {

@@ -174,8 +174,9 @@ type AuditQuery struct {
 	// Not the unreachable ones, because every node may have forgotten a site that has been down for long.
 	ReachableSites []string `protobuf:"bytes,2,rep,name=reachable_sites,json=reachableSites,proto3" json:"reachable_sites,omitempty"`
 	// Those of the reachable sites.
-	UnreachableNodes []string        `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
-	Stores           []*StoreHistory `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	UnreachableNodes []string              `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	Stores           []*StoreHistory       `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	Quarantined      []*QuarantinedReplica `protobuf:"bytes,16,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -234,6 +235,13 @@ func (x *AuditQuery) GetUnreachableNodes() []string {
 func (x *AuditQuery) GetStores() []*StoreHistory {
 	if x != nil {
 		return x.Stores
+	}
+	return nil
+}
+
+func (x *AuditQuery) GetQuarantined() []*QuarantinedReplica {
+	if x != nil {
+		return x.Quarantined
 	}
 	return nil
 }
@@ -370,6 +378,59 @@ func (x *StoreHistory) GetUptimeSeconds() uint32 {
 	return 0
 }
 
+// QuarantinedReplica is a member that a damaged block has destroyed, although its node keeps its store.
+type QuarantinedReplica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantinedReplica) Reset() {
+	*x = QuarantinedReplica{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantinedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantinedReplica) ProtoMessage() {}
+
+func (x *QuarantinedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantinedReplica.ProtoReflect.Descriptor instead.
+func (*QuarantinedReplica) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuarantinedReplica) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *QuarantinedReplica) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 // ShardAudit classifies one home shard, and its documents that are not deleted.
 type ShardAudit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -387,7 +448,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +460,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +473,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardAudit) GetShardIndex() uint32 {
@@ -475,7 +536,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +548,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +561,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Target) GetSite() string {
@@ -557,7 +618,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +630,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +643,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -744,7 +805,7 @@ type UnavailableSplit struct {
 
 func (x *UnavailableSplit) Reset() {
 	*x = UnavailableSplit{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +817,7 @@ func (x *UnavailableSplit) String() string {
 func (*UnavailableSplit) ProtoMessage() {}
 
 func (x *UnavailableSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +830,7 @@ func (x *UnavailableSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableSplit.ProtoReflect.Descriptor instead.
 func (*UnavailableSplit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnavailableSplit) GetDocumentId() string {
@@ -838,7 +899,7 @@ type SiteSummary struct {
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +911,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +924,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SiteSummary) GetName() string {
@@ -980,13 +1041,17 @@ type NodeStatus struct {
 	MovesPerMinute  float32 `protobuf:"fixed32,18,opt,name=moves_per_minute,json=movesPerMinute,proto3" json:"moves_per_minute,omitempty"`
 	ActiveMoves     uint32  `protobuf:"varint,19,opt,name=active_moves,json=activeMoves,proto3" json:"active_moves,omitempty"`
 	QueuedTransfers uint32  `protobuf:"varint,20,opt,name=queued_transfers,json=queuedTransfers,proto3" json:"queued_transfers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Damaged key ranges that the node has found in its store since its start.
+	DamagedRanges uint32 `protobuf:"varint,30,opt,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
+	// Replicas with damaged data that await their repair. They are not among the stored replicas.
+	QuarantinedReplicas uint32 `protobuf:"varint,31,opt,name=quarantined_replicas,json=quarantinedReplicas,proto3" json:"quarantined_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1063,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1076,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1154,6 +1219,20 @@ func (x *NodeStatus) GetQueuedTransfers() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetDamagedRanges() uint32 {
+	if x != nil {
+		return x.DamagedRanges
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetQuarantinedReplicas() uint32 {
+	if x != nil {
+		return x.QuarantinedReplicas
+	}
+	return 0
+}
+
 // OwnerChange is a document's move or failover to another site.
 type OwnerChange struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1169,7 +1248,7 @@ type OwnerChange struct {
 
 func (x *OwnerChange) Reset() {
 	*x = OwnerChange{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1260,7 @@ func (x *OwnerChange) String() string {
 func (*OwnerChange) ProtoMessage() {}
 
 func (x *OwnerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1273,7 @@ func (x *OwnerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerChange.ProtoReflect.Descriptor instead.
 func (*OwnerChange) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OwnerChange) GetDocumentId() string {
@@ -1240,6 +1319,7 @@ type SiteStatus struct {
 	DocumentIds   []string               `protobuf:"bytes,3,rep,name=document_ids,json=documentIds,proto3" json:"document_ids,omitempty"`
 	ShardReplicas []*ShardReplica        `protobuf:"bytes,4,rep,name=shard_replicas,json=shardReplicas,proto3" json:"shard_replicas,omitempty"`
 	Stores        []*StoreHistory        `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
+	Quarantined   []*QuarantinedReplica  `protobuf:"bytes,16,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// The first splits that the censuses or the audits found unavailable.
 	Unavailable           []*UnavailableSplit `protobuf:"bytes,6,rep,name=unavailable,proto3" json:"unavailable,omitempty"`
 	Audits                []*ShardAudit       `protobuf:"bytes,7,rep,name=audits,proto3" json:"audits,omitempty"`
@@ -1250,7 +1330,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1342,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1355,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteStatus) GetNodes() []*NodeStatus {
@@ -1313,6 +1393,13 @@ func (x *SiteStatus) GetStores() []*StoreHistory {
 	return nil
 }
 
+func (x *SiteStatus) GetQuarantined() []*QuarantinedReplica {
+	if x != nil {
+		return x.Quarantined
+	}
+	return nil
+}
+
 func (x *SiteStatus) GetUnavailable() []*UnavailableSplit {
 	if x != nil {
 		return x.Unavailable
@@ -1346,7 +1433,7 @@ type DocumentList struct {
 
 func (x *DocumentList) Reset() {
 	*x = DocumentList{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1445,7 @@ func (x *DocumentList) String() string {
 func (*DocumentList) ProtoMessage() {}
 
 func (x *DocumentList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1458,7 @@ func (x *DocumentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentList.ProtoReflect.Descriptor instead.
 func (*DocumentList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DocumentList) GetDocumentIds() []string {
@@ -1405,13 +1492,14 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12,\n" +
 	"\x0fdocument_prefix\x18\x03 \x01(\tH\x00R\x0edocumentPrefix\x88\x01\x01\x120\n" +
 	"\x05audit\x18\x04 \x01(\v2\x1a.bivane.wire.v1.AuditQueryR\x05auditB\x12\n" +
-	"\x10_document_prefix\"\xd2\x01\n" +
+	"\x10_document_prefix\"\x98\x02\n" +
 	"\n" +
 	"AuditQuery\x128\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1c.bivane.wire.v1.ShardReplicaR\breplicas\x12'\n" +
 	"\x0freachable_sites\x18\x02 \x03(\tR\x0ereachableSites\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x124\n" +
-	"\x06stores\x18\x04 \x03(\v2\x1c.bivane.wire.v1.StoreHistoryR\x06stores\"q\n" +
+	"\x06stores\x18\x04 \x03(\v2\x1c.bivane.wire.v1.StoreHistoryR\x06stores\x12D\n" +
+	"\vquarantined\x18\x10 \x03(\v2\".bivane.wire.v1.QuarantinedReplicaR\vquarantined\"q\n" +
 	"\fShardReplica\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x12\n" +
@@ -1421,7 +1509,11 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\fStoreHistory\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x19\n" +
 	"\bboot_ids\x18\x02 \x03(\x06R\abootIds\x12%\n" +
-	"\x0euptime_seconds\x18\x03 \x01(\rR\ruptimeSeconds\"\xb7\x02\n" +
+	"\x0euptime_seconds\x18\x03 \x01(\rR\ruptimeSeconds\"N\n" +
+	"\x12QuarantinedReplica\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xb7\x02\n" +
 	"\n" +
 	"ShardAudit\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
@@ -1487,7 +1579,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xc2\x05\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\x9c\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1511,7 +1603,9 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x10edits_per_second\x18\x11 \x01(\x02R\x0eeditsPerSecond\x12(\n" +
 	"\x10moves_per_minute\x18\x12 \x01(\x02R\x0emovesPerMinute\x12!\n" +
 	"\factive_moves\x18\x13 \x01(\rR\vactiveMoves\x12)\n" +
-	"\x10queued_transfers\x18\x14 \x01(\rR\x0fqueuedTransfers\"\x9b\x01\n" +
+	"\x10queued_transfers\x18\x14 \x01(\rR\x0fqueuedTransfers\x12%\n" +
+	"\x0edamaged_ranges\x18\x1e \x01(\rR\rdamagedRanges\x121\n" +
+	"\x14quarantined_replicas\x18\x1f \x01(\rR\x13quarantinedReplicas\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -1519,14 +1613,15 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\ato_site\x18\x03 \x01(\tR\x06toSite\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x02R\n" +
-	"ageSeconds\"\xcc\x03\n" +
+	"ageSeconds\"\x92\x04\n" +
 	"\n" +
 	"SiteStatus\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.bivane.wire.v1.NodeStatusR\x05nodes\x12>\n" +
 	"\frecent_moves\x18\x02 \x03(\v2\x1b.bivane.wire.v1.OwnerChangeR\vrecentMoves\x12!\n" +
 	"\fdocument_ids\x18\x03 \x03(\tR\vdocumentIds\x12C\n" +
 	"\x0eshard_replicas\x18\x04 \x03(\v2\x1c.bivane.wire.v1.ShardReplicaR\rshardReplicas\x124\n" +
-	"\x06stores\x18\x05 \x03(\v2\x1c.bivane.wire.v1.StoreHistoryR\x06stores\x12B\n" +
+	"\x06stores\x18\x05 \x03(\v2\x1c.bivane.wire.v1.StoreHistoryR\x06stores\x12D\n" +
+	"\vquarantined\x18\x10 \x03(\v2\".bivane.wire.v1.QuarantinedReplicaR\vquarantined\x12B\n" +
 	"\vunavailable\x18\x06 \x03(\v2 .bivane.wire.v1.UnavailableSplitR\vunavailable\x122\n" +
 	"\x06audits\x18\a \x03(\v2\x1a.bivane.wire.v1.ShardAuditR\x06audits\x126\n" +
 	"\x17unavailable_home_shards\x18\b \x01(\rR\x15unavailableHomeShards\"E\n" +
@@ -1546,44 +1641,47 @@ func file_bivane_wire_v1_operations_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_operations_proto_rawDescData
 }
 
-var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_bivane_wire_v1_operations_proto_goTypes = []any{
-	(*OperatorRequest)(nil),  // 0: bivane.wire.v1.OperatorRequest
-	(*StatusQuery)(nil),      // 1: bivane.wire.v1.StatusQuery
-	(*AuditQuery)(nil),       // 2: bivane.wire.v1.AuditQuery
-	(*ShardReplica)(nil),     // 3: bivane.wire.v1.ShardReplica
-	(*StoreHistory)(nil),     // 4: bivane.wire.v1.StoreHistory
-	(*ShardAudit)(nil),       // 5: bivane.wire.v1.ShardAudit
-	(*Target)(nil),           // 6: bivane.wire.v1.Target
-	(*ClusterStatus)(nil),    // 7: bivane.wire.v1.ClusterStatus
-	(*UnavailableSplit)(nil), // 8: bivane.wire.v1.UnavailableSplit
-	(*SiteSummary)(nil),      // 9: bivane.wire.v1.SiteSummary
-	(*NodeStatus)(nil),       // 10: bivane.wire.v1.NodeStatus
-	(*OwnerChange)(nil),      // 11: bivane.wire.v1.OwnerChange
-	(*SiteStatus)(nil),       // 12: bivane.wire.v1.SiteStatus
-	(*DocumentList)(nil),     // 13: bivane.wire.v1.DocumentList
+	(*OperatorRequest)(nil),    // 0: bivane.wire.v1.OperatorRequest
+	(*StatusQuery)(nil),        // 1: bivane.wire.v1.StatusQuery
+	(*AuditQuery)(nil),         // 2: bivane.wire.v1.AuditQuery
+	(*ShardReplica)(nil),       // 3: bivane.wire.v1.ShardReplica
+	(*StoreHistory)(nil),       // 4: bivane.wire.v1.StoreHistory
+	(*QuarantinedReplica)(nil), // 5: bivane.wire.v1.QuarantinedReplica
+	(*ShardAudit)(nil),         // 6: bivane.wire.v1.ShardAudit
+	(*Target)(nil),             // 7: bivane.wire.v1.Target
+	(*ClusterStatus)(nil),      // 8: bivane.wire.v1.ClusterStatus
+	(*UnavailableSplit)(nil),   // 9: bivane.wire.v1.UnavailableSplit
+	(*SiteSummary)(nil),        // 10: bivane.wire.v1.SiteSummary
+	(*NodeStatus)(nil),         // 11: bivane.wire.v1.NodeStatus
+	(*OwnerChange)(nil),        // 12: bivane.wire.v1.OwnerChange
+	(*SiteStatus)(nil),         // 13: bivane.wire.v1.SiteStatus
+	(*DocumentList)(nil),       // 14: bivane.wire.v1.DocumentList
 }
 var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
 	1,  // 0: bivane.wire.v1.OperatorRequest.status:type_name -> bivane.wire.v1.StatusQuery
-	6,  // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
+	7,  // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
 	2,  // 2: bivane.wire.v1.StatusQuery.audit:type_name -> bivane.wire.v1.AuditQuery
 	3,  // 3: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
 	4,  // 4: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
-	9,  // 5: bivane.wire.v1.ClusterStatus.sites:type_name -> bivane.wire.v1.SiteSummary
-	10, // 6: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	11, // 7: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	8,  // 8: bivane.wire.v1.ClusterStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
-	10, // 9: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	11, // 10: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	3,  // 11: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
-	4,  // 12: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
-	8,  // 13: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
-	5,  // 14: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 5: bivane.wire.v1.AuditQuery.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
+	10, // 6: bivane.wire.v1.ClusterStatus.sites:type_name -> bivane.wire.v1.SiteSummary
+	11, // 7: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	12, // 8: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	9,  // 9: bivane.wire.v1.ClusterStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	11, // 10: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	12, // 11: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	3,  // 12: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
+	4,  // 13: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
+	5,  // 14: bivane.wire.v1.SiteStatus.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
+	9,  // 15: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	6,  // 16: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_operations_proto_init() }
@@ -1593,14 +1691,14 @@ func file_bivane_wire_v1_operations_proto_init() {
 	}
 	file_bivane_wire_v1_operations_proto_msgTypes[0].OneofWrappers = []any{}
 	file_bivane_wire_v1_operations_proto_msgTypes[1].OneofWrappers = []any{}
-	file_bivane_wire_v1_operations_proto_msgTypes[8].OneofWrappers = []any{}
+	file_bivane_wire_v1_operations_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_operations_proto_rawDesc), len(file_bivane_wire_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -180,10 +180,36 @@ func TestDocumentWithOneIntactReplicaIsRevivedFromIt(t *testing.T) {
 	}
 	c.RunFor(time.Second)
 	require.True(t, c.submitRead(3, 0).Error.IsRetryable())
+	status := c.collectStatus()
+	require.EqualValues(t, 1, status.UnavailableSplits)
+	for _, node := range status.Nodes {
+		isDamaged := slices.Contains(listNames(holders[:2]), node.Name)
+		require.Equal(t, isDamaged, node.QuarantinedReplicas == 1 && node.DamagedRanges == 1, node.Name)
+	}
 	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(damagedKey, true).Condition)
 	require.Equal(t, []string{"a", "b"}, c.readEdits(3, 0))
 	c.requireRepair(damagedKey, holders[0], 3)
 	c.requireRepair(damagedKey, holders[1], 3)
+}
+
+func TestDocumentWithDamageInEveryReplicaIsCountedAndCanBeRestored(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a", "b")
+	c.RunFor(time.Second)
+	holders := c.listRankedHolders(damagedKey)
+	for _, node := range holders {
+		node.Disk.InjectDamage(getDataRange(node, damagedKey))
+		node.Disk.Scrub()
+	}
+	c.RunFor(10 * time.Second)
+	require.EqualValues(t, 1, c.collectStatus().UnavailableSplits)
+	require.NotNil(t, c.submitAppend(3, newAppend(1, "again")).Error)
+	require.Equal(t, 1, countQuarantined(holders[0]))
+	require.Nil(t, c.submitRequest(3, newRestoreRequest(1, "a")).Error)
+	require.Equal(t, []string{"a"}, c.readEdits(3, 0))
+	for _, node := range holders {
+		c.requireRepair(damagedKey, node, 3)
+	}
 }
 
 func TestDamageInTheCatalogStartsANewBootThatIsRepaired(t *testing.T) {

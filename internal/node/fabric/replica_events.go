@@ -127,6 +127,11 @@ func (w wiring) HandleUnknownSender(key string, sender *link.Peer, senderID uint
 // HandleUnrepairedLoss implements replication.Handler.
 func (w wiring) HandleUnrepairedLoss(peer *link.Peer) { w.recovery.VerifyAgain(peer) }
 
+// HandleQuarantinedMember implements replication.Handler.
+func (w wiring) HandleQuarantinedMember(key string, peer *link.Peer, replicaID uint64) {
+	w.recovery.HandleQuarantinedMember(key, peer, replicaID)
+}
+
 // HandleUnrecovered implements replication.Handler.
 func (w wiring) HandleUnrecovered() { w.recovery.RequestPass() }
 

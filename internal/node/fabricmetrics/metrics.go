@@ -65,6 +65,7 @@ func (l *metricList) addReplicationMetrics(s snapshot) {
 	l.addGauge("recovering_replicas", s.Replication.RecoveringReplicas,
 		"Replicas that have not heard from all other voters since the start.")
 	l.addGauge("blocked_replicas", s.census.BlockedReplicas, "Recovering replicas that wait for a voter that is down.")
+	l.addGauge("quarantined_replicas", s.Replication.QuarantinedReplicas, "Replicas with damaged data that await their repair.")
 	l.addCounter("elections_total", s.Replication.Elections, "Elections that replicas of this node won.")
 	l.addCounter("failovers_total", s.Failovers, "Splits that this node took over without a move.")
 	l.addCounter("repairs_total", s.Repairs, "Replacements of replicas that this node completed as the owner.")

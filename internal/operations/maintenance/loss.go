@@ -9,10 +9,11 @@ import (
 )
 
 // checkLoss returns the error for a request to a lost document, and nil unless every voter of record is
-// on a removed node. It is retryable, so that clients keep their edits until an operator restores it.
-func (e *Executor) checkLoss(record *wire.Record) *wire.Error {
+// on a removed node or has answered that it is quarantined. It is retryable, so that clients keep their
+// edits until an operator restores it.
+func (e *Executor) checkLoss(record *wire.Record, answers []*answer) *wire.Error {
 	configuration := record.GetConfiguration()
-	if configuration == nil || configuration.Deleted || e.hasRemainingVoter(configuration) {
+	if configuration == nil || configuration.Deleted || e.hasRemainingVoter(configuration, answers) {
 		return nil
 	}
 	failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
@@ -21,9 +22,11 @@ func (e *Executor) checkLoss(record *wire.Record) *wire.Error {
 	return failure
 }
 
-func (e *Executor) hasRemainingVoter(configuration *wire.Configuration) bool {
+func (e *Executor) hasRemainingVoter(configuration *wire.Configuration, answers []*answer) bool {
 	return slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool {
-		return location.IsVoter(member) && !e.Membership.IsLost(member.Node)
+		return location.IsVoter(member) && !e.Membership.IsLost(member.Node) && !slices.ContainsFunc(answers, func(a *answer) bool {
+			return a.member.ReplicaId == member.ReplicaId && a.report.GetQuarantined()
+		})
 	})
 }
 
@@ -32,7 +35,7 @@ func (e *Executor) hasRemainingVoter(configuration *wire.Configuration) bool {
 // record, or why the document stays unavailable.
 func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done func(*wire.Record, *wire.Error)) {
 	// Only a restore is told which nodes it waits for, because every slow failover gets here too.
-	if e.checkLoss(loss.Newest) == nil && request.GetRestore() == nil {
+	if e.checkLoss(loss.Newest, nil) == nil && request.GetRestore() == nil {
 		done(loss.Newest, nil)
 		return
 	}
@@ -43,7 +46,7 @@ func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done 
 			done(loss.Newest, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...))
 		}
 		loss.Newest = started.newest
-		failure := e.checkLoss(loss.Newest)
+		failure := e.checkLoss(loss.Newest, answers)
 		switch diagnosis, _ := started.diagnoseGroup(answers); {
 		case diagnosis.Condition == wire.Condition_CONDITION_INTACT:
 			done(loss.Newest, nil)
