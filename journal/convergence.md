@@ -26,7 +26,11 @@ would be placed. The holder applies it, not the owner: it always watches its own
 view of another site. It sends a `Relocate` request, which the router takes to the owner like any other. `findDestination` is the whole policy, so returning
 replicas to a *site* can use the same sweep and request.
 
-The price is that an outage over 25 s copies a node's closed documents twice. Reusing the returning node's copies would avoid the second copy, and is not built.
+The first version passed its simulated test, whose RTTs were all equal, and on real processes returned only 1,520 of a node's 3,010 documents. Repair had
+sent the others to the site nearest to their new owner. It now prefers the site that had the replica. With 6,000 documents on a busy machine, in one run, all were back between 41
+and 51 s after the node's return, of which 30 s is the delay.
+
+The price is that one sibling receives a failed node's whole repair, and that an outage over 25 s copies a node's closed documents twice. Reusing the returning node's copies would avoid the second copy, and is not built.
 
 ## Replicas that were replaced unnoticed
 

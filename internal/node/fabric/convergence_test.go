@@ -124,10 +124,12 @@ func TestRevivalWithFewerFailureDomainsThanReplicas(t *testing.T) {
 
 func TestNodeRegainsItsShareAfterAnOutage(t *testing.T) {
 	const documentCount = 300
-	c := newSizedCluster(t, 4, 3)
+	t.Parallel()
+	// The first site is the farthest from each of the others, so distance alone would not repair into it.
+	c := startSites(&cluster{t: t, rttStep: -500 * time.Microsecond}, 4, farRTT)
 	c.storeClosedDocuments(documentCount)
 	node := c.getSiteNodes(0)[1]
-	share := countDocumentReplicas(node)
+	share, storedCount := countDocumentReplicas(node), getFabric(node).Statistics().Replication.StoredReplicas
 	node.Crash()
 	c.RunFor(time.Minute)
 	node.Start()
@@ -137,6 +139,7 @@ func TestNodeRegainsItsShareAfterAnOutage(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.Equal(t, []int{share, documentCount}, []int{countDocumentReplicas(node), countDocumentReplicas(c.getSiteNodes(0)...)})
 	allocatedCount := c.countAllocatedReplicas()
-	c.RunFor(2 * time.Minute)
-	require.Equal(t, allocatedCount, c.countAllocatedReplicas(), "a balanced site moves nothing")
+	c.RunFor(5 * time.Minute)
+	require.Equal(t, storedCount, getFabric(node).Statistics().Replication.StoredReplicas, "its home shards return too")
+	require.Equal(t, allocatedCount, c.countAllocatedReplicas(), "a balanced site moves no document")
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 func (r *Repairer) needsRepair(replica *replication.Replica) bool {
@@ -37,11 +38,7 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 			kept = append(kept, member.Node)
 		}
 	}
-	sites := r.Placer.ListNearbySites()
-	if location.IsShardKey(replica.Key()) {
-		sites = slices.Concat(sites[:1], r.Overlay.RingNeighbours(), sites[1:])
-	}
-	voters := r.Placer.ChooseNodes(replica.Key(), sites, kept[:min(len(kept), voterCount)], voterCount)
+	voters := r.Placer.ChooseNodes(replica.Key(), r.listCandidateSites(replica), kept[:min(len(kept), voterCount)], voterCount)
 	if len(voters) < voterCount {
 		voters = r.Placer.ChooseNodes(replica.Key(), r.Overlay.KnownSites(), voters, voterCount)
 	}
@@ -57,6 +54,21 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 	// A draining owner hands over to its replacement in the same site, if it has one.
 	selectOwner(voters, func(node *wire.Node) bool { return node.Site == r.Env.Self.Site })
 	return voters
+}
+
+// listCandidateSites returns the sites for new voters, the best first. A document's replica stays at its
+// site if another node there can take it, because the rebalancer returns replicas only within a site.
+func (r *Repairer) listCandidateSites(replica *replication.Replica) (sites []*overlay.Site) {
+	nearby := r.Placer.ListNearbySites()
+	if location.IsShardKey(replica.Key()) {
+		return slices.Concat(nearby[:1], r.Overlay.RingNeighbours(), nearby[1:])
+	}
+	for _, member := range location.RankMembers(replica.Record()) {
+		if site := r.Overlay.PeekSite(member.Node.Site); site != nil {
+			sites = append(sites, site)
+		}
+	}
+	return append(sites, nearby...)
 }
 
 // selectOwner swaps the first preferred node, if there is one, with the first of voters.
