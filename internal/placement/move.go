@@ -54,7 +54,7 @@ func (t *tracker) buildPlan(target *overlay.Site, reason wire.MoveReason) migrat
 	owner := t.placer.overlay.HostPeer(target, location.Position(t.replica.Key())).Node()
 	// Only repair changes the number of voters, because the nodes' own settings may differ.
 	voterCount := max(location.MinVoterCount, location.CountVoters(t.replica.Configuration()))
-	return migration.Plan{Voters: []*wire.Node{owner}, CompanionCount: voterCount - 1, History: t.encodeHistory(target, reason)}
+	return migration.Plan{Voters: []*wire.Node{owner}, FollowerCount: voterCount - 1, History: t.encodeHistory(target, reason)}
 }
 
 // startMove moves the document to target, which saves each edit gain.

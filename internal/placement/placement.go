@@ -68,7 +68,7 @@ func (p *Placer) ChooseInitialMembers(key string, done func([]*wire.Member, erro
 			done(nil, errors.New("no site can host it"))
 			return
 		}
-		p.migrator.Reserve(key, owners, &wire.Reserve{CompanionCount: uint32(p.replicaCount - 1)}, func(members []*wire.Member, err error) {
+		p.migrator.Reserve(key, owners, &wire.Reserve{FollowerCount: uint32(p.replicaCount - 1)}, func(members []*wire.Member, err error) {
 			if err != nil {
 				err = cmp.Or(p.CheckDomainCount(p.replicaCount), err)
 			}

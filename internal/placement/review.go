@@ -65,7 +65,7 @@ func (t *tracker) reviewPlacement() {
 		t.isStable = true
 		t.reviewOwner()
 		if p.migrator.CanMove(t.replica) {
-			t.reviewCompanions()
+			t.reviewFollowers()
 		}
 		for _, e := range t.entries {
 			e.newEditCount = 0

@@ -32,7 +32,7 @@ type tracker struct {
 	// No move starts before notBefore, nor before heldUntil unless a new editor has arrived.
 	notBefore, heldUntil time.Duration
 	// ownerSaving and replicaSaving are the latency that edits would have saved at a better owner
-	// site and with better companions.
+	// site and with better followers.
 	ownerSaving, replicaSaving time.Duration
 	editCount                  int
 	// surveyCount is the number of unanswered surveys.

@@ -27,7 +27,7 @@ const (
 
 var errQueueFull = errors.New("the admission queue is full")
 
-// admission paces transfers to a byte rate: repair first, then companions, then by saving per byte.
+// admission paces transfers to a byte rate: repair first, then followers, then by saving per byte.
 type admission struct {
 	clock          *host.Clock
 	bytesPerSecond int
@@ -46,8 +46,8 @@ type admissionRequest struct {
 	done      func(error)
 	// isOwner makes the request subject to admission.ownerInterval.
 	isOwner bool
-	// isCompanion marks a part of a move that its next owner has already admitted.
-	isCompanion bool
+	// isFollower marks a part of a move that its next owner has already admitted.
+	isFollower bool
 	// periodIndex is the arrival time divided by priorityPeriod.
 	periodIndex int
 }
@@ -97,8 +97,8 @@ func (a *admissionRequest) precedes(other *admissionRequest) bool {
 	if a.priority.GetRepair() != other.priority.GetRepair() {
 		return a.priority.GetRepair()
 	}
-	if a.isCompanion != other.isCompanion {
-		return a.isCompanion
+	if a.isFollower != other.isFollower {
+		return a.isFollower
 	}
 	if a.periodIndex != other.periodIndex {
 		return a.periodIndex < other.periodIndex

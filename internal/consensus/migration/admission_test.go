@@ -36,12 +36,12 @@ func TestAdmissionPacesRepairFirstAndThenBySaving(t *testing.T) {
 	require.True(t, queue.admitIfIdle(1, time.Hour))
 }
 
-func TestCompanionDoesNotWaitForAStormOfOwners(t *testing.T) {
+func TestFollowerDoesNotWaitForAStormOfOwners(t *testing.T) {
 	clock := host.NewClock(time.Time{})
 	queue := newAdmission(clock, DefaultBytesPerSecond)
 	var order []bool
 	for _, isOwner := range []bool{true, true, false} {
-		queue.enqueueRequest(&admissionRequest{isOwner: isOwner, isCompanion: !isOwner, done: func(error) { order = append(order, isOwner) }})
+		queue.enqueueRequest(&admissionRequest{isOwner: isOwner, isFollower: !isOwner, done: func(error) { order = append(order, isOwner) }})
 	}
 	runAllTimers(clock)
 	require.Equal(t, []bool{false, true, true}, order)

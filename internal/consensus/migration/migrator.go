@@ -47,18 +47,18 @@ type Handler interface {
 	IsRegistrationStalled(key string) bool
 	// CheckCapacity returns why this node takes no more replicas, or nil.
 	CheckCapacity() error
-	// ChooseCompanions returns count nodes to hold the other voters of a group that this node will
+	// ChooseFollowers returns count nodes to hold the other voters of a group that this node will
 	// own, or fewer if it knows too few.
-	ChooseCompanions(key string, count int, holders []*wire.Node) []*wire.Node
+	ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node
 }
 
 // Plan describes a move.
 type Plan struct {
 	// Voters are the nodes of the next voters, in different failure domains. The first is the next owner.
 	Voters []*wire.Node
-	// CompanionCount is the number of further voters that the next owner picks.
-	CompanionCount int
-	Priority       *wire.Priority
+	// FollowerCount is the number of further voters that the next owner picks.
+	FollowerCount int
+	Priority      *wire.Priority
 	// History replaces the group's placement history, unless it is nil.
 	History []byte
 	// IsObsolete, if set, abandons the move when it returns true before the voters change.
@@ -139,7 +139,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 	replica.Pin()
 	request := &wire.Reserve{
 		SizeBytes: replica.StateMachine().SizeBytes(), Priority: plan.Priority, Source: m.env.Self,
-		CompanionCount: uint32(plan.CompanionCount),
+		FollowerCount: uint32(plan.FollowerCount),
 	}
 	for _, member := range replica.Configuration().Members {
 		if status := replica.MemberStatus(member.ReplicaId); !status.IsLost && !status.IsDraining {
@@ -165,7 +165,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 }
 
 // hasUnavailableLearner reports whether a move to voters would be abandoned as soon as it is in the log.
-// The target picks its companions, and may reach a node that this one does not.
+// The target picks its followers, and may reach a node that this one does not.
 func (m *Migrator) hasUnavailableLearner(replica *replication.Replica, voters []*wire.Member) bool {
 	return slices.ContainsFunc(voters, func(voter *wire.Member) bool {
 		isOnNode := func(member *wire.Member) bool { return member.Node.Name == voter.Node.Name }

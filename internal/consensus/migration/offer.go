@@ -9,7 +9,7 @@ import (
 )
 
 // An offer is a reservation that nobody has asked for yet. It travels with an editor's open, so a
-// move on open saves the reservation's round trip, and the companions connect to the owner early.
+// move on open saves the reservation's round trip, and the followers connect to the owner early.
 const (
 	maxOfferCount = 1024
 	offerLifetime = 2 * time.Second
@@ -24,9 +24,9 @@ type offer struct {
 	expiresAt time.Duration
 }
 
-// SendOffer tells owner that this node and companionCount others admit key if it is small. Under
+// SendOffer tells owner that this node and followerCount others admit key if it is small. Under
 // load it sends nothing, and a move waits in the admission queue instead.
-func (m *Migrator) SendOffer(key string, owner *link.Peer, companionCount int) {
+func (m *Migrator) SendOffer(key string, owner *link.Peer, followerCount int) {
 	if replica := m.engine.Find(key); replica != nil && location.IsMoving(replica.Configuration()) {
 		// The handover has released the subscription, which is opening again.
 		return
@@ -35,14 +35,14 @@ func (m *Migrator) SendOffer(key string, owner *link.Peer, companionCount int) {
 		return
 	}
 	members := []*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}
-	for _, node := range m.handler.ChooseCompanions(key, companionCount, nil) {
-		companion := m.links.GetPeer(node)
-		companion.Send(&wire.Message{Key: key, Body: &wire.Message_Reserve{Reserve: &wire.Reserve{Source: owner.Node()}}})
-		if companion.IsConnected() {
-			members = append(members, &wire.Member{Node: companion.Node(), BootId: companion.BootID()})
+	for _, node := range m.handler.ChooseFollowers(key, followerCount, nil) {
+		follower := m.links.GetPeer(node)
+		follower.Send(&wire.Message{Key: key, Body: &wire.Message_Reserve{Reserve: &wire.Reserve{Source: owner.Node()}}})
+		if follower.IsConnected() {
+			members = append(members, &wire.Member{Node: follower.Node(), BootId: follower.BootID()})
 		}
 	}
-	if len(members) > companionCount {
+	if len(members) > followerCount {
 		owner.Send(&wire.Message{Key: key, Body: &wire.Message_Reservation{Reservation: &wire.Reservation{Members: members}}})
 	}
 }
@@ -60,7 +60,7 @@ func (m *Migrator) takeOffer(key string, nodes []*wire.Node, request *wire.Reser
 	id := offerID{key, nodes[0].Name}
 	found, _ := m.offers.Peek(id)
 	m.offers.Remove(id)
-	if m.env.Clock.Now() >= found.expiresAt || len(found.members) != int(request.CompanionCount)+1 {
+	if m.env.Clock.Now() >= found.expiresAt || len(found.members) != int(request.FollowerCount)+1 {
 		return nil
 	}
 	return found.members

@@ -13,7 +13,7 @@ import (
 // reserveTimeout covers the wait in the receiver's admission queue.
 const reserveTimeout = time.Minute
 
-// Reserve asks each of nodes to admit a replica of key. The first also reserves the companions that
+// Reserve asks each of nodes to admit a replica of key. The first also reserves the followers that
 // request asks for. done receives the nodes and their boot IDs, the first node first.
 func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve, done func([]*wire.Member, error)) {
 	if len(nodes) == 0 {
@@ -35,42 +35,42 @@ func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve
 				done(slices.Concat(members...), firstError)
 			}
 		})
-		request = withoutCompanions(request)
+		request = withoutFollowers(request)
 	}
 }
 
-func withoutCompanions(request *wire.Reserve) *wire.Reserve {
+func withoutFollowers(request *wire.Reserve) *wire.Reserve {
 	return &wire.Reserve{SizeBytes: request.SizeBytes, Priority: request.Priority, Source: request.Source, Holders: request.Holders}
 }
 
-// HandleReserve admits a replica, and then its companions. An admission holds nothing, so two
+// HandleReserve admits a replica, and then its followers. An admission holds nothing, so two
 // nodes that reserve each other cannot deadlock.
 func (m *Migrator) HandleReserve(from *link.Peer, message *wire.Message) {
 	request := message.GetReserve()
-	reply := func(companions []*wire.Member, err error) {
-		reservation := &wire.Reservation{Members: append([]*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}, companions...)}
+	reply := func(followers []*wire.Member, err error) {
+		reservation := &wire.Reservation{Members: append([]*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}, followers...)}
 		if err != nil {
 			reservation = &wire.Reservation{Refusal: err.Error()}
 		}
 		from.Reply(message, &wire.Message{Body: &wire.Message_Reservation{Reservation: reservation}})
 	}
 	m.admitReplica(request, func(err error) {
-		if err != nil || request.CompanionCount == 0 {
+		if err != nil || request.FollowerCount == 0 {
 			reply(nil, err)
 			return
 		}
-		companions := m.handler.ChooseCompanions(message.Key, int(request.CompanionCount), request.Holders)
-		if len(companions) < int(request.CompanionCount) {
-			reply(nil, fmt.Errorf("%d other failure domains are reachable, and %d are needed", len(companions), request.CompanionCount))
+		followers := m.handler.ChooseFollowers(message.Key, int(request.FollowerCount), request.Holders)
+		if len(followers) < int(request.FollowerCount) {
+			reply(nil, fmt.Errorf("%d other failure domains are reachable, and %d are needed", len(followers), request.FollowerCount))
 			return
 		}
-		m.Reserve(message.Key, companions, withoutCompanions(request), reply)
+		m.Reserve(message.Key, followers, withoutFollowers(request), reply)
 	})
 }
 
 func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
-	// The next owner has the most work, and its pace also limits that of its companions.
-	isOwner := request.CompanionCount > 0
+	// The next owner has the most work, and its pace also limits that of its followers.
+	isOwner := request.FollowerCount > 0
 	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
 		if isOwner {
 			m.ingress.enqueueRequest(&admissionRequest{priority: request.Priority, done: done, isOwner: true})
@@ -93,6 +93,6 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority,
 		// The node may fill while the request waits.
 		done:    func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
-		isOwner: isOwner, isCompanion: !isOwner,
+		isOwner: isOwner, isFollower: !isOwner,
 	})
 }

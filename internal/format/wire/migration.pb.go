@@ -82,7 +82,7 @@ type Reserve struct {
 	// The node that will send the state.
 	Source *Node `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// If not 0, the receiver is the next owner. It picks and reserves this many more voters.
-	CompanionCount uint32 `protobuf:"varint,4,opt,name=companion_count,json=companionCount,proto3" json:"companion_count,omitempty"`
+	FollowerCount uint32 `protobuf:"varint,4,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
 	// Nodes that already hold a replica and so need no transfer.
 	Holders       []*Node `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -140,9 +140,9 @@ func (x *Reserve) GetSource() *Node {
 	return nil
 }
 
-func (x *Reserve) GetCompanionCount() uint32 {
+func (x *Reserve) GetFollowerCount() uint32 {
 	if x != nil {
-		return x.CompanionCount
+		return x.FollowerCount
 	}
 	return 0
 }
@@ -159,7 +159,7 @@ type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty on success.
 	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// The receiver and then its companions, each with node and boot_id only.
+	// The receiver and then its followers, each with node and boot_id only.
 	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -451,13 +451,13 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x1ebivane/wire/v1/migration.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"J\n" +
 	"\bPriority\x12\x16\n" +
 	"\x06repair\x18\x01 \x01(\bR\x06repair\x12&\n" +
-	"\x0fsaving_per_byte\x18\x02 \x01(\x01R\rsavingPerByte\"\xe5\x01\n" +
+	"\x0fsaving_per_byte\x18\x02 \x01(\x01R\rsavingPerByte\"\xe3\x01\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x124\n" +
 	"\bpriority\x18\x02 \x01(\v2\x18.bivane.wire.v1.PriorityR\bpriority\x12,\n" +
-	"\x06source\x18\x03 \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\x12'\n" +
-	"\x0fcompanion_count\x18\x04 \x01(\rR\x0ecompanionCount\x12.\n" +
+	"\x06source\x18\x03 \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\x12%\n" +
+	"\x0efollower_count\x18\x04 \x01(\rR\rfollowerCount\x12.\n" +
 	"\aholders\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\aholders\"Y\n" +
 	"\vReservation\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x120\n" +

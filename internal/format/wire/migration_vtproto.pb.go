@@ -47,7 +47,7 @@ func (m *Reserve) CloneVT() *Reserve {
 	r.SizeBytes = m.SizeBytes
 	r.Priority = m.Priority.CloneVT()
 	r.Source = m.Source.CloneVT()
-	r.CompanionCount = m.CompanionCount
+	r.FollowerCount = m.FollowerCount
 	if rhs := m.Holders; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -258,8 +258,8 @@ func (m *Reserve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if m.CompanionCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompanionCount))
+	if m.FollowerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowerCount))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -577,8 +577,8 @@ func (m *Reserve) SizeVT() (n int) {
 		l = m.Source.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CompanionCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompanionCount))
+	if m.FollowerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowerCount))
 	}
 	if len(m.Holders) > 0 {
 		for _, e := range m.Holders {
@@ -897,9 +897,9 @@ func (m *Reserve) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompanionCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerCount", wireType)
 			}
-			m.CompanionCount = 0
+			m.FollowerCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -909,7 +909,7 @@ func (m *Reserve) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CompanionCount |= uint32(b&0x7F) << shift
+				m.FollowerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

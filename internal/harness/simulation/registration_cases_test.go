@@ -99,7 +99,7 @@ func TestUnregisteredRepairsLeaveSlotsForOtherHomeShards(t *testing.T) {
 	s.healAndVerify()
 }
 
-func TestMoveToUnreachableCompanionAddsNoLearners(t *testing.T) {
+func TestMoveToUnreachableFollowerAddsNoLearners(t *testing.T) {
 	s := newScript(t)
 	owner := s.getNode("A")
 	s.partitionSites("A", "Y")

@@ -156,7 +156,7 @@ func (w wiring) CheckCapacity() error {
 	}
 }
 
-// ChooseCompanions implements migration.Handler.
-func (w wiring) ChooseCompanions(key string, count int, holders []*wire.Node) []*wire.Node {
-	return w.placer.ChooseCompanions(key, count, holders)
+// ChooseFollowers implements migration.Handler.
+func (w wiring) ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node {
+	return w.placer.ChooseFollowers(key, count, holders)
 }

@@ -14,9 +14,9 @@ import (
 // decides commits only while a nearer one is slow or down.
 const spareVoterShare = 0.2
 
-// ChooseCompanions implements part of migration.Handler: the nearest nodes in other failure domains.
+// ChooseFollowers implements part of migration.Handler: the nearest nodes in other failure domains.
 // Among sites that are about equally near, one of holders wins, because it needs no transfer.
-func (p *Placer) ChooseCompanions(key string, count int, holders []*wire.Node) []*wire.Node {
+func (p *Placer) ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node {
 	findHolder := func(site string) int {
 		return slices.IndexFunc(holders, func(node *wire.Node) bool { return node.Site == site && p.links.GetPeer(node).IsAvailable() })
 	}
@@ -44,9 +44,9 @@ func (p *Placer) ChooseCompanions(key string, count int, holders []*wire.Node) [
 	return chosen
 }
 
-// reviewCompanions returns the other voters to the nearest sites, once edits have paid for that.
+// reviewFollowers returns the other voters to the nearest sites, once edits have paid for that.
 // They are elsewhere after a failover or a repair, and after a nearer site has joined.
-func (t *tracker) reviewCompanions() {
+func (t *tracker) reviewFollowers() {
 	p := t.placer
 	var editCount int
 	for _, e := range t.entries {
@@ -62,18 +62,18 @@ func (t *tracker) reviewCompanions() {
 	if editCount == 0 || slices.ContainsFunc(current, p.isImpaired) {
 		return
 	}
-	best := p.ChooseCompanions(t.replica.Key(), len(current), current)
+	best := p.ChooseFollowers(t.replica.Key(), len(current), current)
 	if len(best) < len(current) || slices.ContainsFunc(best, p.isImpaired) {
 		best = current
 	}
-	cost := p.scoreCompanions(current)
-	gain := cost - p.scoreCompanions(best)
+	cost := p.scoreFollowers(current)
+	gain := cost - p.scoreFollowers(best)
 	if !t.isSignificant(gain, cost) {
 		t.replicaSaving = 0
 		return
 	}
 	t.replicaSaving += gain * time.Duration(editCount)
-	// A move of the owner, which is being paid for, would choose other companions again.
+	// A move of the owner, which is being paid for, would choose other followers again.
 	if t.replicaSaving >= t.ownerSaving+t.computeMoveCost(p.overlay.LocalSite()) {
 		t.runPlan(migration.Plan{Voters: append([]*wire.Node{p.env.Self}, best...)}, gain)
 	}
@@ -84,7 +84,7 @@ func (p *Placer) isImpaired(node *wire.Node) bool {
 	return !peer.IsAvailable() || peer.IsRecovering()
 }
 
-func (p *Placer) scoreCompanions(nodes []*wire.Node) time.Duration {
+func (p *Placer) scoreFollowers(nodes []*wire.Node) time.Duration {
 	rtts := make([]time.Duration, len(nodes))
 	for index, node := range nodes {
 		if site := p.overlay.PeekSite(node.Site); site != nil {
