@@ -7,20 +7,26 @@ import (
 )
 
 // ReadHomeShardBatch reads the registered records of documents that have one home shard, linearizably.
-// Unless it fails, done receives one item for each of keys, in order.
-func (d *Directory) ReadHomeShardBatch(keys []string, done func([]*wire.KeyedRecord, *wire.Error)) {
-	request := &wire.Request{Operation: &wire.Request_ShardBatchRead{ShardBatchRead: &wire.ShardBatchRead{Keys: keys}}}
-	d.router.Submit(location.HomeShardKey(keys[0]), request, func(response *wire.Response, _ *link.Peer) {
+// Unless it fails, done receives one result for each of items, as wire.ShardBatchRead describes.
+func (d *Directory) ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
+	request := &wire.Request{Operation: &wire.Request_ShardBatchRead{ShardBatchRead: &wire.ShardBatchRead{Items: items}}}
+	d.router.Submit(location.HomeShardKey(items[0].Key), request, func(response *wire.Response, _ *link.Peer) {
 		done(response.Listing.GetRecords(), response.Error)
 	})
 }
 
 // ReadBatch is Read for several keys, which share one confirmation. It is for the owner only.
-func (s *Shard) ReadBatch(keys []string, reply func(*wire.Response)) {
+func (s *Shard) ReadBatch(items []*wire.KnownConfiguration, reply func(*wire.Response)) {
 	s.replica.ReplyWhenConfirmed(reply, func() *wire.Response {
 		listing := &wire.ShardListing{}
-		for _, key := range keys {
-			listing.Records = append(listing.Records, &wire.KeyedRecord{Key: key, Record: s.FindRecord(key)})
+		unchanged := &wire.KeyedRecord{}
+		for _, item := range items {
+			result, known := unchanged, &wire.Configuration{Generation: item.Generation, Index: item.Index}
+			if record := s.FindRecord(item.Key); record != nil &&
+				(record.Configuration.Deleted || location.IsLaterConfiguration(record.Configuration, known)) {
+				result = &wire.KeyedRecord{Record: record}
+			}
+			listing.Records = append(listing.Records, result)
 		}
 		return &wire.Response{Listing: listing}
 	})

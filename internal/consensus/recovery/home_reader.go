@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -9,9 +10,12 @@ import (
 )
 
 const (
-	// homeReadsPerMillisecond makes a turn through all shards last about a second when each has a batch.
-	homeReadsPerMillisecond = 1
-	maxHomeReadKeyCount     = 256
+	// homeReadInterval makes a cycle through all shards last about a second when each has a batch.
+	homeReadInterval = time.Millisecond
+	// maxHomeReadBurst keeps that rate when turns are long. Slowing down would save a busy node nothing,
+	// because a replica that a request reaches first needs a read of its own.
+	maxHomeReadBurst    = 64 * homeReadInterval
+	maxHomeReadKeyCount = 256
 )
 
 // homeReader batches the reads of rule 4 by home shard. Batches leave at a fixed rate, so a single read
@@ -21,29 +25,32 @@ const (
 type homeReader struct {
 	clock   *host.Clock
 	handler Handler
-	pacer   *host.Pacer
 	// unsent is keyed by the shard's key.
 	unsent map[string]*homeBatch
+	// queue holds the batches in order of creation. Some may have been sent ahead of their turn.
+	queue      []*homeBatch
+	timer      *host.Timer
+	nextSendAt time.Duration
 	// failures holds the result of each shard's last read, which is nil after a success.
 	failures map[string]*wire.Error
 }
 
 type homeBatch struct {
 	shardKey  string
-	keys      []string
+	items     []*wire.KnownConfiguration
 	callbacks []func(*wire.Record, *wire.Error)
 	isUrgent  bool
 }
 
 func newHomeReader(clock *host.Clock, handler Handler) *homeReader {
-	return &homeReader{
-		clock: clock, handler: handler, pacer: clock.NewPacer(homeReadsPerMillisecond),
-		unsent: map[string]*homeBatch{}, failures: map[string]*wire.Error{},
-	}
+	h := &homeReader{clock: clock, handler: handler, unsent: map[string]*homeBatch{}, failures: map[string]*wire.Error{}}
+	h.timer = clock.NewTimer(h.sendQueued)
+	return h
 }
 
-// readRecord reads the registered record of key. It never calls done before it returns.
-func (h *homeReader) readRecord(key string, done func(*wire.Record, *wire.Error)) {
+// readRecord reads the registered record of key, which may be omitted unless it supersedes known. It
+// never calls done before it returns.
+func (h *homeReader) readRecord(key string, known *wire.Configuration, done func(*wire.Record, *wire.Error)) {
 	if location.IsShardKey(key) {
 		h.handler.ReadHomeShard(key, done)
 		return
@@ -52,12 +59,28 @@ func (h *homeReader) readRecord(key string, done func(*wire.Record, *wire.Error)
 	batch := h.unsent[shardKey]
 	if batch == nil {
 		batch = &homeBatch{shardKey: shardKey}
-		h.unsent[shardKey] = batch
-		h.pacer.Add(func() { h.sendBatch(batch) })
+		h.unsent[shardKey], h.queue = batch, append(h.queue, batch)
+		h.timer.RunWithin(max(0, h.nextSendAt-h.clock.Now()))
 	}
-	batch.keys, batch.callbacks = append(batch.keys, key), append(batch.callbacks, done)
-	if len(batch.keys) == maxHomeReadKeyCount {
+	batch.items = append(batch.items, &wire.KnownConfiguration{Key: key, Generation: known.Generation, Index: known.Index})
+	batch.callbacks = append(batch.callbacks, done)
+	if len(batch.items) == maxHomeReadKeyCount {
 		h.sendBatch(batch)
+	}
+}
+
+func (h *homeReader) sendQueued() {
+	now := h.clock.Now()
+	for len(h.queue) > 0 && h.nextSendAt <= now {
+		batch := h.queue[0]
+		h.queue[0], h.queue = nil, h.queue[1:]
+		if h.unsent[batch.shardKey] == batch {
+			h.nextSendAt = max(h.nextSendAt, now-maxHomeReadBurst) + homeReadInterval
+			h.sendBatch(batch)
+		}
+	}
+	if len(h.queue) > 0 {
+		h.timer.RunWithin(h.nextSendAt - now)
 	}
 }
 
@@ -79,10 +102,10 @@ func (h *homeReader) sendBatch(batch *homeBatch) {
 		return
 	}
 	delete(h.unsent, batch.shardKey)
-	h.handler.ReadHomeShardBatch(batch.keys, func(records []*wire.KeyedRecord, failure *wire.Error) {
-		if failure == nil && len(records) != len(batch.keys) {
+	h.handler.ReadHomeShardBatch(batch.items, func(records []*wire.KeyedRecord, failure *wire.Error) {
+		if failure == nil && len(records) != len(batch.items) {
 			failure = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-				"home shard %q returned %d records for %d keys", batch.shardKey, len(records), len(batch.keys))
+				"home shard %q returned %d records for %d keys", batch.shardKey, len(records), len(batch.items))
 		}
 		h.failures[batch.shardKey] = failure
 		for index, done := range batch.callbacks {

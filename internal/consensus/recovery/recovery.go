@@ -34,8 +34,8 @@ const (
 type Handler interface {
 	// ReadHomeShard reads the record of key from its home shard, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
-	// ReadHomeShardBatch is ReadHomeShard for documents of one home shard, with one result for each key.
-	ReadHomeShardBatch(keys []string, done func([]*wire.KeyedRecord, *wire.Error))
+	// ReadHomeShardBatch is ReadHomeShard for documents of one home shard, as wire.ShardBatchRead describes.
+	ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error))
 	// DescribeDelay returns why this node's requests for key get no answer, or nil if that is unknown.
 	DescribeDelay(key string) *wire.Error
 }
@@ -58,6 +58,7 @@ type Recovery struct {
 	findings     findings
 	elections    *host.Pacer
 	sweep        *replication.Sweep
+	passTimer    *host.Timer
 
 	// surveys holds the running surveys that may complete a recovery.
 	surveys map[string]*survey
@@ -86,13 +87,32 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 	}
 	r.obstacles, r.cutLinks = newObstacles(), newCutLinks(env.Clock, r.listSharingPeers)
 	r.elections = env.Clock.NewPacer(electionsPerMillisecond)
+	r.passTimer = env.Clock.NewTimer(func() {
+		if r.hasUnsurveyedReplica() {
+			r.sweep.RequestPass(0)
+		} else if engine.Statistics().RecoveringReplicas > 0 {
+			r.RequestPass()
+		}
+	})
 	r.sweep = engine.NewSweep(sweepConcurrency, r)
 	r.lastStop.takeFromDisk(env.Disk, func() { r.sweep.RequestPass(0) })
 	return r
 }
 
 // RequestPass makes sure that every recovering replica is surveyed soon, in the background.
-func (r *Recovery) RequestPass() { r.sweep.RequestPass(minRetryDelay) }
+func (r *Recovery) RequestPass() { r.passTimer.RunWithin(minRetryDelay) }
+
+// hasUnsurveyedReplica reports whether a pass, which reads the metadata of every replica, would find a
+// recovery to start. A running survey requests its own retry.
+func (r *Recovery) hasUnsurveyedReplica() bool {
+	unsurveyedCount := r.engine.Statistics().RecoveringReplicas
+	for _, running := range r.surveys {
+		if r.engine.IsRecovering(running.state) {
+			unsurveyedCount--
+		}
+	}
+	return unsurveyedCount > 0
+}
 
 // Prioritize surveys the replica of key now, because something waits for it.
 func (r *Recovery) Prioritize(key string) {
@@ -194,7 +214,7 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 		}
 	}
 	replica := r.engine.Find(key)
-	if !isRecovering && (len(peers) == 0 || replica != nil && replica.IsOwner()) {
+	if !isRecovering && (len(peers) == 0 || replica != nil && replica.IsOwner()) || isRecovering && r.surveys[key] != nil {
 		done()
 		return
 	}
@@ -214,11 +234,12 @@ func (r *Recovery) EndPass() {
 	if r.engine.Statistics().RecoveringReplicas == 0 {
 		r.sweep.DelayNextPass()
 	}
-	if r.isRetryDue || r.engine.Statistics().RecoveringReplicas > 0 {
+	if r.isRetryDue || r.hasUnsurveyedReplica() {
 		r.sweep.RequestPass(r.retryDelay)
 		r.retryDelay = min(2*r.retryDelay, maxRetryDelay)
 	} else {
 		r.retryDelay = minRetryDelay
+		r.RequestPass()
 	}
 }
 

@@ -278,7 +278,7 @@ func (s *survey) readHomeShard() {
 	s.phase = phaseReadingHome
 	s.homeReadCount++
 	readNumber := s.homeReadCount
-	s.homeReader.readRecord(s.key, func(record *wire.Record, failure *wire.Error) {
+	s.homeReader.readRecord(s.key, s.newest.Configuration, func(record *wire.Record, failure *wire.Error) {
 		switch {
 		case s.phase != phaseReadingHome || s.homeReadCount != readNumber:
 		case failure != nil:

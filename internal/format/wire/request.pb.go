@@ -1337,11 +1337,12 @@ func (x *ShardRead) GetKey() string {
 	return ""
 }
 
-// ShardBatchRead is a linearizable read of the records of several keys of one home shard. The
-// response's listing has one item for each key, in order, without a record if none is registered.
+// ShardBatchRead is a linearizable read of several keys of one home shard. The response's listing has one
+// item for each, in order and without its key. The item has the registered record only if that supersedes
+// the known configuration or says that the document is deleted.
 type ShardBatchRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Items         []*KnownConfiguration  `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,11 +1377,72 @@ func (*ShardBatchRead) Descriptor() ([]byte, []int) {
 	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *ShardBatchRead) GetKeys() []string {
+func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
 	if x != nil {
-		return x.Keys
+		return x.Items
 	}
 	return nil
+}
+
+// KnownConfiguration identifies the newest committed configuration of a key that a reader has.
+type KnownConfiguration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownConfiguration) Reset() {
+	*x = KnownConfiguration{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownConfiguration) ProtoMessage() {}
+
+func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
+func (*KnownConfiguration) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *KnownConfiguration) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *KnownConfiguration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *KnownConfiguration) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 // ShardList is a linearizable read of a home shard's keys, in order.
@@ -1393,7 +1455,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1467,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1480,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -1439,7 +1501,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1513,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1526,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -1493,7 +1555,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1567,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1580,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -1542,7 +1604,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1616,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1629,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -1620,7 +1682,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1694,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1707,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -1691,7 +1753,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1765,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1778,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -1791,7 +1853,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1865,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1878,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Response) GetError() *Error {
@@ -1961,7 +2023,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2035,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2048,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -2045,7 +2107,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2119,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2132,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -2131,7 +2193,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2205,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2218,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -2237,7 +2299,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2311,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2324,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -2310,7 +2372,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2384,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2397,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2390,7 +2452,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2464,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2477,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -2467,7 +2529,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2541,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2554,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -2606,9 +2668,15 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\aupdates\x18\x03 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\aupdates\x122\n" +
 	"\breplaced\x18\x0f \x01(\v2\x16.bivane.wire.v1.RecordR\breplaced\"\x1d\n" +
 	"\tShardRead\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"$\n" +
-	"\x0eShardBatchRead\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"(\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"J\n" +
+	"\x0eShardBatchRead\x128\n" +
+	"\x05items\x18\x01 \x03(\v2\".bivane.wire.v1.KnownConfigurationR\x05items\"\\\n" +
+	"\x12KnownConfiguration\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"(\n" +
 	"\tShardList\x12\x1b\n" +
 	"\tafter_key\x18\x01 \x01(\tR\bafterKey\"Y\n" +
 	"\fShardListing\x125\n" +
@@ -2760,42 +2828,43 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
-	(DocumentFlag)(0),        // 0: bivane.wire.v1.DocumentFlag
-	(ErrorCode)(0),           // 1: bivane.wire.v1.ErrorCode
-	(Tier)(0),                // 2: bivane.wire.v1.Tier
-	(*Request)(nil),          // 3: bivane.wire.v1.Request
-	(*Append)(nil),           // 4: bivane.wire.v1.Append
-	(*CompactedSize)(nil),    // 5: bivane.wire.v1.CompactedSize
-	(*Read)(nil),             // 6: bivane.wire.v1.Read
-	(*Snapshot)(nil),         // 7: bivane.wire.v1.Snapshot
-	(*CompactionSource)(nil), // 8: bivane.wire.v1.CompactionSource
-	(*Create)(nil),           // 9: bivane.wire.v1.Create
-	(*Delete)(nil),           // 10: bivane.wire.v1.Delete
-	(*Locate)(nil),           // 11: bivane.wire.v1.Locate
-	(*Move)(nil),             // 12: bivane.wire.v1.Move
-	(*Relocate)(nil),         // 13: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),     // 14: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),        // 15: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),   // 16: bivane.wire.v1.ShardBatchRead
-	(*ShardList)(nil),        // 17: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),     // 18: bivane.wire.v1.ShardListing
-	(*Backup)(nil),           // 19: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),    // 20: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),     // 21: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),          // 22: bivane.wire.v1.Restore
-	(*Response)(nil),         // 23: bivane.wire.v1.Response
-	(*Ack)(nil),              // 24: bivane.wire.v1.Ack
-	(*Edit)(nil),             // 25: bivane.wire.v1.Edit
-	(*Page)(nil),             // 26: bivane.wire.v1.Page
-	(*Location)(nil),         // 27: bivane.wire.v1.Location
-	(*Error)(nil),            // 28: bivane.wire.v1.Error
-	(*Interest)(nil),         // 29: bivane.wire.v1.Interest
-	(*Delivery)(nil),         // 30: bivane.wire.v1.Delivery
-	(*Node)(nil),             // 31: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),      // 32: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),           // 33: bivane.wire.v1.Record
+	(DocumentFlag)(0),          // 0: bivane.wire.v1.DocumentFlag
+	(ErrorCode)(0),             // 1: bivane.wire.v1.ErrorCode
+	(Tier)(0),                  // 2: bivane.wire.v1.Tier
+	(*Request)(nil),            // 3: bivane.wire.v1.Request
+	(*Append)(nil),             // 4: bivane.wire.v1.Append
+	(*CompactedSize)(nil),      // 5: bivane.wire.v1.CompactedSize
+	(*Read)(nil),               // 6: bivane.wire.v1.Read
+	(*Snapshot)(nil),           // 7: bivane.wire.v1.Snapshot
+	(*CompactionSource)(nil),   // 8: bivane.wire.v1.CompactionSource
+	(*Create)(nil),             // 9: bivane.wire.v1.Create
+	(*Delete)(nil),             // 10: bivane.wire.v1.Delete
+	(*Locate)(nil),             // 11: bivane.wire.v1.Locate
+	(*Move)(nil),               // 12: bivane.wire.v1.Move
+	(*Relocate)(nil),           // 13: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),       // 14: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),          // 15: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),     // 16: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil), // 17: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),          // 18: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),       // 19: bivane.wire.v1.ShardListing
+	(*Backup)(nil),             // 20: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),      // 21: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),       // 22: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),            // 23: bivane.wire.v1.Restore
+	(*Response)(nil),           // 24: bivane.wire.v1.Response
+	(*Ack)(nil),                // 25: bivane.wire.v1.Ack
+	(*Edit)(nil),               // 26: bivane.wire.v1.Edit
+	(*Page)(nil),               // 27: bivane.wire.v1.Page
+	(*Location)(nil),           // 28: bivane.wire.v1.Location
+	(*Error)(nil),              // 29: bivane.wire.v1.Error
+	(*Interest)(nil),           // 30: bivane.wire.v1.Interest
+	(*Delivery)(nil),           // 31: bivane.wire.v1.Delivery
+	(*Node)(nil),               // 32: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),        // 33: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),             // 34: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	4,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
@@ -2808,43 +2877,44 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	14, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
 	15, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
 	16, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	17, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	19, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
-	22, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	18, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	20, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
+	23, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
 	13, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
 	5,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	29, // 15: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	30, // 15: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
 	8,  // 16: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	31, // 17: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	32, // 18: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	32, // 19: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	32, // 20: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	33, // 21: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	32, // 22: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	20, // 23: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	7,  // 24: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	25, // 25: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	21, // 26: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	28, // 27: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	33, // 28: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	24, // 29: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	26, // 30: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	27, // 31: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	33, // 32: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	18, // 33: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	20, // 34: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	7,  // 35: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	25, // 36: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	33, // 37: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 38: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 39: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 40: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	26, // 41: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 17: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	33, // 18: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	33, // 19: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	33, // 20: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	34, // 21: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	17, // 22: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	33, // 23: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	21, // 24: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	7,  // 25: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	26, // 26: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	22, // 27: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	29, // 28: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	34, // 29: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	25, // 30: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	27, // 31: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	28, // 32: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	34, // 33: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	19, // 34: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	21, // 35: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	7,  // 36: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	26, // 37: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	34, // 38: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 39: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 40: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 41: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	27, // 42: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -2871,14 +2941,14 @@ func file_bivane_wire_v1_request_proto_init() {
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[16].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

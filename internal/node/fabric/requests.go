@@ -81,7 +81,7 @@ func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard,
 	case *wire.Request_ShardRead:
 		shard.Read(operation.ShardRead.Key, reply)
 	case *wire.Request_ShardBatchRead:
-		shard.ReadBatch(operation.ShardBatchRead.Keys, reply)
+		shard.ReadBatch(operation.ShardBatchRead.Items, reply)
 	case *wire.Request_Locate:
 		w.locateGroup(replica, "", shard.SizeBytes(), reply)
 	default:
@@ -135,8 +135,8 @@ func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) 
 }
 
 // ReadHomeShardBatch implements recovery.Handler.
-func (w wiring) ReadHomeShardBatch(keys []string, done func([]*wire.KeyedRecord, *wire.Error)) {
-	w.directory.ReadHomeShardBatch(keys, done)
+func (w wiring) ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
+	w.directory.ReadHomeShardBatch(items, done)
 }
 
 // DescribeDelay implements recovery.Handler.
