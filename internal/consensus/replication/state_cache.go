@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	stateCacheSize = 8192
+	// stateCacheSize covers the recoveries that wait for their home shards at one time.
+	stateCacheSize = 20480
 	// stateCacheLifetime keeps the cache out of an idle node's memory.
 	stateCacheLifetime = 10 * time.Second
 )

@@ -137,3 +137,13 @@ func TestPowerCycleReadsDocumentsOfOneHomeShardTogether(t *testing.T) {
 	require.Less(t, *readCount, documentCount/2)
 	s.healAndVerify()
 }
+
+func TestPowerCycleNeedsNoLookupOfTheHomeShard(t *testing.T) {
+	s := newScript(t)
+	s.restartNodes(s.getNodes("ABC")...)
+	for _, node := range s.getNodes("ABC") {
+		s.runUntil(func() bool { return !s.isRecovering(node.Self.Site) })
+		require.Zero(t, getFabric(node).Statistics().Routing.Lookups)
+	}
+	s.healAndVerify()
+}

@@ -60,13 +60,14 @@ type Statistics struct {
 
 // Router routes the requests that enter at a node, and forwards those of other nodes.
 type Router struct {
-	env     *host.Environment
-	links   *link.Manager
-	overlay *overlay.Overlay
-	engine  *replication.Engine
-	handler Handler
-	cache   *cache
-	local   *localAppends
+	env          *host.Environment
+	links        *link.Manager
+	overlay      *overlay.Overlay
+	engine       *replication.Engine
+	handler      Handler
+	cache        *cache
+	local        *localAppends
+	shardRecords *shardRecords
 	// routes holds the keys with unanswered requests.
 	routes       map[string]*route
 	pendingBytes int
@@ -87,7 +88,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
 		routes: map[string]*route{}, partitionChecks: map[*link.Peer]*partitionCheck{}, sentSnapshots: map[*link.Peer]sentSnapshot{},
 	}
-	r.local = newLocalAppends(r)
+	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)
 	return r
 }
 
@@ -139,6 +140,7 @@ func (r *Router) Statistics() Statistics { return r.statistics }
 
 // HandleLocalRecord takes a record from this node's own replica or forwarding pointer.
 func (r *Router) HandleLocalRecord(key string, record *wire.Record) {
+	r.shardRecords.coverKey(key)
 	if r.routes[key] != nil || r.cache.findRoute(key) != nil {
 		r.learnRecord(key, record)
 	} else {
@@ -155,6 +157,7 @@ func (r *Router) learnRecord(key string, record *wire.Record) {
 		active.followRecord(record)
 	}
 	if isNew {
+		r.shardRecords.storeRecord(key, record)
 		r.handler.HandleRoute(key, record)
 	}
 }
