@@ -33,6 +33,9 @@ func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.M
 
 func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uint64) *wire.Report {
 	r.handleObstacleOfAsker(query)
+	if query.Recovering {
+		r.confirmOwnership(query.Key, query.AskerId)
+	}
 	report := r.engine.AnswerQuery(from, query)
 	report.AcceptsToken = r.heldTokens.acceptsToken(from, stopToken)
 	if report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT && !report.Intact {

@@ -66,6 +66,8 @@ type Recovery struct {
 	detachedCount int
 	// senders holds, for a replica that is not intact, the last one outside its stored configuration that contacted it.
 	senders map[string]*wire.Member
+	// confirming holds the keys whose owner here is checking that it still has a quorum.
+	confirming map[string]bool
 	// demanded holds the keys whose survey a request started, until demandRetryDelay after its end.
 	demanded map[string]bool
 	absences map[*link.Peer]*absence
@@ -82,7 +84,7 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 	r := &Recovery{
 		env: env, links: links, membership: cluster, engine: engine, handler: handler, retryDelay: minRetryDelay,
 		homeReader: newHomeReader(env.Clock, handler), shardIndexes: shardIndexes{cluster}, heldTokens: heldTokens{},
-		surveys: map[string]*survey{}, demanded: map[string]bool{}, senders: map[string]*wire.Member{},
+		surveys: map[string]*survey{}, demanded: map[string]bool{}, confirming: map[string]bool{}, senders: map[string]*wire.Member{},
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
 	r.obstacles, r.cutLinks = newObstacles(), newCutLinks(env.Clock, r.listSharingPeers)

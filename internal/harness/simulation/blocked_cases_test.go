@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
@@ -112,4 +113,21 @@ func TestOwnerIsNotSafeToStopWhileItsFollowersCannotReachEachOther(t *testing.T)
 	heal()
 	s.runFor(5 * time.Second)
 	require.Zero(t, s.takeCensus("A").AtRiskGroups)
+}
+
+// A hears of its successor from neither voter: its link to C is cut, and B cannot recover without C.
+func TestReplacedOwnerStepsDownWhenItsOnlyPeerIsRecovering(t *testing.T) {
+	s := newScript(t)
+	s.partitionSites("A", "C")
+	s.runFor(3 * time.Second)
+	s.dropStep(stepAck, "B", "A")
+	s.sendRaftMessage("B", "C", &wire.RaftMessage{Type: int32(raftpb.MsgTimeoutNow), Term: s.getState("C").Term})
+	s.runUntil(func() bool { return s.isOwner("C") })
+	s.partitionSites("B", "C")
+	s.restartNodes(s.getNode("B"))
+	require.True(t, s.isOwner("A"))
+	// This ends before A would start to replace C, and so stop being idle.
+	s.runFor(2500 * time.Millisecond)
+	require.False(t, s.isOwner("A"))
+	s.healAndVerify()
 }

@@ -9,6 +9,9 @@ import (
 )
 
 func (b *bootHistory) noteReports(reporter string, queries []*wire.Query, reports []*wire.Report) {
+	if len(reports) != len(queries) {
+		return // The reply is to a call of another boot or machine.
+	}
 	for index, query := range queries {
 		state := ReadState(b.written, query.Key)
 		if state == nil {
