@@ -88,6 +88,9 @@ func (c *cluster) runRounds() {
 	injected.enableRandomFaults()
 	injected.onFault = clients.scheduleWrites
 	c.repeatEvery(time.Second, func() { clients.checkSubscribers(injected) })
+	for _, key := range c.listKeys() {
+		c.watchMoveRate(key)
+	}
 	for range 1 + c.Random.IntN(4) {
 		if !c.hasEnded() {
 			c.runRound(clients, injected)
