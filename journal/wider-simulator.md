@@ -46,7 +46,7 @@ All counts are on the rules of 4039bb0. Two checks of I8 that fire before the el
 | Outages, removals and disk losses take turns in a random order | 5,000 | 0 | 0 | 2 |
 | Half of the sequences in that order, more single nodes as targets, and a quarter under a lagging home shard or a cut-off region | 12,600 | 10 | 4 | 5 |
 
-The first guess was that a longer sequence would be enough. A forced sequence of crash, removal and rollback then split 11 of 30
+The first guess was that a longer sequence would be enough. A forced sequence of crash, removal and rollback then split 10 of 30
 clusters, so the state was reachable and only the draw was too unlikely: it is a product of about ten probabilities near one half.
 
 | failure on the old rules | first seeds | frequency |
@@ -77,9 +77,9 @@ No seed has broken a safety invariant.
 
 ## Two limits of the checks
 
-One run in 18,000 stayed unwritable inside the bound for safety. A wiped voter had just been retired, and the owner was wiped before the
+One run stayed unwritable inside the bound for safety. A wiped voter had just been retired, and the owner was wiped before the
 others learned that the joint configuration had ended. Its old half then had two lost voters. The recovery model already counts retired
-voters in its bound for liveness, so the simulator does too, but only after a wait has timed out.
+voters in its bound for liveness, so the simulator does too, but only after a wait has timed out. That ended 1 of 18,000 runs.
 
 The simulated network also duplicates a message within a connection. Such a copy of a refused append can be accepted later, and no sender
 can fence it. TLS rules it out, so the check of final answers counts the copy as another request. Every other check still applies to it.

@@ -37,12 +37,30 @@ func (n *injector) runDegradedBurst(clients *workload) {
 	n.runBurst(clients)
 	n.healOthers(lasting)
 	n.pauseSequence(clients)
-	if n.DrawBool(0.5) {
-		n.advanceTime(maxSubscriberSilence + time.Second)
-	} else {
-		clients.scheduleActions(n.documents, 2*time.Second, 30, 0.5)
-		n.advanceTime(2 * time.Second)
+	if n.DrawBool(0.6) {
+		n.runFailoverWithoutTraffic(clients)
 	}
+	clients.scheduleActions(n.documents, 2*time.Second, drawOne(n.cluster, 0, 30), 0.3)
+	n.advanceTime(2 * time.Second)
+}
+
+// runFailoverWithoutTraffic interrupts the owners during one write, and then sends nothing. Any request
+// through a deposed owner would tell it so, and hide that nothing else does.
+func (n *injector) runFailoverWithoutTraffic(clients *workload) {
+	d := drawOne(n.cluster, n.documents...)
+	owners := n.listNodes(func(node *world.Node) bool {
+		return node.IsRunning() && getFabric(node).Engine().Find(d.key) != nil && getFabric(node).Engine().Find(d.key).IsOwner()
+	})
+	for _, owner := range owners {
+		viewer := d.addClient(viewerClient, func() *world.Node { return owner })
+		viewer.ChooseNode, clients.clients = d.drawEntryNode, append(clients.clients, viewer)
+	}
+	n.advanceTime(time.Second)
+	outage := n.injectFault(drawOne(n.cluster, pauseFault, drawOne(n.cluster, n.outages...).choice), owners)
+	d.submitOnce(d.newOneTimeWriter()(), func() {})
+	n.advanceTime(n.DrawDuration(500*time.Millisecond, 2*time.Second))
+	n.healFault(outage)
+	n.advanceTime(maxSubscriberSilence + 2*time.Second)
 }
 
 // openDocuments gives each document a client and an edit, and then copies the disks.
