@@ -122,6 +122,7 @@ func TestReplacedOwnerStepsDownWhenItsOnlyPeerIsRecovering(t *testing.T) {
 	former := s.getNode("A")
 	former.Do(func() { getFabric(former).Links().GetPeer(s.getNode("C").Self).Probe() })
 	s.runFor(time.Second)
+	s.dropStep(stepAck, "B", "A")
 	s.sendRaftMessage("B", "C", &wire.RaftMessage{Type: int32(raftpb.MsgTimeoutNow), Term: s.getState("C").Term})
 	s.runUntil(func() bool { return s.isOwner("C") })
 	s.partitionSites("B", "C")
