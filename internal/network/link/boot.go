@@ -158,7 +158,7 @@ func (p *Peer) dialNewBoot() {
 	}
 	if p.health.isSuspected {
 		p.redialTimer.Stop()
-		p.requestRedial()
+		p.scheduleRedial()
 	} else if p.watchCount > 0 || p.health != (health{}) {
 		p.ensureControl()
 	}

@@ -80,9 +80,9 @@ func (m *Manager) endDial(c *connection, next dialState, hasSucceeded bool) {
 		m.dials.size = min(m.dials.size+1, maxDialWindow)
 	} else if c.dialState == dialInWindow && next == dialRepeated {
 		m.dials.size = max(m.dials.size/2, minDialWindow)
-	} else if c.dialState == dialRepeated && hasSucceeded && len(m.redialQueue) > 0 {
+	} else if c.dialState == dialRepeated && hasSucceeded {
 		// Peers that failed together tend to return together.
-		m.redialTimer.RunWithin(0)
+		m.redials.timer.RunWithin(0)
 	}
 	m.setDialState(c, next)
 	for len(m.dials.queue) > 0 && m.dials.counts[dialInWindow] < m.dials.size {

@@ -54,14 +54,9 @@ func (p *Peer) SilenceDuration() time.Duration {
 // IsOverdue reports that a probe is unanswered for about RTT + 50 ms. A suspected peer is overdue.
 func (p *Peer) IsOverdue() bool { return p.IsSuspected() || p.health.isOverdue }
 
-// IsSuspected reports that the peer stayed silent while awaited, or that a dial failed. Asking
-// keeps a suspected peer redialled, so the suspicion ends when the peer returns.
-func (p *Peer) IsSuspected() bool {
-	if p.health.isSuspected {
-		p.requestRedial()
-	}
-	return p.health.isSuspected
-}
+// IsSuspected reports that the peer stayed silent while awaited, or that a dial failed. A suspected
+// peer is redialled until it returns.
+func (p *Peer) IsSuspected() bool { return p.health.isSuspected }
 
 // IsAvailable reports that the peer is not suspected and its disk is not stalled.
 func (p *Peer) IsAvailable() bool { return !p.IsSuspected() && !p.health.isDiskStalled }
@@ -109,6 +104,7 @@ func (p *Peer) markSuspected(cause error) {
 		m.endDial(p.control, dialRepeated, false)
 	}
 	p.releaseChallengers()
+	m.redials.addPeer(p)
 	m.startIsolationCheck(p)
 }
 

@@ -52,10 +52,8 @@ type Manager struct {
 	// flushQueue holds the connections that send a frame at the end of this turn.
 	flushQueue []*connection
 
-	// redialQueue holds the suspected peers that are redialled in the background, each at most once.
-	redialQueue []*Peer
-	redialTimer *host.Timer
-	dials       dialWindow
+	redials redialQueue
+	dials   dialWindow
 
 	localMessages []*wire.Message
 	callbacks     []func()
@@ -97,7 +95,7 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	m.self.rtt.AddSample(0, 0)
 	m.localTimer = env.Clock.NewTimer(func() { m.DeliverLocal() })
 	m.disk = liveness.NewDiskMonitor(env.Clock, env.Disk, m.handleDiskChange)
-	m.redialTimer = env.Clock.NewTimer(m.redialNext)
+	m.redials = redialQueue{manager: m, timer: env.Clock.NewTimer(m.redials.dialNext)}
 	m.sweepTimer = env.Clock.NewTimer(m.sweepLinks)
 	m.busyTimer = env.Clock.NewTimer(m.probeSilentLinks)
 	m.scheduleSweep()

@@ -119,7 +119,9 @@ func (p *Peer) Watch() {
 		// An unwatched peer is checked rarely, so that time does not count as downtime.
 		p.unavailableAt = p.manager.env.Clock.Now()
 	}
-	if !p.IsSelf() && !p.IsSuspected() {
+	if p.IsSuspected() {
+		p.scheduleRedial()
+	} else if !p.IsSelf() {
 		p.ensureControl()
 		p.startQueuedDial()
 	}

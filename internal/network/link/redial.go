@@ -1,6 +1,11 @@
 package link
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/host"
+)
 
 // A suspected peer that nothing waits for is redialled at a node-wide rate. Without that bound, an
 // overloaded node suspects hundreds of peers, and redialling them all keeps it overloaded.
@@ -10,6 +15,9 @@ const (
 	// demandPeriod is how long an unwatched peer is redialled promptly after a probe or a call.
 	demandPeriod           = 3 * time.Second
 	backgroundDialInterval = 200 * time.Millisecond
+	// A node that is not congested dials faster if it must, so that peers which stay down do not hide one that returns.
+	minBackgroundRedialDelay = 2 * maxRedialDelay
+	maxBackgroundRedialDelay = 5 * maxRedialDelay
 	// maxRepeatedDials bounds the prompt redials of unwatched peers.
 	maxRepeatedDials = 8
 )
@@ -42,30 +50,41 @@ func (p *Peer) redialControl() {
 	}
 }
 
-// requestRedial makes the suspicion of a peer that somebody asks about end when the peer returns.
-func (p *Peer) requestRedial() {
-	m := p.manager
-	if p.isDemanded() {
-		p.scheduleRedial()
-	} else if p.control == nil && !p.isRedialQueued {
-		p.isRedialQueued = true
-		m.redialQueue = append(m.redialQueue, p)
-		m.redialTimer.RunWithin(backgroundDialInterval)
-	}
+// redialQueue dials the suspected peers that nothing waits for, one at a time.
+type redialQueue struct {
+	manager *Manager
+	// peers holds each suspected peer once, and some that have returned. The last one was dialled last.
+	peers []*Peer
+	timer *host.Timer
 }
 
-func (m *Manager) redialNext() {
-	m.redialTimer.Reset(backgroundDialInterval)
-	next := m.redialQueue[0]
-	if m.env.Clock.Now()-next.dialledAt < 2*maxRedialDelay {
+func (q *redialQueue) addPeer(p *Peer) {
+	if !slices.Contains(q.peers, p) {
+		q.peers = append(q.peers, p)
+	}
+	q.timer.RunWithin(backgroundDialInterval)
+}
+
+func (q *redialQueue) dialNext() {
+	m := q.manager
+	q.peers = slices.DeleteFunc(q.peers, func(p *Peer) bool { return !p.IsSuspected() })
+	if len(q.peers) == 0 {
 		return
 	}
-	m.redialQueue = m.redialQueue[1:]
-	if len(m.redialQueue) == 0 {
-		m.redialTimer.Stop()
+	q.timer.Reset(backgroundDialInterval)
+	if !m.IsCongested() {
+		q.timer.RunWithin(maxBackgroundRedialDelay / time.Duration(len(q.peers)))
 	}
-	next.isRedialQueued = false
-	if next.health.isSuspected {
-		next.ensureControl()
+	index := slices.IndexFunc(q.peers, func(p *Peer) bool {
+		return p.control == nil && m.env.Clock.Now()-p.dialledAt >= minBackgroundRedialDelay
+	})
+	if index < 0 {
+		return
+	}
+	next := q.peers[index]
+	q.peers = slices.Delete(q.peers, index, index+1)
+	// A removed node is not dialled, and leaves the queue.
+	if next.ensureControl() != nil {
+		q.peers = append(q.peers, next)
 	}
 }
