@@ -37,6 +37,7 @@ func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uin
 		r.confirmOwnership(query.Key, query.AskerId)
 	}
 	report := r.engine.AnswerQuery(from, query)
+	report.ShardIndex = r.shardIndexes.getEntry(query.Key)
 	report.AcceptsToken = r.heldTokens.acceptsToken(from, stopToken)
 	if report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT && !report.Intact {
 		r.HandleSender(query.Key, from, query.AskerId)

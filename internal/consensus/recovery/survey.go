@@ -197,6 +197,7 @@ func (s *survey) handleReport(asked *answer, report *wire.Report, version fenceV
 		return
 	}
 	asked.report, asked.version, asked.isAwaited = report, version, false
+	s.membership.LazyState().MergeEntries(report.GetShardIndex())
 	s.learnRecord(report.GetRecord(), report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_REMOVED)
 	s.advanceSurvey()
 }

@@ -22,6 +22,8 @@ type Table byte
 const (
 	// TableNode maps a name to a value that concerns the whole node.
 	TableNode Table = 'a'
+	// TableLazyEntry is TableClusterEntry for the entries that spread lazily.
+	TableLazyEntry Table = 'b'
 	// TableClusterEntry maps the key of a wire.ClusterEntry to that entry.
 	TableClusterEntry Table = 'c'
 	// TableDormant maps a group key and a group ID to the wire.KeyedRecord of a dormant replica.

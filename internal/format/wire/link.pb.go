@@ -43,8 +43,8 @@ type Frame struct {
 	Refusal       string         `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	RefusalDetail *RefusalDetail `protobuf:"bytes,11,opt,name=refusal_detail,json=refusalDetail,proto3" json:"refusal_detail,omitempty"`
 	ClusterUpdate *ClusterUpdate `protobuf:"bytes,12,opt,name=cluster_update,json=clusterUpdate,proto3" json:"cluster_update,omitempty"`
-	// Asks for the entries that the sender lacks. An entry is in the bucket of its key's hash modulo the count.
-	BucketDigests []uint64 `protobuf:"fixed64,13,rep,packed,name=bucket_digests,json=bucketDigests,proto3" json:"bucket_digests,omitempty"`
+	// The same for the lazy entries, for which no message waits. It is merged before cluster_update.
+	LazyUpdate    *ClusterUpdate `protobuf:"bytes,13,opt,name=lazy_update,json=lazyUpdate,proto3" json:"lazy_update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,9 +163,9 @@ func (x *Frame) GetClusterUpdate() *ClusterUpdate {
 	return nil
 }
 
-func (x *Frame) GetBucketDigests() []uint64 {
+func (x *Frame) GetLazyUpdate() *ClusterUpdate {
 	if x != nil {
-		return x.BucketDigests
+		return x.LazyUpdate
 	}
 	return nil
 }
@@ -498,7 +498,7 @@ var File_bivane_wire_v1_link_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xe0\x04\n" +
+	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xf9\x04\n" +
 	"\x05Frame\x123\n" +
 	"\bmessages\x18\x01 \x03(\v2\x17.bivane.wire.v1.MessageR\bmessages\x127\n" +
 	"\tpiggyback\x18\x02 \x01(\v2\x19.bivane.wire.v1.PiggybackR\tpiggyback\x12\x16\n" +
@@ -512,8 +512,9 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x15bulk_acknowledgements\x18\b \x03(\v2#.bivane.wire.v1.BulkAcknowledgementR\x14bulkAcknowledgements\x12\x18\n" +
 	"\arefusal\x18\t \x01(\tR\arefusal\x12D\n" +
 	"\x0erefusal_detail\x18\v \x01(\v2\x1d.bivane.wire.v1.RefusalDetailR\rrefusalDetail\x12D\n" +
-	"\x0ecluster_update\x18\f \x01(\v2\x1d.bivane.wire.v1.ClusterUpdateR\rclusterUpdate\x12%\n" +
-	"\x0ebucket_digests\x18\r \x03(\x06R\rbucketDigests\"\xeb\x01\n" +
+	"\x0ecluster_update\x18\f \x01(\v2\x1d.bivane.wire.v1.ClusterUpdateR\rclusterUpdate\x12>\n" +
+	"\vlazy_update\x18\r \x01(\v2\x1d.bivane.wire.v1.ClusterUpdateR\n" +
+	"lazyUpdate\"\xeb\x01\n" +
 	"\rRefusalDetail\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12,\n" +
@@ -580,13 +581,14 @@ var file_bivane_wire_v1_link_proto_depIdxs = []int32{
 	3, // 3: bivane.wire.v1.Frame.bulk_acknowledgements:type_name -> bivane.wire.v1.BulkAcknowledgement
 	1, // 4: bivane.wire.v1.Frame.refusal_detail:type_name -> bivane.wire.v1.RefusalDetail
 	6, // 5: bivane.wire.v1.Frame.cluster_update:type_name -> bivane.wire.v1.ClusterUpdate
-	7, // 6: bivane.wire.v1.RefusalDetail.entry:type_name -> bivane.wire.v1.ClusterEntry
-	8, // 7: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 6: bivane.wire.v1.Frame.lazy_update:type_name -> bivane.wire.v1.ClusterUpdate
+	7, // 7: bivane.wire.v1.RefusalDetail.entry:type_name -> bivane.wire.v1.ClusterEntry
+	8, // 8: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_link_proto_init() }

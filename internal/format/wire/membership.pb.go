@@ -96,12 +96,14 @@ func (x *ClusterState) GetJoinedLater() bool {
 // ClusterEntry is one value of the cluster state. Of two entries with one key, the one with the higher
 // (version, value) wins. It is immutable once built.
 type ClusterEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Value   []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// The entry is only ever sent together with all of the sender's lazy entries.
+	NeedsLazyEntries bool `protobuf:"varint,4,opt,name=needs_lazy_entries,json=needsLazyEntries,proto3" json:"needs_lazy_entries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterEntry) Reset() {
@@ -155,6 +157,13 @@ func (x *ClusterEntry) GetValue() []byte {
 	return nil
 }
 
+func (x *ClusterEntry) GetNeedsLazyEntries() bool {
+	if x != nil {
+		return x.NeedsLazyEntries
+	}
+	return false
+}
+
 // ClusterUpdate tells the receiver which entries it must have before it handles the sender's later messages.
 type ClusterUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -164,9 +173,11 @@ type ClusterUpdate struct {
 	// receiver if it is 0. Otherwise the receiver compares the digest.
 	BaseSequence *uint64 `protobuf:"varint,2,opt,name=base_sequence,json=baseSequence,proto3,oneof" json:"base_sequence,omitempty"`
 	// The exclusive or of the 128-bit hashes of all the sender's entries.
-	DigestHigh    uint64          `protobuf:"fixed64,3,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
-	DigestLow     uint64          `protobuf:"fixed64,4,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
-	Entries       []*ClusterEntry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	DigestHigh uint64          `protobuf:"fixed64,3,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
+	DigestLow  uint64          `protobuf:"fixed64,4,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	Entries    []*ClusterEntry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Asks for the entries that the sender lacks. An entry is in the bucket of its key's hash modulo the count.
+	BucketDigests []uint64 `protobuf:"fixed64,6,rep,packed,name=bucket_digests,json=bucketDigests,proto3" json:"bucket_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +247,13 @@ func (x *ClusterUpdate) GetEntries() []*ClusterEntry {
 	return nil
 }
 
+func (x *ClusterUpdate) GetBucketDigests() []uint64 {
+	if x != nil {
+		return x.BucketDigests
+	}
+	return nil
+}
+
 var File_bivane_wire_v1_membership_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_membership_proto_rawDesc = "" +
@@ -248,11 +266,12 @@ const file_bivane_wire_v1_membership_proto_rawDesc = "" +
 	"lost_sites\x18\x02 \x03(\tR\tlostSites\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x03 \x03(\tR\tlostNodes\x12!\n" +
-	"\fjoined_later\x18\x04 \x01(\bR\vjoinedLater\"P\n" +
+	"\fjoined_later\x18\x04 \x01(\bR\vjoinedLater\"~\n" +
 	"\fClusterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xdf\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12,\n" +
+	"\x12needs_lazy_entries\x18\x04 \x01(\bR\x10needsLazyEntries\"\x86\x02\n" +
 	"\rClusterUpdate\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12(\n" +
 	"\rbase_sequence\x18\x02 \x01(\x04H\x00R\fbaseSequence\x88\x01\x01\x12\x1f\n" +
@@ -260,7 +279,8 @@ const file_bivane_wire_v1_membership_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x04 \x01(\x06R\tdigestLow\x126\n" +
-	"\aentries\x18\x05 \x03(\v2\x1c.bivane.wire.v1.ClusterEntryR\aentriesB\x10\n" +
+	"\aentries\x18\x05 \x03(\v2\x1c.bivane.wire.v1.ClusterEntryR\aentries\x12%\n" +
+	"\x0ebucket_digests\x18\x06 \x03(\x06R\rbucketDigestsB\x10\n" +
 	"\x0e_base_sequenceB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (

@@ -946,7 +946,9 @@ type Report struct {
 	// The sender holds the batch's stop token, and has seen no other boot of the asker since that stop.
 	AcceptsToken bool `protobuf:"varint,10,opt,name=accepts_token,json=acceptsToken,proto3" json:"accepts_token,omitempty"`
 	// The replica is lost because its data is damaged. A survey treats that like a change of boot.
-	Quarantined   bool `protobuf:"varint,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	Quarantined bool `protobuf:"varint,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// For a home shard: its index in the sender's cluster state, whatever the status.
+	ShardIndex    *ClusterEntry `protobuf:"bytes,15,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,6 +1053,13 @@ func (x *Report) GetQuarantined() bool {
 	return false
 }
 
+func (x *Report) GetShardIndex() *ClusterEntry {
+	if x != nil {
+		return x.ShardIndex
+	}
+	return nil
+}
+
 // ReportBatch holds one report for each query, in order.
 type ReportBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1100,7 +1109,7 @@ var File_bivane_wire_v1_replication_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	" bivane/wire/v1/replication.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"p\n" +
+	" bivane/wire/v1/replication.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\"p\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
@@ -1164,7 +1173,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"\x13\n" +
 	"\x11ComparisonRequest\"(\n" +
 	"\x10UnreachablePeers\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xf1\x02\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xb0\x03\n" +
 	"\x06Report\x125\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1d.bivane.wire.v1.ReplicaStatusR\x06status\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1177,7 +1186,9 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x06intact\x18\b \x01(\bR\x06intact\x12#\n" +
 	"\raccepts_token\x18\n" +
 	" \x01(\bR\facceptsToken\x12 \n" +
-	"\vquarantined\x18\x10 \x01(\bR\vquarantined\"?\n" +
+	"\vquarantined\x18\x10 \x01(\bR\vquarantined\x12=\n" +
+	"\vshard_index\x18\x0f \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\n" +
+	"shardIndex\"?\n" +
 	"\vReportBatch\x120\n" +
 	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports*\xe7\x01\n" +
 	"\n" +
@@ -1229,6 +1240,7 @@ var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(*Record)(nil),            // 16: bivane.wire.v1.Record
 	(*KeyedRecord)(nil),       // 17: bivane.wire.v1.KeyedRecord
 	(*Configuration)(nil),     // 18: bivane.wire.v1.Configuration
+	(*ClusterEntry)(nil),      // 19: bivane.wire.v1.ClusterEntry
 }
 var file_bivane_wire_v1_replication_proto_depIdxs = []int32{
 	2,  // 0: bivane.wire.v1.RaftMessage.entries:type_name -> bivane.wire.v1.Entry
@@ -1240,12 +1252,13 @@ var file_bivane_wire_v1_replication_proto_depIdxs = []int32{
 	1,  // 6: bivane.wire.v1.Report.status:type_name -> bivane.wire.v1.ReplicaStatus
 	16, // 7: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
 	18, // 8: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
-	14, // 9: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	19, // 9: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
+	14, // 10: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_replication_proto_init() }
@@ -1254,6 +1267,7 @@ func file_bivane_wire_v1_replication_proto_init() {
 		return
 	}
 	file_bivane_wire_v1_location_proto_init()
+	file_bivane_wire_v1_membership_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

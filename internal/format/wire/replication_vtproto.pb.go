@@ -299,6 +299,7 @@ func (m *Report) CloneVT() *Report {
 	r.Intact = m.Intact
 	r.AcceptsToken = m.AcceptsToken
 	r.Quarantined = m.Quarantined
+	r.ShardIndex = m.ShardIndex.CloneVT()
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -1060,6 +1061,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ShardIndex != nil {
+		size, err := m.ShardIndex.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.AcceptsToken {
 		i--
 		if m.AcceptsToken {
@@ -1479,6 +1490,10 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.AcceptsToken {
 		n += 2
+	}
+	if m.ShardIndex != nil {
+		l = m.ShardIndex.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Quarantined {
 		n += 3
@@ -3233,6 +3248,42 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsToken = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardIndex", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ShardIndex == nil {
+				m.ShardIndex = &ClusterEntry{}
+			}
+			if err := m.ShardIndex.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quarantined", wireType)

@@ -70,7 +70,7 @@ func TestFormerHomeShardVoterStaysBelowGossipedIndex(t *testing.T) {
 	s.startShardMove(former[0], next...)
 	s.runUntil(func() bool { return slices.Equal(s.listShardVoters(), next) })
 	s.restartOnEmptyDisk(former[2])
-	s.runUntil(func() bool { return len(getFabric(former[2]).Membership().ListEntries("shard/")) == 1 })
+	s.runUntil(func() bool { return len(getFabric(former[2]).Membership().LazyState().ListEntries("shard/")) == 1 })
 
 	s.cutOffHomeShard()
 	healLagging()

@@ -49,50 +49,51 @@ func (s *Stream) needsRequest(acknowledgedNumber uint64) bool {
 	return s.IsBehind() && acknowledgedNumber >= s.requestFrameNumber
 }
 
-// FillFrame adds what is due to an outgoing frame, and with includesChanges also the unsent changes.
-func (s *Stream) FillFrame(frame *wire.Frame, acknowledgedNumber uint64, includesChanges bool) {
-	t := s.table
-	if s.needsRequest(acknowledgedNumber) {
-		frame.BucketDigests, s.requestFrameNumber = t.computeBucketDigests(len(t.rows)/rowsPerBucket+1), frame.Number
+// BuildUpdate returns what is due in the outgoing frame with frameNumber, and with includesChanges also the
+// unsent changes. That is usually nil.
+func (s *Stream) BuildUpdate(frameNumber, acknowledgedNumber uint64, includesChanges bool) *wire.ClusterUpdate {
+	t, needsRequest := s.table, s.needsRequest(acknowledgedNumber)
+	hasEntries := s.remoteBuckets != nil || includesChanges && s.HasUnsentChanges()
+	if !hasEntries && !needsRequest && acknowledgedNumber >= s.sentFrameNumber {
+		return nil
 	}
-	switch {
-	case s.remoteBuckets != nil:
-		s.attachUpdate(frame, new(uint64(0)), t.listDifferentBuckets(s.remoteBuckets))
-		s.remoteBuckets = nil
-	case includesChanges && s.HasUnsentChanges():
-		s.attachChanges(frame)
-	case acknowledgedNumber < s.sentFrameNumber:
-		// If the update's frame was lost, this makes the receiver ask.
-		frame.ClusterUpdate = &wire.ClusterUpdate{Sequence: s.sentSequence}
+	update := &wire.ClusterUpdate{}
+	if hasEntries {
+		update.BaseSequence, update.Entries = s.selectEntries()
+		update.DigestHigh, update.DigestLow = t.digest.high, t.digest.low
+		s.sentSequence, s.sentFrameNumber, s.remoteBuckets = t.sequence, frameNumber, nil
 	}
+	// The sequence is repeated until it is acknowledged, so that the receiver asks if its frame was lost.
+	update.Sequence = s.sentSequence
+	if needsRequest {
+		update.BucketDigests, s.requestFrameNumber = t.computeBucketDigests(len(t.rows)/rowsPerBucket+1), frameNumber
+	}
+	return update
 }
 
-func (s *Stream) attachChanges(frame *wire.Frame) {
+// ResendAll makes the next update hold every entry, as if the peer had asked with an empty table.
+func (s *Stream) ResendAll() { s.remoteBuckets = []uint64{0} }
+
+func (s *Stream) selectEntries() (baseSequence *uint64, entries []*wire.ClusterEntry) {
 	t, knownSequence := s.table, max(s.sentSequence, s.sharedSequence)
 	switch unsentCount, recentCount := int(t.sequence-knownSequence), t.countRecentChanges(); {
+	case s.remoteBuckets != nil:
+		return new(uint64(0)), t.listDifferentBuckets(s.remoteBuckets)
 	case knownSequence == 0 || unsentCount > recentCount:
-		s.attachUpdate(frame, nil, t.listLastChanges(min(recentCount, maxSpeculativeCount), s))
+		return nil, t.listLastChanges(min(recentCount, maxSpeculativeCount), s)
 	case s.sharedSequence >= s.sentSequence:
-		s.attachUpdate(frame, new(uint64(0)), t.listLastChanges(unsentCount, s))
+		return new(uint64(0)), t.listLastChanges(unsentCount, s)
 	default:
-		s.attachUpdate(frame, new(s.sentSequence), t.listLastChanges(unsentCount, s))
+		return new(s.sentSequence), t.listLastChanges(unsentCount, s)
 	}
 }
 
-func (s *Stream) attachUpdate(frame *wire.Frame, baseSequence *uint64, entries []*wire.ClusterEntry) {
+// HandleUpdate merges the update of an incoming frame, which may be nil, and notes its request.
+func (s *Stream) HandleUpdate(update *wire.ClusterUpdate) {
 	t := s.table
-	s.sentSequence, s.sentFrameNumber = t.sequence, frame.Number
-	frame.ClusterUpdate = &wire.ClusterUpdate{
-		Sequence: t.sequence, BaseSequence: baseSequence, DigestHigh: t.digest.high, DigestLow: t.digest.low, Entries: entries,
+	if len(update.GetBucketDigests()) > 0 {
+		s.remoteBuckets = update.BucketDigests
 	}
-}
-
-// HandleFrame merges the update of an incoming frame, and notes its request.
-func (s *Stream) HandleFrame(frame *wire.Frame) {
-	if len(frame.BucketDigests) > 0 {
-		s.remoteBuckets = frame.BucketDigests
-	}
-	t, update := s.table, frame.ClusterUpdate
 	if update.GetSequence() <= s.mergedSequence {
 		return
 	}

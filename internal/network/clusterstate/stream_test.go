@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/clusterstate"
@@ -15,7 +16,8 @@ import (
 )
 
 func newTable(clock *host.Clock, entries ...*wire.ClusterEntry) *clusterstate.Table {
-	table := clusterstate.Load(&host.Environment{Clock: clock, Disk: host.NewDisk(memory.New(nil), clock)}, func([]*wire.ClusterEntry) {})
+	env := &host.Environment{Clock: clock, Disk: host.NewDisk(memory.New(nil), clock)}
+	table := clusterstate.Load(env, disk.TableClusterEntry, func([]*wire.ClusterEntry) {})
 	table.MergeEntries(entries...)
 	return table
 }
@@ -52,7 +54,7 @@ func connectTables(a, b *clusterstate.Table) *endpoint {
 func (e *endpoint) sendFrame(hasMessages bool) *wire.Frame {
 	e.sentNumber++
 	sent := sentFrame{frame: &wire.Frame{Number: e.sentNumber, Acknowledged: e.receivedNumber}}
-	e.FillFrame(sent.frame, e.acknowledgedNumber, hasMessages)
+	sent.frame.ClusterUpdate = e.BuildUpdate(e.sentNumber, e.acknowledgedNumber, hasMessages)
 	if hasMessages {
 		sent.senderEntries = e.table.ListEntries("")
 	}
@@ -65,7 +67,7 @@ func (e *endpoint) deliverFrame(t *testing.T) {
 	sent, receiver := e.inFlight[0], e.other
 	e.inFlight = e.inFlight[1:]
 	receiver.receivedNumber, receiver.acknowledgedNumber = sent.frame.Number, sent.frame.Acknowledged
-	receiver.HandleFrame(sent.frame.CloneVT())
+	receiver.HandleUpdate(sent.frame.ClusterUpdate.CloneVT())
 	for _, entry := range sent.senderEntries {
 		if !receiver.IsBehind() && clusterstate.CompareEntries(receiver.table.GetEntry(entry.Key), entry) < 0 {
 			t.Fatalf("the receiver lacks entry %v", entry)

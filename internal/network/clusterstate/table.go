@@ -27,16 +27,17 @@ const floodDuration = 2 * time.Second
 // Table holds the newest entry of each key. Like any write to the store, a change is visible at once
 // and durable after the next sync.
 type Table struct {
-	clock    *host.Clock
-	disk     *host.Disk
-	onChange func([]*wire.ClusterEntry)
+	clock     *host.Clock
+	disk      *host.Disk
+	diskTable disk.Table
+	onChange  func([]*wire.ClusterEntry)
 
 	// rows has the values of rowsByKey in a deterministic order.
 	rows      []*row
 	rowsByKey map[string]*row
 	// digest is the exclusive or of the hashes of all rows.
 	digest digest
-	// sequence counts the changes of this boot, and syncedSequence those that are durable.
+	// sequence counts the load and the changes of this boot, and syncedSequence those that are durable.
 	sequence, syncedSequence uint64
 	// changes ends with change number sequence. It holds at least the last maxSurplusCount changes, and
 	// all that are younger than floodDuration.
@@ -59,9 +60,10 @@ type change struct {
 }
 
 // Load reads the stored entries. onChange runs at the end of each later merge that changes any.
-func Load(env *host.Environment, onChange func(changed []*wire.ClusterEntry)) *Table {
-	t := &Table{clock: env.Clock, disk: env.Disk, onChange: onChange, rowsByKey: map[string]*row{}}
-	start, end := disk.TableClusterEntry.Bounds()
+func Load(env *host.Environment, diskTable disk.Table, onChange func(changed []*wire.ClusterEntry)) *Table {
+	t := &Table{clock: env.Clock, disk: env.Disk, diskTable: diskTable, onChange: onChange, rowsByKey: map[string]*row{}}
+	t.sequence, t.syncedSequence = 1, 1
+	start, end := t.diskTable.Bounds()
 	env.Disk.Scan(start, end, func(_, value []byte) bool {
 		t.setRow(disk.Decode[wire.ClusterEntry](value))
 		return true
@@ -143,7 +145,7 @@ func (t *Table) mergeFrom(source *Stream, entries []*wire.ClusterEntry) {
 }
 
 func (t *Table) writeEntry(entry *wire.ClusterEntry) {
-	t.disk.Set(disk.TableClusterEntry.Key(entry.Key), disk.Encode(entry))
+	t.disk.Set(t.diskTable.Key(entry.Key), disk.Encode(entry))
 }
 
 func (t *Table) setRow(entry *wire.ClusterEntry) (delta digest) {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -15,6 +16,9 @@ var errStateMissing = errors.New("peer did not send the requested cluster state"
 
 // State returns the node's copy of the cluster state, which links keep in step with their peers.
 func (m *Manager) State() *clusterstate.Table { return m.state }
+
+// LazyState returns the entries that change too often to precede every message. They spread within seconds.
+func (m *Manager) LazyState() *clusterstate.Table { return m.lazyState }
 
 // SubscribeState runs onChange after each later change of the cluster state. It precedes the messages that
 // arrived with the change.
@@ -33,10 +37,24 @@ func (p *Peer) SendState() {
 	}
 }
 
-// needsStateChanges reports whether frame must carry the unsent changes. The overlay's messages are hints (I1),
-// and need no fences. The hello of a new cluster needs its proposal, and a superseded boot has itself refused.
-func (m *Manager) needsStateChanges(c *connection, frame *wire.Frame) bool {
-	return c.outboxPayloadBytes > 0 || c.needsState || frame.Hello != nil && c.predatesCluster || m.standing.phase >= bootSuperseded
+// SendLazyState is SendState for the lazy entries. It does not dial.
+func (p *Peer) SendLazyState() {
+	if c := p.control; c != nil && c.isEstablished && c.lazyStream.HasUnsentChanges() {
+		c.needsLazyState = true
+		p.manager.scheduleFrame(c)
+	}
+}
+
+func (m *Manager) attachState(c *connection, frame *wire.Frame) {
+	// The overlay's messages are hints (I1), and need no fences. The hello of a new cluster needs its
+	// proposal, and a superseded boot sends the entry that has it refused.
+	needsChanges := c.outboxPayloadBytes > 0 || c.needsState || frame.Hello != nil && c.predatesCluster || m.standing.phase >= bootSuperseded
+	frame.ClusterUpdate = c.stream.BuildUpdate(frame.Number, c.acknowledgedNumber, needsChanges)
+	if slices.ContainsFunc(frame.ClusterUpdate.GetEntries(), (*wire.ClusterEntry).GetNeedsLazyEntries) {
+		c.lazyStream.ResendAll()
+	}
+	frame.LazyUpdate = c.lazyStream.BuildUpdate(frame.Number, c.acknowledgedNumber, c.needsLazyState)
+	c.needsState, c.needsLazyState = false, false
 }
 
 func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
@@ -54,7 +72,11 @@ func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
 
 // deliverAfterState delivers frame, and any frames before it, once this node has the sender's cluster state.
 func (m *Manager) deliverAfterState(c *connection, frame *wire.Frame) {
-	if c.stream.NeedsFrame(c.acknowledgedNumber) {
+	if update := frame.LazyUpdate; update.GetDigestLow() != 0 && update.BaseSequence == nil {
+		// The peer compares digests, as it does after each start. An old or empty disk so catches up at once.
+		c.peer.SendLazyState()
+	}
+	if c.stream.NeedsFrame(c.acknowledgedNumber) || c.lazyStream.NeedsFrame(c.acknowledgedNumber) {
 		m.scheduleFrame(c)
 	}
 	if c.stream.IsBehind() {

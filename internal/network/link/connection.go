@@ -33,8 +33,8 @@ type connection struct {
 	// acknowledgementTimer is pending while a received awaited frame is unacknowledged.
 	acknowledgementTimer *host.Timer
 	// challenge is set while the connection's boot waits to replace one that may be alive.
-	challenge *bootChallenge
-	stream    *clusterstate.Stream
+	challenge          *bootChallenge
+	stream, lazyStream *clusterstate.Stream
 	// heldFrames wait while stream is behind.
 	heldFrames []*wire.Frame
 
@@ -42,8 +42,8 @@ type connection struct {
 	// predatesCluster means that the peer may still be about to learn the ID of the new cluster.
 	predatesCluster bool
 	// isOpen follows the transport's handshake, and isEstablished the acceptance of the hello.
-	isOpen, isEstablished, isClosed                   bool
-	isInFlushQueue, needsFrame, needsPing, needsState bool
+	isOpen, isEstablished, isClosed                                   bool
+	isInFlushQueue, needsFrame, needsPing, needsState, needsLazyState bool
 
 	outbox               []*wire.Message
 	outboxBytes          int
@@ -82,7 +82,7 @@ type sentFrame struct {
 }
 
 func (m *Manager) newConnection(peer *Peer, address string) *connection {
-	return &connection{peer: peer, address: address, stream: m.state.NewStream()}
+	return &connection{peer: peer, address: address, stream: m.state.NewStream(), lazyStream: m.lazyState.NewStream()}
 }
 
 func (c *connection) isCarryingKey(key string) bool {
@@ -175,7 +175,7 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	if c.acknowledgedNumber < c.helloNumber {
 		frame.Hello = m.buildHello(c)
 	}
-	c.stream.FillFrame(frame, c.acknowledgedNumber, m.needsStateChanges(c, frame))
+	m.attachState(c, frame)
 	size := m.env.Network.Send(c.id, frame)
 	m.countFrame(c, frame, size)
 	if c.isBulk && len(c.outbox) > 0 || !c.isBulk && len(c.unacknowledged) < maxTrackedFrames {
@@ -188,6 +188,5 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	c.outboxPayloadBytes = 0
 	c.needsFrame = false
 	c.needsPing = false
-	c.needsState = false
 	c.bulkAcknowledgements = nil
 }

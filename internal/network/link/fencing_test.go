@@ -83,3 +83,15 @@ func TestStalledDiskDoesNotHoldMessagesBehindAFence(t *testing.T) {
 	a.isDiskHung = true
 	require.NoError(t, n.startNode("c").runCall(a))
 }
+
+func TestSupersededBootTakesOverWhenItKnowsALaterBootThanItsPeer(t *testing.T) {
+	n, a, original, clone := startSupersededPair(t)
+	clone.crash()
+	third, later := n.startNode("c"), clone.startCopyAt("b:3")
+	require.NoError(t, later.runCall(third))
+	require.Error(t, original.runCall(third))
+	later.crash()
+	third.crash()
+	original.runTurn(original.getLink(a).Watch)
+	n.waitUntil(10*time.Second, func() bool { return original.isDead })
+}

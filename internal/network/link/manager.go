@@ -8,6 +8,7 @@ package link
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/clusterstate"
@@ -41,7 +42,7 @@ type Manager struct {
 	joiner    Joiner
 	admission func(*wire.Node) error
 
-	state            *clusterstate.Table
+	state, lazyState *clusterstate.Table
 	stateSubscribers []func([]*wire.ClusterEntry)
 	standing         standing
 
@@ -86,7 +87,8 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 		peersByName: map[string]*Peer{},
 		connections: map[host.ConnectionID]*connection{},
 	}
-	m.state = clusterstate.Load(env, m.handleStateChange)
+	m.state = clusterstate.Load(env, disk.TableClusterEntry, m.handleStateChange)
+	m.lazyState = clusterstate.Load(env, disk.TableLazyEntry, func([]*wire.ClusterEntry) {})
 	// The stored entry of this node's own name is its disk's start counter.
 	m.standing = standing{env: env, bootEntry: newBootEntry(env.Self, m.getBootEntry(env.Self.Name).GetVersion()+1, env.BootID)}
 	m.state.MergeEntries(m.standing.bootEntry)

@@ -76,7 +76,8 @@ func (m *Manager) receiveFrame(c *connection, frame *wire.Frame) {
 	if !c.isEstablished || c.isClosed {
 		return
 	}
-	c.stream.HandleFrame(frame)
+	c.lazyStream.HandleUpdate(frame.LazyUpdate)
+	c.stream.HandleUpdate(frame.ClusterUpdate)
 	if hasNewHello && !c.isClosed {
 		m.handleHello(c, frame)
 	}

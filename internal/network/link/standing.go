@@ -73,13 +73,12 @@ func (s *standing) applyEntry(entry *wire.ClusterEntry) {
 // handleExclusion takes a refusal from a node of this node's own cluster.
 func (s *standing) handleExclusion(state *clusterstate.Table, exclusion *ExclusionError) {
 	entry := exclusion.Entry
-	if clusterstate.CompareEntries(entry, state.GetEntry(entry.Key)) < 0 {
-		// The peer that refuses is the one that is out of date.
-		return
-	}
 	if entry.Key != s.bootEntry.Key {
-		// The entry is not merged, because it has arrived without those that precede it.
-		s.exclusion = exclusion
+		// An older entry shows that the peer is out of date. A newer one is not merged, because it has
+		// arrived without those that precede it.
+		if clusterstate.CompareEntries(entry, state.GetEntry(entry.Key)) >= 0 {
+			s.exclusion = exclusion
+		}
 		return
 	}
 	state.MergeEntries(entry)

@@ -53,7 +53,7 @@ func (m *Manager) countFrame(c *connection, frame *wire.Frame, size int) {
 	m.statistics.InterSiteFrames++
 	m.statistics.InterSiteBytes += uint64(size)
 	if c.outboxPayloadBytes > 0 || c.isBulk || len(frame.BulkAcknowledgements) > 0 {
-		size = c.outboxBytes - c.outboxPayloadBytes + frame.Piggyback.SizeVT() + frame.ClusterUpdate.SizeVT() + 8*len(frame.BucketDigests)
+		size = c.outboxBytes - c.outboxPayloadBytes + frame.Piggyback.SizeVT() + frame.ClusterUpdate.SizeVT() + frame.LazyUpdate.SizeVT()
 	}
 	m.statistics.MaintenanceBytes += uint64(size)
 }

@@ -30,7 +30,7 @@ const floodTail = 6 * time.Second
 type traffic struct{ stateBytes, seedStateBytes, totalBytes int }
 
 func measureStateBytes(frame *wire.Frame) int {
-	return (&wire.Frame{ClusterUpdate: frame.ClusterUpdate, BucketDigests: frame.BucketDigests}).SizeVT()
+	return (&wire.Frame{ClusterUpdate: frame.ClusterUpdate, LazyUpdate: frame.LazyUpdate}).SizeVT()
 }
 
 // BenchmarkClusterState measures, in simulated time, a first start, a power cycle of every node, and dials
@@ -67,7 +67,7 @@ func BenchmarkClusterState(b *testing.B) {
 		first.Do(func() {
 			first.Membership.SetClusterID(clusterID)
 			for index := range location.ShardCount {
-				first.Membership.MergeEntries(&wire.ClusterEntry{Key: fmt.Sprint("shard/", index), Version: 100_000})
+				first.Links.LazyState().MergeEntries(&wire.ClusterEntry{Key: fmt.Sprint("shard/", index), Version: 100_000})
 			}
 		})
 		cluster.RunFor(5 * time.Second)

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/clusterstate"
 )
 
 // GetEntry returns the newest entry for key, or nil. Like any write to the store, a merged entry is
@@ -30,3 +31,6 @@ func (m *Membership) Subscribe(keyPrefix string, onChange func(*wire.ClusterEntr
 		}
 	})
 }
+
+// LazyState returns the entries that change too often to precede every message. They precede only removals.
+func (m *Membership) LazyState() *clusterstate.Table { return m.links.LazyState() }

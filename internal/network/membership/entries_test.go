@@ -43,3 +43,37 @@ func TestHigherVersionAndThenValueWinsOnEveryNode(t *testing.T) {
 	require.Len(t, observer.Membership.ListEntries("test/"), 2)
 	require.True(t, hasValue("test/a", "y")(observer))
 }
+
+func TestLazyEntriesReachEveryNodeAndPrecedeARemoval(t *testing.T) {
+	cluster := createCluster(t, 12)
+	first, lost := cluster.Sites[0][0], cluster.Sites[5][0]
+	lost.Crash()
+	hasKey := func(key string) func(*overlaytest.Node) bool {
+		return func(node *overlaytest.Node) bool { return node.Links.LazyState().GetEntry(key) != nil }
+	}
+	first.Do(func() { first.Links.LazyState().MergeEntries(&wire.ClusterEntry{Key: "a"}) })
+	require.NoError(t, cluster.WaitUntil(time.Minute, checkEachNode(cluster.ListLiveNodes(), hasKey("a"))))
+
+	first.Do(func() {
+		first.Links.LazyState().MergeEntries(&wire.ClusterEntry{Key: "b"})
+		first.Membership.DeclareLost(lost.Self.Site, lost.Self.Name, nil)
+	})
+	for range 1000 {
+		cluster.RunFor(time.Millisecond)
+		for _, node := range cluster.ListLiveNodes() {
+			require.True(t, !node.Membership.IsLost(lost.Self) || hasKey("b")(node))
+		}
+	}
+	require.NoError(t, checkEachNode(cluster.ListLiveNodes(), hasKey("b"))())
+}
+
+func TestEmptyDiskGetsTheLazyEntriesSoonAfterItsStart(t *testing.T) {
+	cluster := createCluster(t, 12)
+	for _, node := range cluster.ListLiveNodes() {
+		node.Do(func() { node.Links.LazyState().MergeEntries(&wire.ClusterEntry{Key: "a"}) })
+	}
+	for _, nodes := range cluster.Sites[:12] {
+		wipeNodes(nodes[1])
+		require.True(t, cluster.RunUntil(5*time.Second, func() bool { return nodes[1].Links.LazyState().GetEntry("a") != nil }))
+	}
+}

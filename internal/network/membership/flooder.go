@@ -22,6 +22,11 @@ const (
 	// peers, and the others get a digest when it has ended, or after maxBurstDuration.
 	burstPeerCount   = 4
 	maxBurstDuration = 5 * time.Second
+	// Lazy entries go to lazyPeerCount fixed peers in each lazyInterval. Those links alone may not connect
+	// the cluster, so each lazyRepairPeriod-th round also compares digests with the next other peer.
+	lazyInterval     = time.Second
+	lazyPeerCount    = 2
+	lazyRepairPeriod = 5
 )
 
 // flooder spreads the cluster state to the nodes that receive no messages from this one.
@@ -32,11 +37,14 @@ type flooder struct {
 	timer   *host.Timer
 	// floodedAt is the time of the last flood, and floodedAllAt that of the last one to all gossip peers.
 	floodedAt, floodedAllAt time.Duration
+	lazyTimer               *host.Timer
+	lazyRoundCount          int
 }
 
 func startFlooder(env *host.Environment, links *link.Manager, ring *overlay.Overlay) {
 	f := &flooder{env: env, links: links, overlay: ring}
 	f.timer = env.Clock.AfterFunc(maxFloodInterval, f.floodChanges)
+	f.lazyTimer = env.Clock.AfterFunc(lazyInterval, f.spreadLazyEntries)
 	links.SubscribeState(func([]*wire.ClusterEntry) { f.timer.RunWithin(max(0, f.floodedAt+minFloodInterval-env.Clock.Now())) })
 }
 
@@ -45,8 +53,7 @@ func (f *flooder) floodChanges() {
 	f.floodedAt = f.env.Clock.Now()
 	peers := f.overlay.GossipPeers()
 	if len(peers) > burstPeerCount && f.links.State().IsChangingFast() && f.floodedAt-f.floodedAllAt < maxBurstDuration {
-		slices.SortFunc(peers, func(a, b *link.Peer) int { return cmp.Compare(f.rankPeer(a), f.rankPeer(b)) })
-		peers = peers[:burstPeerCount]
+		peers = f.sortPeers(peers)[:burstPeerCount]
 	} else {
 		f.floodedAllAt = f.floodedAt
 	}
@@ -55,7 +62,20 @@ func (f *flooder) floodChanges() {
 	}
 }
 
-// rankPeer gives each node its own stable, random order of peers.
-func (f *flooder) rankPeer(peer *link.Peer) uint64 {
-	return xxhash.Sum64String(peer.Node().Name) * f.env.BootID
+func (f *flooder) spreadLazyEntries() {
+	f.lazyTimer.Reset(lazyInterval)
+	f.lazyRoundCount++
+	peers := f.sortPeers(slices.DeleteFunc(f.overlay.GossipPeers(), func(peer *link.Peer) bool { return !peer.IsConnected() }))
+	for index, peer := range peers {
+		if index < lazyPeerCount || index*lazyRepairPeriod == f.lazyRoundCount%(len(peers)*lazyRepairPeriod) {
+			peer.SendLazyState()
+		}
+	}
+}
+
+// sortPeers gives each node its own stable, random order of peers.
+func (f *flooder) sortPeers(peers []*link.Peer) []*link.Peer {
+	rankPeer := func(peer *link.Peer) uint64 { return xxhash.Sum64String(peer.Node().Name) * f.env.BootID }
+	slices.SortFunc(peers, func(a, b *link.Peer) int { return cmp.Compare(rankPeer(a), rankPeer(b)) })
+	return peers
 }

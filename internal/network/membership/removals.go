@@ -34,11 +34,12 @@ func (m *Membership) IsLost(node *wire.Node) bool { return m.removals.findEntry(
 // removals holds the sorted names that the cluster state lists as removed.
 type removals struct{ sites, nodes []string }
 
+// newRemovalEntry travels with the indexes of the home shards, which the removed node can no longer report.
 func newRemovalEntry(site, node string) *wire.ClusterEntry {
 	if node == "" {
-		return &wire.ClusterEntry{Key: removedSiteKeyPrefix + site}
+		return &wire.ClusterEntry{Key: removedSiteKeyPrefix + site, NeedsLazyEntries: true}
 	}
-	return &wire.ClusterEntry{Key: removedNodeKeyPrefix + node}
+	return &wire.ClusterEntry{Key: removedNodeKeyPrefix + node, NeedsLazyEntries: true}
 }
 
 func listRemovals(state *clusterstate.Table) (r removals) {

@@ -25,7 +25,7 @@ const (
 	seedWarningInterval = 10 * time.Second
 )
 
-// seedDialler contacts the seeds until enough have answered, and again whenever the cluster may have
+// seedDialler contacts the seeds until each has answered, and again whenever the cluster may have
 // parts that do not know each other's addresses. It never gives up.
 type seedDialler struct {
 	overlay *Overlay
@@ -109,6 +109,10 @@ func (d *seedDialler) runRound() {
 			missingCount--
 		}
 	}
+	if d.overlay.upkeep.isOnRing {
+		// A seed that was down may return on another ring.
+		missingCount = max(missingCount, 1)
+	}
 	for range missingCount {
 		d.dialFirst(func(s *seed) bool { return s.peer == nil })
 	}
@@ -131,7 +135,7 @@ func (d *seedDialler) drawInterval() time.Duration {
 // mayLeadElsewhere reports whether another dial of a seed that has answered may reach another process.
 // An address that its node does not advertise may be that of a load balancer.
 func (d *seedDialler) mayLeadElsewhere(s *seed) bool {
-	return s.peer != nil && (s.peer.Node().Address != s.address || d.isSeed && !s.peer.IsConnected())
+	return s.peer != nil && (s.peer.Node().Address != s.address || s.peer.IsSuspected() || d.isSeed && !s.peer.IsConnected())
 }
 
 // mayBeSplit reports whether nodes may be running that this one has no address for.

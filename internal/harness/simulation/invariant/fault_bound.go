@@ -156,7 +156,7 @@ func (m *Monitor) listDisks(name string, planned Losses) (disks []host.Reader) {
 
 // readShardIndex returns the index of the last joint configuration of a home shard whose end store knows of.
 func readShardIndex(store host.Reader, key string) uint64 {
-	value, found := store.Get(disk.TableClusterEntry.Key(fmt.Sprint("shard/", location.HomeShardIndex(key))))
+	value, found := store.Get(disk.TableLazyEntry.Key(fmt.Sprint("shard/", location.HomeShardIndex(key))))
 	if !found {
 		return 0
 	}
