@@ -46,7 +46,8 @@ func (m *Manager) refuseConnection(c *connection, reason error) {
 		ClusterId: m.clusterID, ClaimedClusterId: m.joiner.GetClaimedClusterID(),
 		ReceiverIsMember: m.joiner.IsMemberSite(c.handshake.Site) && m.HasStarted(c.handshake.Node),
 	}
-	if exclusion, isExcluded := errors.AsType[*ExclusionError](reason); isExcluded {
+	// An excluded node may have entries that the cluster never gets, so its word does not count.
+	if exclusion, isExcluded := errors.AsType[*ExclusionError](reason); isExcluded && m.CheckStanding() == nil {
 		detail.Entry, detail.SuccessorRunning = exclusion.Entry, exclusion.isSuccessorRunning
 	}
 	m.env.Network.Send(c.id, &wire.Frame{Refusal: reason.Error(), RefusalDetail: detail})
@@ -63,7 +64,7 @@ func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
 	m.logRefusal("peer refused the connection", c, frame.Refusal)
 	m.lastRefusal, m.lastRefusalAt = frame.Refusal, m.env.Clock.Now()
 	switch detail, p := frame.RefusalDetail, m.peersByName[c.handshake.Node]; {
-	case detail == nil:
+	case detail == nil || m.admission(&wire.Node{Name: c.handshake.Node, Site: c.handshake.Site}) != nil:
 	case detail.ClusterId == m.clusterID && detail.Entry != nil:
 		m.standing.handleExclusion(m.state, &ExclusionError{frame.Refusal, detail.Entry, detail.SuccessorRunning})
 	case detail.ClusterId != 0 && m.clusterID == 0:

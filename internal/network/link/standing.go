@@ -13,6 +13,9 @@ import (
 // replaces it. It spans several redials, so that each peer that reaches the other process can say so.
 const takeoverDelay = 3 * maxRedialDelay
 
+// exclusionLifetime ends an exclusion that no peer repeats. It exceeds the longest interval between redials.
+const exclusionLifetime = 2 * maxBackgroundRedialDelay
+
 // standing tracks whether the cluster accepts this boot, and restarts a superseded one.
 //
 // A process is superseded when its disk is an old copy, or when a second process has started under its name.
@@ -23,8 +26,8 @@ type standing struct {
 	bootEntry *wire.ClusterEntry
 	phase     bootPhase
 	// exclusion is why the cluster refuses this boot, or nil.
-	exclusion  *ExclusionError
-	takeoverAt time.Duration
+	exclusion              *ExclusionError
+	excludedAt, takeoverAt time.Duration
 }
 
 type bootPhase uint8
@@ -37,9 +40,9 @@ const (
 	bootRestarting
 )
 
-// CheckStanding returns the reason for which the cluster refuses this boot for good, or nil.
+// CheckStanding returns the reason for which the cluster refuses this boot, or nil.
 func (m *Manager) CheckStanding() error {
-	if m.standing.exclusion == nil {
+	if s := &m.standing; s.exclusion == nil || s.phase < bootSuperseded && m.env.Clock.Now()-s.excludedAt > exclusionLifetime {
 		return nil
 	}
 	return m.standing.exclusion
@@ -77,7 +80,7 @@ func (s *standing) handleExclusion(state *clusterstate.Table, exclusion *Exclusi
 		// An older entry shows that the peer is out of date. A newer one is not merged, because it has
 		// arrived without those that precede it.
 		if clusterstate.CompareEntries(entry, state.GetEntry(entry.Key)) >= 0 {
-			s.exclusion = exclusion
+			s.exclusion, s.excludedAt = exclusion, s.env.Clock.Now()
 		}
 		return
 	}

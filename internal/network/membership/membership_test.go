@@ -131,3 +131,16 @@ func TestNodeWithChangedFailureDomainIsRefused(t *testing.T) {
 		require.Len(t, node.PeekSite(expected.Name).Nodes(), 2)
 	}
 }
+
+func TestRemovedNodeCannotExcludeAMember(t *testing.T) {
+	cluster := createCluster(t, 4)
+	removed, member := cluster.Sites[0][0], cluster.Sites[1][0]
+	partition := cluster.Isolate(removed.Node)
+	member.Do(func() { member.Membership.DeclareLost(removed.Self.Site, removed.Self.Name, nil) })
+	removed.Do(func() { removed.Membership.DeclareLost(member.Self.Site, member.Self.Name, nil) })
+	cluster.RunFor(10 * time.Second)
+	partition.Heal()
+	restartNodes(member)
+	require.False(t, cluster.RunUntil(20*time.Second, func() bool { return member.Membership.CheckStanding() != nil }))
+	require.ErrorContains(t, removed.Membership.CheckStanding(), "was removed")
+}
