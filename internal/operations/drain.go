@@ -81,6 +81,10 @@ func (m *Manager) checkRemainingDomains(selected selection) error {
 // SetDraining durably starts or cancels the drain of each node of target, and returns target with its
 // site filled in. A draining node takes no new replica, and repair moves its replicas away.
 func (m *Manager) SetDraining(target *wire.Target, isDraining bool, done func(*wire.Target, error)) {
+	if err := m.checkOwnStanding(); err != nil {
+		done(target, err)
+		return
+	}
 	m.attemptDrainCommand(target, isDraining, 0, done)
 }
 

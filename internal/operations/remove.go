@@ -23,7 +23,12 @@ const (
 
 // Remove takes target out of the cluster for good. Removing a removed name succeeds.
 func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)) {
-	if mode == RemoveForced || m.Membership.IsLost(&wire.Node{Site: target.Site, Name: target.Node}) {
+	isRemoved := m.Membership.IsLost(&wire.Node{Site: target.Site, Name: target.Node})
+	if err := m.checkOwnStanding(); err != nil && !isRemoved {
+		done(err)
+		return
+	}
+	if mode == RemoveForced || isRemoved {
 		m.declareLost(target, done)
 		return
 	}
@@ -46,6 +51,14 @@ func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)
 			m.declareLost(selected.target, done)
 		})
 	})
+}
+
+// checkOwnStanding refuses a command that the cluster would never hear of.
+func (m *Manager) checkOwnStanding() error {
+	if err := m.Membership.CheckStanding(); err != nil {
+		return fmt.Errorf("run the command at another node, because the cluster refuses this one: %w", err)
+	}
+	return nil
 }
 
 func checkRemovable(node *wire.NodeStatus, mode RemovalMode) error {

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/operations"
 )
 
 func (s *script) startWriteAtNode(node *world.Node) *client {
@@ -59,6 +61,11 @@ func TestRemovedNodeThatStillRunsIsNotReady(t *testing.T) {
 	s.declareLost(s.getNode("A"))
 	s.runUntil(func() bool { return !getFabric(s.getNode("A")).IsReady() })
 	require.ErrorContains(t, getFabric(s.getNode("A")).Membership().CheckStanding(), "was removed")
+	var refusal error
+	s.getNode("A").Do(func() {
+		getFabric(s.getNode("A")).Operations().Remove(&wire.Target{Site: "B"}, operations.RemoveForced, func(err error) { refusal = err })
+	})
+	require.ErrorContains(t, refusal, "run the command at another node")
 	s.writeAt("B")
 }
 

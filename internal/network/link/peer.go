@@ -57,7 +57,6 @@ type Peer struct {
 	suspectedAt   time.Duration
 	// demandedUntil is when the prompt redialling of a suspected, unwatched peer ends.
 	demandedUntil, dialledAt time.Duration
-	isRedialQueued           bool
 	watchCount               int
 	// isKeepaliveResponder means that the other end sends this pair's keepalives.
 	isKeepaliveResponder bool

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/network/overlay/overlaytest"
@@ -143,4 +146,19 @@ func TestRemovedNodeCannotExcludeAMember(t *testing.T) {
 	restartNodes(member)
 	require.False(t, cluster.RunUntil(20*time.Second, func() bool { return member.Membership.CheckStanding() != nil }))
 	require.ErrorContains(t, removed.Membership.CheckStanding(), "was removed")
+}
+
+func TestRecordOfDiskFormat2Loads(t *testing.T) {
+	cluster := startNodes(t, 4)
+	lostSite, lostNode := cluster.Sites[2][0].Self.Site, cluster.Sites[3][0].Self.Name
+	stored := &wire.ClusterState{ClusterId: clusterID, LostSites: []string{lostSite}, LostNodes: []string{lostNode}}
+	upgraded, other := cluster.Sites[0][0], cluster.Sites[1][0]
+	upgraded.Do(func() {
+		upgraded.Environment().Disk.Set(disk.TableNode.Key("cluster"), disk.Encode(stored))
+		upgraded.Environment().Disk.AfterSync(func() {})
+	})
+	cluster.RunFor(time.Second)
+	restartNodes(upgraded)
+	require.True(t, proto.Equal(stored, upgraded.Membership.State()))
+	require.True(t, cluster.RunUntil(10*time.Second, func() bool { return proto.Equal(stored, other.Membership.State()) }))
 }
