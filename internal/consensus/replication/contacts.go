@@ -10,8 +10,6 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-const inlineContactCount = 3
-
 // contact is a member of the group, or a sender that a newer configuration must have added.
 type contact struct {
 	replicaID uint64
@@ -61,16 +59,11 @@ func (r *Replica) findContact(replicaID uint64) *contact {
 func (r *Replica) updateContacts() {
 	r.configuredAt = r.engine.getTime()
 	configuration := r.Configuration()
-	contacts := make([]*contact, 0, inlineContactCount)
-	for index, member := range configuration.Members {
+	contacts := make([]*contact, 0, len(configuration.Members))
+	for _, member := range configuration.Members {
 		known := r.findContact(member.ReplicaId)
 		if known == nil {
-			if r.contacts == nil && index < inlineContactCount {
-				known = &r.inlineContacts[index]
-			} else {
-				known = &contact{}
-			}
-			*known = contact{replicaID: member.ReplicaId, peer: r.engine.links.GetPeer(member.Node), needsState: r.IsOwner()}
+			known = &contact{replicaID: member.ReplicaId, peer: r.engine.links.GetPeer(member.Node), needsState: r.IsOwner()}
 		}
 		// A node repeats its request while it drains, so one that is no longer draining is kept.
 		known.isDraining = known.isDraining && location.IsMoving(configuration)
@@ -85,9 +78,7 @@ func (r *Replica) updateContacts() {
 			contacts = append(contacts, known)
 		}
 	}
-	r.contacts = append(r.inlineContactPointers[:0], contacts...)
-	r.groupID, r.isMoving = configuration.GroupId, location.IsMoving(configuration)
-	r.isInService = !configuration.Deleted && r.countOldVoters() > 1
+	r.contacts = contacts
 }
 
 // countOldVoters counts the voters that are not incoming.

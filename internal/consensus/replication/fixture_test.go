@@ -102,7 +102,7 @@ func (f fixture) syncDisk() []*wire.RaftMessage {
 }
 
 func (f fixture) receiveMessage(messageType raftpb.MessageType, message *wire.RaftMessage) {
-	message.Type, message.GroupId, message.To = int32(messageType), f.groupID, f.ID()
+	message.Type, message.GroupId, message.To = int32(messageType), f.Configuration().GroupId, f.ID()
 	f.engine.HandleRaftMessage(f.findContact(message.From).peer, f.key, message)
 }
 

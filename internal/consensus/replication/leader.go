@@ -126,7 +126,7 @@ func (r *Replica) handleFollowerMessage(sender *contact, message *wire.RaftMessa
 		default:
 			r.handleAcknowledgement(sender, message.Index)
 		}
-		if r.isMoving {
+		if r.isMoving() {
 			r.markChanged()
 		}
 	}
@@ -195,5 +195,5 @@ func (r *Replica) AnnounceCommit() { r.leadership.announcedIndex = r.log.last.In
 // announcesCommits reports whether followers must learn of a commit at once. Otherwise the next append
 // carries the commit index, which halves the messages of an edit.
 func (r *Replica) announcesCommits() bool {
-	return r.log.applied.Index < r.leadership.announcedIndex || r.isMoving
+	return r.log.applied.Index < r.leadership.announcedIndex || r.isMoving()
 }

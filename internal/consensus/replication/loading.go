@@ -37,7 +37,6 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	if state.Record.Epoch == state.Term && state.Record.OwnerId != state.ReplicaId {
 		replica.election.leaderID = state.Record.OwnerId
 	}
-	replica.log.unapplied = append(replica.inlineEntries[:0], replica.log.unapplied...)
 	replica.updateContacts()
 	replica.applyPendingChanges()
 	return replica

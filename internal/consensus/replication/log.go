@@ -56,11 +56,7 @@ func (l *replicaLog) appendEntries(entries []*wire.Entry, buffer []byte) {
 		pair := disk.AppendEncoded(key, entry)
 		l.store.Set(key, pair[len(key):])
 	}
-	previous := l.unapplied
-	l.unapplied = append(previous[:entries[0].Index-l.applied.Index-1], entries...)
-	if len(l.unapplied) > cap(previous) {
-		clear(previous) // An inline array would keep its entries alive.
-	}
+	l.unapplied = append(l.unapplied[:entries[0].Index-l.applied.Index-1], entries...)
 	l.last = Position{lastEntry.Term, lastEntry.Index}
 }
 

@@ -65,7 +65,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		e.handler.HandleUnrecovered()
 		return
 	}
-	if replica == nil || replica.groupID != message.GroupId || replica.ID() != message.To || replica.findContact(message.From) == nil {
+	if replica == nil || replica.Configuration().GroupId != message.GroupId || replica.ID() != message.To || replica.findContact(message.From) == nil {
 		replica = e.findRecipient(from, key, message)
 		if replica == nil {
 			return
@@ -121,7 +121,7 @@ func (r *Replica) sendRaftMessage(recipient *contact, message *outgoingMessage) 
 	if recipient == nil || !isResponse && (recipient.needsState || !recipient.isReachable()) {
 		return
 	}
-	message.envelope.Key, message.GroupId = r.key, r.groupID
+	message.envelope.Key, message.GroupId = r.key, r.Configuration().GroupId
 	message.From, message.To = r.ID(), recipient.replicaID
 	message.Urgent = message.Urgent || r.isWaitingFor(recipient)
 	if r.isSpareAppend(&message.RaftMessage, recipient) {

@@ -38,12 +38,12 @@ func (f fixture) installState(started *Import, replicaID uint64) error {
 func TestBootNeverCreatesAQuarantinedReplicaAgain(t *testing.T) {
 	f := newFixture(t)
 	f.scrubRange(f.log.id.getRange())
-	report := f.engine.AnswerQuery(f.findContact(2).peer, &wire.Query{Key: f.key, GroupId: f.groupID, ReplicaId: f.ID()})
+	report := f.engine.AnswerQuery(f.findContact(2).peer, &wire.Query{Key: f.key, GroupId: f.Configuration().GroupId, ReplicaId: f.ID()})
 	require.True(t, report.Quarantined && report.Status == wire.ReplicaStatus_REPLICA_STATUS_LOST)
 	requireRefusals := func() {
 		require.Error(t, f.engine.Prepare(&wire.KeyedRecord{Key: f.key, Record: f.Record()}))
 		require.Error(t, f.installState(f.engine.NewImport(f.key), f.ID()))
-		require.Nil(t, f.engine.LoadGroup(f.key, f.groupID))
+		require.Nil(t, f.engine.LoadGroup(f.key, f.Configuration().GroupId))
 	}
 	requireRefusals()
 
@@ -67,7 +67,7 @@ func TestDamagedTailIsReportedAsLostAndNotAsShorter(t *testing.T) {
 	f := newOwnerFixture(t)
 	f.unloadFromMemory()
 	f.getStore().InjectDamage(disk.NewPointRange(f.log.id.makeEntryKey(f.log.last.Index)))
-	report := f.engine.AnswerQuery(f.findContact(2).peer, &wire.Query{Key: f.key, GroupId: f.groupID, ReplicaId: f.ID()})
+	report := f.engine.AnswerQuery(f.findContact(2).peer, &wire.Query{Key: f.key, GroupId: f.Configuration().GroupId, ReplicaId: f.ID()})
 	require.Equal(t, wire.ReplicaStatus_REPLICA_STATUS_LOST, report.Status)
 }
 

@@ -21,9 +21,6 @@ type Replica struct {
 	role    raft.StateType
 	// contacts starts with the members, in the order of the applied configuration.
 	contacts []*contact
-	// groupID, isMoving and isInService are copied from the applied configuration, so that an edit does not read that.
-	groupID               uint64
-	isMoving, isInService bool
 
 	election election
 	// deferred is the last urgent message that arrived during the recovery, or nil.
@@ -48,11 +45,6 @@ type Replica struct {
 	isDamaged bool
 	// uncheckpointedBytes is the size of the commands applied since the last checkpoint.
 	uncheckpointedBytes int
-
-	// These back log.unapplied and the first contacts, because an edit costs mostly cache misses.
-	inlineEntries         [2]*wire.Entry
-	inlineContactPointers [inlineContactCount]*contact
-	inlineContacts        [inlineContactCount]contact
 }
 
 // Key returns the key of the group.
@@ -75,7 +67,7 @@ func (r *Replica) ConfigurationAge() time.Duration { return r.engine.getTime() -
 
 // IsInService reports whether the group serves requests. A deleted one does not. Nor does a revived one
 // until its repair has left the joint configuration, which is its first commit in two failure domains (I2).
-func (r *Replica) IsInService() bool { return r.isInService }
+func (r *Replica) IsInService() bool { return !r.Configuration().Deleted && r.countOldVoters() > 1 }
 
 // StateMachine returns the replicated state, which it loads on first use: a vote does not need it.
 func (r *Replica) StateMachine() StateMachine {
@@ -148,6 +140,8 @@ func (r *Replica) TruncateLog(index uint64) {
 func isCommand(entry *wire.Entry) bool { return !entry.IsConfiguration && len(entry.Data) > 0 }
 
 func (r *Replica) isLoaded() bool { return !r.isUnloaded }
+
+func (r *Replica) isMoving() bool { return location.IsMoving(r.Configuration()) }
 
 func (r *Replica) isVoter() bool {
 	return location.HasVoter(r.Configuration(), r.ID())

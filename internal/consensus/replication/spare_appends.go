@@ -90,7 +90,7 @@ func (c *contact) flushSpareAppends() {
 // to date, will commit without recipient.
 func (r *Replica) isSpareAppend(message *wire.RaftMessage, recipient *contact) bool {
 	if len(message.Entries) != 1 || len(message.Entries[0].Data) > maxSpareEntryBytes || !r.IsOwner() ||
-		r.log.applied.Index < r.leadership.announcedIndex || r.isMoving {
+		r.log.applied.Index < r.leadership.announcedIndex || r.isMoving() {
 		return false
 	}
 	recipientRTT, _ := recipient.peer.RTT()
