@@ -23,14 +23,10 @@ type contact struct {
 	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
 	absentBootID uint64
 	isDraining   bool
-	// needsState is set while only a state transfer can bring the member up to date.
-	needsState bool
 	// isPrompt is set if the member took part in the last commit and that was not late.
 	isPrompt bool
 	// isEventQueued is set while a reset, or a health change too, waits in Engine.linkEvents.
 	isEventQueued, hasHealthChanged bool
-	// awaitsCapacity is set while the next append waits for a saturated link.
-	awaitsCapacity bool
 	// spareQueue is set if it may hold an append for the member.
 	spareQueue *spareQueue
 }
@@ -63,13 +59,16 @@ func (r *Replica) updateContacts() {
 	for _, member := range configuration.Members {
 		known := r.findContact(member.ReplicaId)
 		if known == nil {
-			known = &contact{replicaID: member.ReplicaId, peer: r.engine.links.GetPeer(member.Node), needsState: r.IsOwner()}
+			known = &contact{replicaID: member.ReplicaId, peer: r.engine.links.GetPeer(member.Node)}
 		}
 		// A node repeats its request while it drains, so one that is no longer draining is kept.
 		known.isDraining = known.isDraining && location.IsMoving(configuration)
 		known.role, known.isMember, known.isVoter = member.Role, true, location.IsVoter(member)
 		if r.leadership != nil && known.progress == nil {
 			known.progress = newProgress(r.log.last.Index)
+			if r.IsOwner() {
+				known.progress.BecomeSnapshot(r.log.applied.Index)
+			}
 		}
 		contacts = append(contacts, known)
 	}

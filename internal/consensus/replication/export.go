@@ -58,9 +58,9 @@ func (e *Export) Close() { e.snapshot.Close() }
 // EndTransfer makes the leader probe the member replicaID, unless it has acknowledged the state.
 // If it still needs state, MemberStatus says so again.
 func (r *Replica) EndTransfer(replicaID uint64) {
-	if contact := r.findContact(replicaID); r.IsLeader() && contact != nil && contact.needsState {
-		contact.needsState = false
-		contact.probeAfterTransfer()
+	if contact := r.findContact(replicaID); r.IsLeader() && contact != nil && contact.needsState() {
+		contact.progress.BecomeProbe()
+		contact.progress.MsgAppFlowPaused = true
 		r.monitorProgress()
 	}
 }

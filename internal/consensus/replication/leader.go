@@ -44,13 +44,12 @@ func (c *contact) wasRetiredEarlier() bool {
 // sendAppend sends the next entries that flow control allows, and reports whether it sent any.
 func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 	progress := recipient.progress
-	if !r.replicatesTo(recipient) || progress.IsPaused() || recipient.awaitsCapacity {
+	if !r.replicatesTo(recipient) || progress.IsPaused() || progress.awaitsCapacity {
 		return false
 	}
 	if progress.Next <= r.log.truncated.Index {
 		if progress.RecentActive {
 			progress.BecomeSnapshot(r.log.applied.Index)
-			recipient.needsState = true
 			r.markChanged()
 		}
 		return false
@@ -80,7 +79,7 @@ func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 		r.awaitCapacity(recipient, int(sizeBytes))
 		return false
 	}
-	progress.recordSent(len(message.Entries), sizeBytes)
+	progress.SentEntries(len(message.Entries), sizeBytes)
 	progress.SentCommit(message.Commit)
 	r.sendRaftMessage(recipient, message)
 	return hasEntries
@@ -94,10 +93,11 @@ func (r *Replica) sendPendingAppends(recipient *contact) {
 
 // awaitCapacity shares a link between groups, whose own flow control bounds only each one's bytes.
 func (r *Replica) awaitCapacity(recipient *contact, sizeBytes int) {
-	recipient.awaitsCapacity = true
+	progress := recipient.progress
+	progress.awaitsCapacity = true
 	recipient.peer.AwaitCapacity(sizeBytes, func() {
-		recipient.awaitsCapacity = false
-		if r.isLoaded() && r.leadership != nil && r.findContact(recipient.replicaID) == recipient {
+		progress.awaitsCapacity = false
+		if recipient.progress == progress && r.findContact(recipient.replicaID) == recipient {
 			r.sendPendingAppends(recipient)
 		}
 	})
@@ -150,9 +150,6 @@ func (r *Replica) handleRejection(sender *contact, rejection *wire.RaftMessage) 
 // handleAcknowledgement records that sender, which may be the leader, has synced the log up to index.
 func (r *Replica) handleAcknowledgement(sender *contact, index uint64) {
 	progress, hasState := sender.progress, index >= r.log.truncated.Index
-	if hasState {
-		sender.needsState = false
-	}
 	hasAdvanced := progress.MaybeUpdate(index)
 	endsProbe := progress.Match == index && progress.State == tracker.StateProbe
 	if !hasAdvanced && !endsProbe {

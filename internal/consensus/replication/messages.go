@@ -118,7 +118,7 @@ func newOutgoingMessage(messageType raftpb.MessageType, term uint64) *outgoingMe
 // sendRaftMessage addresses and sends message. recipient is nil if it has left the group.
 func (r *Replica) sendRaftMessage(recipient *contact, message *outgoingMessage) {
 	isResponse := raft.IsResponseMsg(raftpb.MessageType(message.Type))
-	if recipient == nil || !isResponse && (recipient.needsState || !recipient.isReachable()) {
+	if recipient == nil || !isResponse && !recipient.isReachable() {
 		return
 	}
 	message.envelope.Key, message.GroupId = r.key, r.Configuration().GroupId

@@ -147,7 +147,6 @@ func (r *Replica) stopLeading() {
 	r.lastUsedAt = r.engine.getTime()
 	for _, contact := range r.contacts {
 		contact.progress = nil
-		contact.needsState = false
 		contact.isDraining = false
 		if contact.isLost() {
 			r.engine.handler.HandleUnrepairedLoss(contact.peer)

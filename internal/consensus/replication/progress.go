@@ -19,8 +19,8 @@ const (
 type progress struct {
 	tracker.Progress
 	inflights tracker.Inflights
-	// untrackedBytes is the size of the appends sent since the last one in inflights.
-	untrackedBytes uint64
+	// awaitsCapacity is set while the next append waits for a saturated link.
+	awaitsCapacity bool
 	// confirmedReadCount is the number of the term's read batches that the member has confirmed.
 	confirmedReadCount uint64
 	stall              stall
@@ -41,18 +41,6 @@ func newProgress(nextIndex uint64) *progress {
 	return created
 }
 
-// recordSent is SentEntries, but tracks small pipelined appends together, which saves each a cache miss.
-func (p *progress) recordSent(entryCount int, sizeBytes uint64) {
-	const minTrackedBytes = maxInflightBytes / maxInflightMessages
-	p.untrackedBytes += sizeBytes
-	if p.State == tracker.StateReplicate && p.untrackedBytes < minTrackedBytes && entryCount > 0 {
-		p.Next += uint64(entryCount)
-		return
-	}
-	p.SentEntries(entryCount, p.untrackedBytes)
-	p.untrackedBytes = 0
-}
-
 // stopPipelining makes the leader wait for the answer to each append.
 func (c *contact) stopPipelining() {
 	if c.progress != nil && c.progress.State == tracker.StateReplicate {
@@ -60,13 +48,9 @@ func (c *contact) stopPipelining() {
 	}
 }
 
-// probeAfterTransfer makes the leader probe the member when that answers the next heartbeat.
-func (c *contact) probeAfterTransfer() {
-	if c.progress != nil && c.progress.State == tracker.StateSnapshot {
-		c.progress.PendingSnapshot = 0
-		c.progress.BecomeProbe()
-		c.progress.MsgAppFlowPaused = true
-	}
+// needsState reports whether only a state transfer can bring the member up to date.
+func (c *contact) needsState() bool {
+	return c.progress != nil && c.progress.State == tracker.StateSnapshot
 }
 
 // MemberStatus is the owner's view of one member.
@@ -85,7 +69,7 @@ type MemberStatus struct {
 func (r *Replica) MemberStatus(replicaID uint64) MemberStatus {
 	contact, progress := r.findContact(replicaID), r.getProgress(replicaID)
 	return MemberStatus{
-		Peer: contact.peer, IsLost: contact.isLost(), IsDraining: contact.isDraining, NeedsState: contact.needsState,
+		Peer: contact.peer, IsLost: contact.isLost(), IsDraining: contact.isDraining, NeedsState: contact.needsState(),
 		IsCurrent: progress.State == tracker.StateReplicate && progress.Next > r.log.last.Index,
 	}
 }
@@ -111,6 +95,9 @@ func (r *Replica) sendHeartbeatTo(recipient *contact) {
 		return
 	}
 	r.monitorProgress()
+	if recipient.needsState() {
+		return
+	}
 	heartbeat := newOutgoingMessage(raftpb.MsgHeartbeat, r.state.Term)
 	heartbeat.Commit = min(recipient.progress.Match, r.state.Commit)
 	heartbeat.Index = r.leadership.completedReadCount + uint64(len(r.leadership.sentReads))

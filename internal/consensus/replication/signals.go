@@ -121,8 +121,8 @@ func (r *Replica) handleAbsence(absent *contact, kind wire.SignalKind) {
 	if absent.peer.BootID() != member.BootId || kind == wire.SignalKind_SIGNAL_KIND_QUARANTINED {
 		absent.absentBootID = absent.peer.BootID()
 		r.handleHealthChange(absent)
-	} else if !absent.needsState && r.getProgress(absent.replicaID).Match == 0 {
-		absent.needsState = true
+	} else if !absent.needsState() && r.getProgress(absent.replicaID).Match == 0 {
+		absent.progress.BecomeSnapshot(r.log.applied.Index)
 		r.markChanged()
 	}
 }
