@@ -34,14 +34,16 @@ const (
 type Shard struct {
 	replica     *replication.Replica
 	recordCount uint64
-	// The first proposedCount proposals are in the log.
-	proposals     []*proposal
-	proposedCount int
+	// The first proposedCount proposals are in the log, and the first appliedCount await only their reply.
+	proposals                   []*proposal
+	proposedCount, appliedCount int
 }
 
 type proposal struct {
 	command *wire.ShardCommand
 	reply   func(*wire.Response)
+	// registered is the result of the applied command.
+	registered *wire.Record
 }
 
 // NewShard loads a shard.
@@ -109,7 +111,7 @@ func (s *Shard) Write(command *wire.ShardCommand, reply func(*wire.Response)) {
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the home shard has %d uncommitted commands", len(s.proposals)))
 		return
 	}
-	s.proposals = append(s.proposals, &proposal{command, reply})
+	s.proposals = append(s.proposals, &proposal{command: command, reply: reply})
 	s.replica.ScheduleFlush()
 }
 
@@ -132,12 +134,21 @@ func (s *Shard) Apply(entry *wire.Entry) {
 		s.replica.TruncateLog(last - retainedEntryCount)
 	}
 	s.replica.LimitReplay(replayedEntryCount)
-	// An owner has applied every earlier epoch, so the next command is its own oldest proposal.
-	if s.proposedCount > 0 {
+	// An owner has applied every earlier epoch, so the next command is its own oldest unapplied proposal.
+	if s.appliedCount < s.proposedCount {
+		s.proposals[s.appliedCount].registered = registered
+		s.appliedCount++
+	}
+}
+
+// NotifyApplied implements replication.StateMachine.
+func (s *Shard) NotifyApplied() {
+	for s.appliedCount > 0 {
 		applied := s.proposals[0]
 		s.proposals[0], s.proposals = nil, s.proposals[1:]
 		s.proposedCount--
-		applied.reply(&wire.Response{Registered: registered})
+		s.appliedCount--
+		applied.reply(&wire.Response{Registered: applied.registered})
 	}
 }
 
@@ -180,7 +191,7 @@ func (s *Shard) Checkpoint() {
 // StopOwnership implements replication.StateMachine.
 func (s *Shard) StopOwnership() {
 	proposals := s.proposals
-	s.proposals, s.proposedCount = nil, 0
+	s.proposals, s.proposedCount, s.appliedCount = nil, 0, 0
 	for _, failed := range proposals {
 		failed.reply(replication.NewRedirect())
 	}

@@ -73,11 +73,8 @@ func (s *Split) executeAfterFence(request *wire.Request, reply func(*wire.Respon
 	state.FenceCounts, s.reserveBatch(editOverheadBytes).FenceCounts = counts, counts
 	fenced := s.pipeline
 	s.awaitPipeline(waiterFunc(func(bool) {
-		// A move proposes a configuration, which the replica does not allow while it applies an entry.
-		s.clock.AfterFunc(0, func() {
-			if s.pipeline != fenced || s.log.Configuration().Deleted || !s.log.TryRead(func() { execute(reply) }) {
-				reply(replication.NewRedirect())
-			}
-		})
+		if s.pipeline != fenced || s.log.Configuration().Deleted || !s.log.TryRead(func() { execute(reply) }) {
+			reply(replication.NewRedirect())
+		}
 	}))
 }

@@ -17,18 +17,19 @@ const (
 	editOverheadBytes = 128
 )
 
-// pipeline holds the commands that the owner has accepted in its epoch and not yet applied.
+// pipeline holds the commands that the owner has accepted in its epoch and not yet answered.
 type pipeline struct {
 	epoch wire.EpochStart
 	// firstSeq is the first seq that the epoch orders.
 	firstSeq uint64
 	// state is what the split's state becomes when every batch is applied.
 	state *wire.DocumentState
-	// The first proposedCount batches are in the log.
-	batches       []*batch
-	proposedCount int
-	sizeBytes     int
-	inlineBatches [2]*batch
+	// The first proposedCount batches are in the log. The first appliedCount stay until their waiters have
+	// run, so that a request which one waiter issues cannot overtake the others.
+	batches                     []*batch
+	proposedCount, appliedCount int
+	sizeBytes                   int
+	inlineBatches               [2]*batch
 	// contention is nil until a conditional append fails.
 	contention *contention
 	// staging is nil unless a large snapshot or edit is being written.
@@ -45,6 +46,8 @@ type batch struct {
 	waiters   []waiter
 	// largeEdit is the edit with its data, if command has only its digest.
 	largeEdit *wire.Edit
+	// page is what subscribers receive. It is set when a batch with edits is applied.
+	page *wire.Page
 	// Most batches have one edit and one waiter, which need no allocation of their own.
 	firstEdit   [1]*wire.Edit
 	firstWaiter [1]waiter
@@ -114,16 +117,28 @@ func (s *Split) Flush() {
 	}
 }
 
-// takeProposed removes and returns the batch at a log index, or nil if this owner did not propose it.
-func (p *pipeline) takeProposed(index uint64) *batch {
-	if p == nil || p.proposedCount == 0 || p.batches[0].index != index {
+// markApplied returns the batch at a log index and counts it as applied, or returns nil if this owner did not propose it.
+func (p *pipeline) markApplied(index uint64) *batch {
+	if p == nil || p.appliedCount == p.proposedCount || p.batches[p.appliedCount].index != index {
 		return nil
 	}
-	first := p.batches[0]
-	p.batches = slices.Delete(p.batches, 0, 1)
-	p.proposedCount--
-	p.sizeBytes -= first.sizeBytes
-	return first
+	p.appliedCount++
+	return p.batches[p.appliedCount-1]
+}
+
+// NotifyApplied implements replication.StateMachine. A waiter may end the ownership, and with it the pipeline.
+func (s *Split) NotifyApplied() {
+	for p := s.pipeline; p != nil && p.appliedCount > 0; p = s.pipeline {
+		applied := p.batches[0]
+		p.batches = slices.Delete(p.batches, 0, 1)
+		p.proposedCount--
+		p.appliedCount--
+		p.sizeBytes -= applied.sizeBytes
+		applied.finishWaiters(true)
+		if applied.page != nil {
+			s.publish(applied.page)
+		}
+	}
 }
 
 // StopOwnership implements replication.StateMachine.

@@ -82,7 +82,7 @@ func (s *Split) SizeBytes() uint64 {
 
 // Apply implements replication.StateMachine.
 func (s *Split) Apply(entry *wire.Entry) {
-	own := s.pipeline.takeProposed(entry.Index)
+	own := s.pipeline.markApplied(entry.Index)
 	if own == nil {
 		command := wire.DocumentCommandFromVTPool()
 		disk.DecodeInto(command, entry.Data)
@@ -91,9 +91,8 @@ func (s *Split) Apply(entry *wire.Entry) {
 		return
 	}
 	s.applyCommand(entry, &own.command)
-	own.finishWaiters(true)
 	if len(own.command.Edits) > 0 {
-		s.publish(s.newPage(entry.Term, own.listPushedEdits()))
+		own.page = s.newPage(entry.Term, own.listPushedEdits())
 	}
 }
 

@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/quorum"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -10,6 +12,7 @@ import (
 // are durable (I2). A leader acknowledges its own appends in the same way.
 type appendResponse struct {
 	replica         *Replica
+	messageType     raftpb.MessageType
 	to, term, index uint64
 	isRejection     bool
 	// hint is the last position at which a log that rejects may match the leader's.
@@ -18,10 +21,19 @@ type appendResponse struct {
 
 // respondAfterSync queues response in the current term. The acknowledgements of one turn are merged.
 func (r *Replica) respondAfterSync(response appendResponse) {
+	response.messageType, response.term = raftpb.MsgAppResp, r.state.Term
+	r.queueResponse(response)
+}
+
+func (a *appendResponse) isAcknowledgement() bool {
+	return a.messageType == raftpb.MsgAppResp && !a.isRejection
+}
+
+func (r *Replica) queueResponse(response appendResponse) {
 	e := r.engine
-	response.replica, response.term = r, r.state.Term
-	if unsynced := e.responses[e.syncingCount:]; r.responseIndex < len(unsynced) && !response.isRejection {
-		if last := &unsynced[r.responseIndex]; last.replica == r && last.to == response.to && last.term == response.term && !last.isRejection {
+	response.replica = r
+	if unsynced := e.responses[e.syncingCount:]; r.responseIndex < len(unsynced) && response.isAcknowledgement() {
+		if last := &unsynced[r.responseIndex]; last.replica == r && last.to == response.to && last.term == response.term && last.isAcknowledgement() {
 			last.index = max(last.index, response.index)
 			return
 		}
@@ -49,12 +61,22 @@ func (e *Engine) syncResponses() {
 func (a *appendResponse) deliverResponse() {
 	r := a.replica
 	if a.to != r.ID() {
-		message := newOutgoingMessage(raftpb.MsgAppResp, a.term)
+		message := newOutgoingMessage(a.messageType, a.term)
 		message.Index, message.Reject = a.index, a.isRejection
 		message.LogTerm, message.RejectHint = a.hint.Term, a.hint.Index
-		r.sendRaftMessage(r.findContact(a.to), message)
-	} else if r.leadership != nil && r.state.Term == a.term {
-		r.handleAcknowledgement(r.findContact(a.to), a.index)
-		r.applyPendingChanges()
+		if a.messageType == raftpb.MsgAppResp {
+			r.sendRaftMessage(r.findContact(a.to), message)
+		} else {
+			r.sendElectionMessage(a.to, message)
+		}
+		return
 	}
+	if a.messageType == raftpb.MsgAppResp {
+		if r.leadership != nil && r.state.Term == a.term {
+			r.handleAcknowledgement(r.findContact(a.to), a.index)
+		}
+	} else if r.leadership == nil && r.role != raft.StateFollower && r.election.roundCount == a.index {
+		r.countVote(r.findContact(r.ID()), quorum.VoteWon)
+	}
+	r.finishStep()
 }

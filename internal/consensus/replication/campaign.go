@@ -32,12 +32,7 @@ func (r *Replica) requestVotes(role raft.StateType, requestType raftpb.MessageTy
 		}
 	}
 	r.election.roundCount++
-	round := r.election.roundCount
-	r.engine.env.Disk.AfterSync(func() {
-		if r.isLoaded() && r.role == role && r.election.roundCount == round {
-			r.countVote(r.findContact(r.ID()), quorum.VoteWon)
-		}
-	})
+	r.queueResponse(appendResponse{messageType: raftpb.MsgVoteResp, to: r.ID(), index: r.election.roundCount})
 }
 
 // saveVote stores the term and the vote in it.
@@ -47,9 +42,7 @@ func (r *Replica) saveVote(term, vote uint64) {
 	}
 	mustSave := term != r.state.Term || vote != r.state.Vote
 	r.state.Term, r.state.Vote = term, vote
-	if mustSave {
-		r.saveState()
-	}
+	r.mustSaveState = r.mustSaveState || mustSave
 }
 
 // answerVoteRequest answers a request for a vote or a pre-vote, once the vote is durable.
@@ -77,7 +70,7 @@ func (r *Replica) answerVoteRequest(request *wire.RaftMessage) {
 	} else if response.Reject {
 		response.Term = r.state.Term
 	}
-	r.engine.env.Disk.AfterSync(func() { r.sendElectionMessage(request.From, response) })
+	r.queueResponse(appendResponse{messageType: raftpb.MessageType(response.Type), to: request.From, term: response.Term, isRejection: response.Reject})
 }
 
 // notifyDeposedOwner sends the new term to the last owner. An idle owner sends nothing, and the

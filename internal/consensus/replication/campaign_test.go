@@ -76,6 +76,7 @@ func TestElectionsMatchTheRaftLibrary(t *testing.T) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
 		for node := newRawNode(f.Replica); !f.IsLeader(); {
 			stepRandomEvent(t, random, f.Replica, node)
+			f.finishStep()
 			expected, status := drainReference(t, node), node.BasicStatus()
 			var sent []electionMessage
 			for _, message := range append(f.endTurn(), f.syncDisk()...) {

@@ -11,12 +11,12 @@ import (
 
 // CanReconfigure reports whether the replica is the owner and may propose a configuration.
 func (r *Replica) CanReconfigure() bool {
-	return r.IsOwner() && r.leadership.configurationDone == nil && !r.Configuration().Deleted
+	return r.IsOwner() && r.leadership.configurationDone == nil && !r.Configuration().Deleted && r.isVoter()
 }
 
 // ProposeConfiguration proposes the configuration that edit makes from a copy of the applied one. It
 // must enter a joint configuration, leave one, or change no voter. done may be nil; it reports
-// whether this owner applied the result, and must not use the replica.
+// whether this owner applied the result.
 func (r *Replica) ProposeConfiguration(edit func(*wire.Configuration), done func(isApplied bool)) {
 	next := r.Configuration().CloneVT()
 	edit(next)
@@ -29,6 +29,7 @@ func (r *Replica) ProposeConfiguration(edit func(*wire.Configuration), done func
 		done = func(bool) {}
 	}
 	r.leadership.configurationDone, r.leadership.announcedIndex = done, next.Index
+	r.leadership.configurationIndex = next.Index
 	r.appendEntry(&wire.Entry{IsConfiguration: true, Data: disk.Encode(&wire.Record{Epoch: r.state.Term, OwnerId: r.ID(), Configuration: next})})
 }
 
@@ -79,15 +80,10 @@ func (r *Replica) applyConfiguration(entry *wire.Entry) {
 		return
 	}
 	leadership.storedAtMask = 0
-	r.election.isDemoted = !r.isVoter()
 	r.markChanged()
 	for _, member := range previous.Members {
 		if location.IsRemoved(record.Configuration, member.ReplicaId) {
 			r.engine.announceRemoval(r.key, record, member)
 		}
-	}
-	if done := leadership.configurationDone; done != nil {
-		leadership.configurationDone = nil
-		done(true)
 	}
 }

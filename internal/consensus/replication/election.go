@@ -30,8 +30,6 @@ type election struct {
 	deferredPreVote *wire.RaftMessage
 	// awaitedID is the replica for whose campaign the attempt waits, or 0.
 	awaitedID uint64
-	// isDemoted is set when the owner applies a configuration in which it does not vote.
-	isDemoted bool
 	// awaitedTargetTerm is the last term in which an attempt waited for the target of a move.
 	awaitedTargetTerm uint64
 	// nextWakeAt paces the signals of a replica that cannot campaign.
@@ -68,7 +66,7 @@ func (r *Replica) continueAttempt() {
 	case r.IsRecovering():
 		r.extendAttempt(leaderCheckMargin)
 		r.engine.handler.HandleRecoveryDemand(r.key)
-	case r.leadership != nil:
+	case r.leadership != nil || !r.isLoaded():
 		r.extendAttempt(attemptMargin)
 	case r.HasLiveLeader():
 		r.extendAttempt(leaderCheckMargin)
@@ -115,6 +113,7 @@ func (r *Replica) startCampaign() {
 		return
 	}
 	r.startPreVote()
+	r.finishStep()
 }
 
 func (r *Replica) campaignWithoutPreVote() {
@@ -123,6 +122,7 @@ func (r *Replica) campaignWithoutPreVote() {
 		r.stepDown()
 	}
 	r.startVote()
+	r.finishStep()
 }
 
 // extendAttempt allows for a pre-vote, a vote, a commit and its notice. Jitter separates rivals.

@@ -22,13 +22,15 @@ import (
 // StateMachine is the replicated state of one group. It keeps its data in the replica's Values.
 type StateMachine interface {
 	// Apply applies a committed command. After a restart, commands since the last Checkpoint are
-	// applied again.
+	// applied again. It runs no callback, because the replica is in the middle of a change.
 	Apply(entry *wire.Entry)
+	// NotifyApplied answers the owner's commands that have been applied. Their callbacks may use the replica freely.
+	NotifyApplied()
 	// Checkpoint writes the state that Apply has kept only in memory.
 	Checkpoint()
 	// Flush proposes the commands that the owner has batched. It follows Replica.ScheduleFlush.
 	Flush()
-	// StopOwnership fails the commands that are not applied. They may still commit.
+	// StopOwnership fails the commands that have no answer yet. They may still commit.
 	StopOwnership()
 	// SizeBytes estimates the size of a state transfer.
 	SizeBytes() uint64
@@ -39,7 +41,7 @@ type Handler interface {
 	NewStateMachine(replica *Replica) StateMachine
 	// HandleElected reports that the replica won an election. It is not the owner yet.
 	HandleElected(replica *Replica)
-	// HandleApply reports each committed entry before it is applied.
+	// HandleApply reports each committed entry before it is applied. It only reads the replica.
 	HandleApply(replica *Replica, entry *wire.Entry)
 	// HandleOwnershipStart reports that the replica has committed in its epoch.
 	HandleOwnershipStart(replica *Replica, previous *wire.Record)

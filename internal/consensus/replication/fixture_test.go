@@ -46,6 +46,7 @@ func (*fixtureHost) HandleOwnershipStop(*Replica)                {}
 func (*fixtureHost) HandleOwnerChange(*Replica)                  {}
 func (*fixtureHost) HandleRecord(string, *wire.Record)           {}
 func (*fixtureHost) Apply(*wire.Entry)                           {}
+func (*fixtureHost) NotifyApplied()                              {}
 func (*fixtureHost) Checkpoint()                                 {}
 func (*fixtureHost) Flush()                                      {}
 func (*fixtureHost) StopOwnership()                              {}

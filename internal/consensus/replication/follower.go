@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,17 +9,16 @@ import (
 
 // stepDown makes the replica a follower, and applies what state says is committed.
 func (r *Replica) stepDown() {
-	if r.isApplying {
-		panic(fmt.Sprintf("replica %q: stepDown during applyPendingChanges", r.key))
-	}
 	r.becomeFollower()
-	r.applyPendingChanges()
+	r.finishStep()
 }
 
 // becomeFollower ends the replica's campaign or leadership, if it has one.
 func (r *Replica) becomeFollower() {
+	if r.role == raft.StateLeader {
+		r.election.leaderID = 0
+	}
 	r.role = raft.StateFollower
-	r.stopLeading()
 }
 
 // handleLeaderMessage processes an append or a heartbeat.
@@ -34,17 +31,14 @@ func (r *Replica) handleLeaderMessage(leader *contact, message *wire.RaftMessage
 	if message.Term > r.state.Term {
 		r.saveVote(message.Term, 0)
 	}
+	r.becomeFollower()
+	r.hasNewLeader, r.election.leaderID = r.election.leaderID != message.From, message.From
 	if raftpb.MessageType(message.Type) == raftpb.MsgApp {
 		r.respondAfterSync(r.handleAppend(message))
 	} else {
 		r.handleHeartbeat(leader, message)
 	}
-	r.becomeFollower()
-	r.applyPendingChanges()
-	if r.isLoaded() && message.Term == r.state.Term && r.election.leaderID != message.From {
-		r.election.leaderID = message.From
-		r.reportProgress(nil)
-	}
+	r.finishStep()
 }
 
 func (r *Replica) handleAppend(message *wire.RaftMessage) appendResponse {

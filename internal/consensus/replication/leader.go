@@ -62,12 +62,15 @@ func (r *Replica) sendAppend(recipient *contact, allowsEmpty bool) bool {
 	message.Index = progress.Next - 1
 	message.Commit = r.state.Commit
 	var sizeBytes uint64
-	if !r.TryRead(func() {
+	readLog := func() {
 		message.LogTerm = r.log.getTerm(progress.Next - 1)
 		if hasEntries {
 			message.Entries, sizeBytes = r.log.readEntries(message.Entries, progress.Next, r.log.last.Index+1, maxMessageBytes)
 		}
-	}) {
+	}
+	if progress.Next > r.log.applied.Index {
+		readLog()
+	} else if !r.TryRead(readLog) {
 		return false
 	}
 	if progress.State == tracker.StateProbe && link.IsLarge(int(sizeBytes)) {
@@ -130,7 +133,7 @@ func (r *Replica) handleFollowerMessage(sender *contact, message *wire.RaftMessa
 			r.markChanged()
 		}
 	}
-	r.applyPendingChanges()
+	r.finishStep()
 }
 
 // handleRejection probes for the last entry that the sender's log shares with the leader's.
@@ -161,6 +164,9 @@ func (r *Replica) handleAcknowledgement(sender *contact, index uint64) {
 		progress.BecomeReplicate()
 	}
 	hasCommitted := r.commitAcknowledged()
+	if hasCommitted && r.announcesCommits() {
+		r.broadcastAppend(true)
+	}
 	if !hasCommitted && progress.CanBumpCommit(r.state.Commit) && (index <= r.leadership.announcedIndex || r.announcesCommits()) {
 		r.sendAppend(sender, true)
 	}
@@ -179,9 +185,6 @@ func (r *Replica) commitAcknowledged() bool {
 			r.hasQuorum(func(voter *contact) bool { return voter.progress.Match >= index }) {
 			r.state.Commit = index
 		}
-	}
-	if r.state.Commit > previous && r.announcesCommits() {
-		r.broadcastAppend(true)
 	}
 	return r.state.Commit > previous
 }

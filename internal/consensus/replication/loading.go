@@ -38,7 +38,7 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 		replica.election.leaderID = state.Record.OwnerId
 	}
 	replica.updateContacts()
-	replica.applyPendingChanges()
+	replica.finishStep()
 	return replica
 }
 
@@ -113,7 +113,8 @@ func (r *Replica) closeIdle() {
 
 // unloadFromMemory removes the replica from memory without writing to the store.
 func (r *Replica) unloadFromMemory() {
-	r.stopLeading()
+	r.isUnloaded = true
+	r.stepDown()
 	engine := r.engine
 	lastIndex := len(engine.loaded) - 1
 	moved := engine.loaded[lastIndex]
@@ -121,7 +122,6 @@ func (r *Replica) unloadFromMemory() {
 	engine.loaded[lastIndex] = nil
 	engine.loaded = engine.loaded[:lastIndex]
 	delete(engine.replicas, r.key)
-	r.isUnloaded = true
 	if r.election.timer.IsPending() {
 		// The waiters may load the key again, so they run after the caller has finished with it.
 		r.election.timer.Reset(0)

@@ -138,6 +138,6 @@ func (r *Replica) sendRaftMessage(recipient *contact, message *outgoingMessage) 
 
 // isWaitingFor reports whether the leader has work that the other voters may be unable to finish.
 func (r *Replica) isWaitingFor(recipient *contact) bool {
-	return r.leadership != nil && (r.log.last != r.log.applied || len(r.leadership.sentReads) > 0) &&
+	return r.role == raft.StateLeader && (r.log.last != r.log.applied || len(r.leadership.sentReads) > 0) &&
 		!r.hasQuorum(func(voter *contact) bool { return voter != recipient && voter.canAnswer() })
 }

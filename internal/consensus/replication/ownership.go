@@ -30,7 +30,8 @@ type leadership struct {
 	// term, or a configuration.
 	announcedIndex uint64
 	// configurationDone is not nil while a configuration is proposed and not applied.
-	configurationDone func(isApplied bool)
+	configurationDone  func(isApplied bool)
+	configurationIndex uint64
 	// hasChanged is set from markChanged until the end of the turn.
 	hasChanged bool
 
@@ -116,9 +117,7 @@ func (r *Replica) startLeading() {
 		}
 	}
 	r.appendEntry(&wire.Entry{})
-	// The packages above use a leader's state machine freely, so its load must not fail there.
-	r.TryRead(func() { r.StateMachine() })
-	r.engine.handler.HandleElected(r)
+	r.hasWon = true
 }
 
 func (r *Replica) startOwnership(previous *wire.Record) {

@@ -36,11 +36,13 @@ type Replica struct {
 	configuredAt time.Duration
 	lastUsedAt   time.Duration
 	hasServed    bool
-	// isApplying is set while applyPendingChanges applies entries, whose callbacks must not change the role.
+	// isApplying is set while entries are applied, during which no step may start.
 	isApplying bool
 	// These are set while the replica is in Engine.flushQueue and in Engine.monitored.
 	isFlushDue, isMonitored bool
-	isUnloaded              bool
+	// These are set by a step, for finishStep.
+	mustSaveState, hasNewLeader, hasWon bool
+	isUnloaded                          bool
 	// isDamaged is set from a failed TryRead until the quarantine, in the same turn.
 	isDamaged bool
 	// uncheckpointedBytes is the size of the commands applied since the last checkpoint.

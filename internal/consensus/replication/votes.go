@@ -26,6 +26,7 @@ func (r *Replica) handleElectionMessage(message *wire.RaftMessage) {
 	default:
 		term := r.state.Term
 		r.handleVoteResponse(message)
+		r.finishStep()
 		hasAdvanced = hasAdvanced || r.state.Term > term
 	}
 	if hasAdvanced {
@@ -62,6 +63,7 @@ func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
 	}
 	wasLeading := r.leadership != nil
 	r.answerVoteRequest(request)
+	r.finishStep()
 	if !isNewTerm || !r.isLoaded() {
 		return
 	}
