@@ -166,7 +166,7 @@ func (f *feed) reattachUpstream() {
 		}
 		f.releaseAll()
 		for _, affected := range slices.Clone(f.sessions) {
-			if affected.isOpened {
+			if affected.phase == phaseOpen {
 				affected.handleError(response.Error)
 			}
 		}

@@ -89,7 +89,7 @@ func (b *deliveryBatcher) continuePass() {
 	}
 	count := min(len(b.remaining), sessionsPerTurn)
 	for _, recipient := range b.remaining[:count] {
-		if !recipient.isClosed {
+		if recipient.phase != phaseClosed {
 			recipient.handlePages(b.pages...)
 		}
 	}

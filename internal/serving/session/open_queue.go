@@ -27,7 +27,7 @@ type openQueue struct {
 }
 
 func (q *openQueue) addSession(added *session) {
-	added.isQueued, added.appends.isHeld = true, true
+	added.appends.isHeld = true
 	added.queuedAt = q.clock.Now()
 	q.sessions = append(q.sessions, added)
 	q.startSessions()
@@ -36,7 +36,7 @@ func (q *openQueue) addSession(added *session) {
 func (q *openQueue) startSessions() {
 	for len(q.sessions) > 0 {
 		next := q.sessions[0]
-		if next.isQueued && q.activeCount >= maxActiveOpenCount && q.clock.Now() < next.queuedAt+maxOpenDelay {
+		if next.appends.isHeld && q.activeCount >= maxActiveOpenCount && q.clock.Now() < next.queuedAt+maxOpenDelay {
 			return
 		}
 		q.sessions[0] = nil
@@ -46,11 +46,13 @@ func (q *openQueue) startSessions() {
 }
 
 func (q *openQueue) startSession(started *session) {
-	if !started.isQueued {
+	// A session that was closed in the queue still has its appends to send.
+	if !started.appends.isHeld {
 		return
 	}
-	started.isQueued, started.appends.isHeld = false, false
-	if !started.isClosed {
+	started.appends.isHeld = false
+	if started.phase == phaseQueued {
+		started.phase = phaseOpening
 		q.activeCount++
 		started.slotTimer = q.clock.AfterFunc(openSlotTimeout, q.releaseSlot)
 	}
@@ -62,7 +64,7 @@ func (q *openQueue) startSession(started *session) {
 }
 
 func (s *session) reportOpenTimeout() {
-	if !s.isClosed {
+	if s.phase != phaseClosed {
 		s.handleError(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the open timed out after it waited behind other opens"))
 	}
 }

@@ -164,7 +164,7 @@ func (p *feedPresence) flushChanges() {
 		round.sendUpdate(recipient.peer, &recipient.presence, f.tier-1)
 	}
 	for _, recipient := range f.sessions {
-		if !recipient.isOpened {
+		if recipient.phase != phaseOpen {
 			continue
 		}
 		if changes := round.selectChanges(&recipient.presence, recipient.options.ClientID); len(changes) > 0 {

@@ -15,6 +15,20 @@ import (
 // overloadDelay follows a refused read, for which the owner has read and discarded a page.
 const overloadDelay = time.Second
 
+// phase is a step in the life of a session. It only advances, and phaseClosed may follow any other.
+type phase uint8
+
+const (
+	// phaseQueued waits in the openQueue.
+	phaseQueued phase = iota
+	// phaseOpening repeats a subscribing read until one succeeds.
+	phaseOpening
+	// phaseOpen receives pushes, and reads whatever it has missed.
+	phaseOpen
+	// phaseClosed reports nothing to its listener, but its appends still finish.
+	phaseClosed
+)
+
 // session is one client's open document.
 type session struct {
 	feed     *feed
@@ -22,17 +36,17 @@ type session struct {
 	listener service.Listener
 	appends  appendQueue
 	presence presenceEdge
+	phase    phase
 	// cursor is the last seq that the listener has.
 	cursor uint64
 	// epoch is that of the last route token.
 	epoch uint64
 	// isReading is set from the start of a read until the next one may start.
-	isReading                    bool
-	isOpened, isPaused, isClosed bool
-	// isQueued is set until the open starts. slotTimer then runs while the open counts as active, and
-	// expiryTimer until its first answer if it had to wait.
-	isQueued               bool
-	queuedAt               time.Duration
+	isReading bool
+	// isPaused is set while the listener accepts no page.
+	isPaused bool
+	queuedAt time.Duration
+	// slotTimer runs while the open counts as active, and expiryTimer until its first answer if it was queued.
 	slotTimer, expiryTimer *host.Timer
 }
 
@@ -54,12 +68,13 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 
 // catchUp starts the read that opens the session or that fetches what it has missed.
 func (s *session) catchUp() {
-	if s.isClosed || s.isQueued || s.isPaused || s.isReading || s.isOpened && s.cursor >= s.feed.getDeliveredSeq() {
+	needsRead := s.phase == phaseOpening || s.phase == phaseOpen && s.cursor < s.feed.getDeliveredSeq()
+	if !needsRead || s.isPaused || s.isReading {
 		return
 	}
 	s.isReading = true
 	read := &wire.Read{After: s.cursor}
-	if s.isOpened {
+	if s.phase == phaseOpen {
 		read.KnownSeq = s.cursor + 1
 		request := &wire.Request{HistoryId: s.options.HistoryID, Operation: &wire.Request_Read{Read: read}}
 		s.feed.manager.submitToSite(s.feed.key, request, func(response *wire.Response, _ *link.Peer) { s.handleRead(response) })
@@ -80,7 +95,7 @@ func (s *session) handleRead(response *wire.Response) {
 	}
 	s.expiryTimer.Stop()
 	s.slotTimer, s.expiryTimer = nil, nil
-	if s.isClosed {
+	if s.phase == phaseClosed {
 		return
 	}
 	if failure := checkHistory(s.options.HistoryID, response); failure != nil {
@@ -93,8 +108,8 @@ func (s *session) handleRead(response *wire.Response) {
 	}
 	page := response.Page
 	s.isReading = false
-	if !s.isOpened {
-		s.isOpened = true
+	if s.phase != phaseOpen {
+		s.phase = phaseOpen
 		s.options.HistoryID, s.appends.historyID = page.HistoryId, page.HistoryId
 		if s.options.SkipHistory {
 			s.cursor = page.Seq
@@ -115,7 +130,7 @@ func getRetryDelay(failure *wire.Error) time.Duration {
 }
 
 func (s *session) handlePages(pages ...*wire.Page) {
-	if !s.isOpened {
+	if s.phase != phaseOpen {
 		return
 	}
 	if s.feed.head.HistoryId != s.options.HistoryID {
@@ -161,7 +176,7 @@ func (s *session) handleError(failure *wire.Error) {
 
 // Append implements service.Session.
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
-	if s.isQueued && len(s.options.RouteToken) > 0 {
+	if s.phase == phaseQueued && len(s.options.RouteToken) > 0 {
 		// The client had the document open before it reconnected, so a user is waiting in mid-edit.
 		s.feed.manager.opens.startFeedSessions(s.feed)
 	}
@@ -171,7 +186,7 @@ func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 
 // SetPresence implements service.Session.
 func (s *session) SetPresence(data []byte) {
-	if s.isClosed || data == nil && s.feed.presence == nil {
+	if s.phase == phaseClosed || data == nil && s.feed.presence == nil {
 		return
 	}
 	presence := s.feed.getPresence()
@@ -189,11 +204,11 @@ func (s *session) Resume() {
 
 // Close implements service.Session.
 func (s *session) Close() {
-	if s.isClosed {
+	if s.phase == phaseClosed {
 		return
 	}
 	s.SetPresence(nil)
-	s.isClosed = true
+	s.phase = phaseClosed
 	s.feed.manager.sessionCount--
 	s.feed.sessions = slices.DeleteFunc(s.feed.sessions, func(other *session) bool { return other == s })
 	if s.options.Editor {
