@@ -86,7 +86,7 @@ func (n *node) publishState() {
 }
 
 func (n *node) describePeerRefusal() string {
-	if err := n.fabric.Membership().CheckStanding(); err != nil {
+	if err := n.fabric.Membership().CheckOwnAdmission(); err != nil {
 		return err.Error()
 	}
 	if reason := n.fabric.Links().RecentRefusal(peerRefusalMaxAge); reason != "" {
@@ -100,7 +100,7 @@ func (n *node) findRefusals() (client, readiness *wire.Error) {
 	switch links := n.fabric.Links(); {
 	case n.fabric.Membership().ClusterID() == 0:
 		return refusalNotInitialized, refusalNotInitialized
-	case n.fabric.Membership().CheckStanding() != nil:
+	case n.fabric.Membership().CheckOwnAdmission() != nil:
 		return refusalExcluded, refusalExcluded
 	case links.IsIsolated():
 		return refusalIsolated, refusalIsolated

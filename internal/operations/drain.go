@@ -81,7 +81,7 @@ func (m *Manager) checkRemainingDomains(selected selection) error {
 // SetDraining durably starts or cancels the drain of each node of target, and returns target with its
 // site filled in. A draining node takes no new replica, and repair moves its replicas away.
 func (m *Manager) SetDraining(target *wire.Target, isDraining bool, done func(*wire.Target, error)) {
-	if err := m.checkOwnStanding(); err != nil {
+	if err := m.checkOwnAdmission(); err != nil {
 		done(target, err)
 		return
 	}

@@ -24,7 +24,7 @@ const (
 // Remove takes target out of the cluster for good. Removing a removed name succeeds.
 func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)) {
 	isRemoved := m.Membership.IsLost(&wire.Node{Site: target.Site, Name: target.Node})
-	if err := m.checkOwnStanding(); err != nil && !isRemoved {
+	if err := m.checkOwnAdmission(); err != nil && !isRemoved {
 		done(err)
 		return
 	}
@@ -53,9 +53,9 @@ func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)
 	})
 }
 
-// checkOwnStanding refuses a command that the cluster would never hear of.
-func (m *Manager) checkOwnStanding() error {
-	if err := m.Membership.CheckStanding(); err != nil {
+// checkOwnAdmission refuses a command that the cluster would never hear of.
+func (m *Manager) checkOwnAdmission() error {
+	if err := m.Membership.CheckOwnAdmission(); err != nil {
 		return fmt.Errorf("run the command at another node, because the cluster refuses this one: %w", err)
 	}
 	return nil

@@ -60,7 +60,7 @@ func TestRemovedNodeThatStillRunsIsNotReady(t *testing.T) {
 	s := newScript(t)
 	s.declareLost(s.getNode("A"))
 	s.runUntil(func() bool { return !getFabric(s.getNode("A")).IsReady() })
-	require.ErrorContains(t, getFabric(s.getNode("A")).Membership().CheckStanding(), "was removed")
+	require.ErrorContains(t, getFabric(s.getNode("A")).Membership().CheckOwnAdmission(), "was removed")
 	var refusal error
 	s.getNode("A").Do(func() {
 		getFabric(s.getNode("A")).Operations().Remove(&wire.Target{Site: "B"}, operations.RemoveForced, func(err error) { refusal = err })

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/clusterstate"
 )
 
@@ -18,9 +19,9 @@ const (
 	bootIDBytes   = 8
 )
 
-// maxChallengeFrames bounds the frames that wait for a challenge. Later ones are lost, which the frame
+// maxCheckFrames bounds the frames that wait for a duplicateCheck. Later ones are lost, which the frame
 // numbers reveal.
-const maxChallengeFrames = 256
+const maxCheckFrames = 256
 
 var errRestarted = errors.New("peer restarted")
 
@@ -40,9 +41,20 @@ func (m *Manager) getBootEntry(name string) *wire.ClusterEntry {
 	return m.state.GetEntry(bootKeyPrefix + name)
 }
 
-// bootChallenge holds another boot's connection while the current boot is probed. An answer means
+// bootTracker decides which process of a peer the link talks to.
+type bootTracker struct {
+	peer *Peer
+	env  *host.Environment
+	// reportedID is the last boot that has connected. id may be a later one from the cluster state.
+	id, reportedID uint64
+	// These are from the boot's newest hello.
+	isRecovering bool
+	stateVersion uint64
+}
+
+// duplicateCheck holds another boot's connection while the current boot is probed. An answer means
 // that two processes have one name, and the newcomer is refused. Otherwise it is a restart.
-type bootChallenge struct {
+type duplicateCheck struct {
 	// The current boot is alive if it acknowledges probeNumber on probed.
 	probed      *connection
 	probeNumber uint64
@@ -50,9 +62,9 @@ type bootChallenge struct {
 	frames []*wire.Frame
 }
 
-func (b *bootChallenge) holdFrame(frame *wire.Frame) {
-	if len(b.frames) < maxChallengeFrames {
-		b.frames = append(b.frames, frame)
+func (check *duplicateCheck) holdFrame(frame *wire.Frame) {
+	if len(check.frames) < maxCheckFrames {
+		check.frames = append(check.frames, frame)
 	}
 }
 
@@ -62,47 +74,50 @@ func newDuplicateNameError(running *wire.Node) error {
 
 // admitBoot reports whether the boot in the first hello of c is, or has now become, the current
 // one. Otherwise it closes or holds c.
-func (p *Peer) admitBoot(c *connection, frame *wire.Frame) bool {
+func (t *bootTracker) admitBoot(c *connection, frame *wire.Frame) bool {
+	p := t.peer
 	m, hello := p.manager, frame.Hello
 	offered, current := newBootEntry(hello.Node, hello.StartCount, hello.BootId), m.getBootEntry(p.node.Name)
 	switch order := clusterstate.CompareEntries(offered, current); {
 	case order == 0:
-	case current != nil && p.mayBeRunningElsewhere(c, hello) && p.ensureControl() != nil:
-		p.startQueuedDial()
-		c.challenge = &bootChallenge{probed: p.control, probeNumber: p.control.sentNumber + 1, frames: []*wire.Frame{frame}}
-		p.sendProbe()
-		p.detector.Probe()
+	case current != nil && t.mayBeRunningElsewhere(c, hello) && p.dialler.ensureControl() != nil:
+		p.dialler.startQueuedDial()
+		c.duplicateCheck = &duplicateCheck{probed: p.control, probeNumber: p.control.sentNumber + 1, frames: []*wire.Frame{frame}}
+		p.monitor.sendProbe()
+		p.monitor.detector.Probe()
 		return false
 	case order < 0:
-		m.refuseConnection(c, p.buildBootRefusal(hello, false))
+		m.refuseConnection(c, t.buildRefusal(hello, false))
 		// The suspicion may be older than the current boot, and the next refusal should not rest on it.
 		p.Probe()
 		return false
 	default:
 		m.state.MergeEntries(offered)
 	}
-	p.bootID = hello.BootId
-	if p.reportedBootID != 0 && p.reportedBootID != p.bootID {
-		p.notifyReset()
+	t.id = hello.BootId
+	if t.reportedID != 0 && t.reportedID != t.id {
+		p.losses.notifyReset()
 		m.deferCallback(func() { m.handler.HandleRestart(p) })
-		if c.isBulk {
-			p.ensureControl()
+		if c.isBulk() {
+			p.dialler.ensureControl()
 		}
 	}
-	p.reportedBootID = p.bootID
-	return !c.isClosed
+	t.reportedID = t.id
+	return !c.isClosed()
 }
 
 // mayBeRunningElsewhere reports whether the current boot may be alive beside the one on c.
-func (p *Peer) mayBeRunningElsewhere(c *connection, hello *wire.Hello) bool {
-	if p.health.isSuspected || c == p.control || c.address == p.node.Address {
+func (t *bootTracker) mayBeRunningElsewhere(c *connection, hello *wire.Hello) bool {
+	p := t.peer
+	if p.IsSuspected() || c == p.control || c.address == p.node.Address {
 		return false
 	}
 	return p.IsConnected() || hello.Node.Address != p.node.Address
 }
 
-// buildBootRefusal returns why the boot of hello may not replace the current one.
-func (p *Peer) buildBootRefusal(hello *wire.Hello, isCurrentRunning bool) error {
+// buildRefusal returns why the boot of hello may not replace the current one.
+func (t *bootTracker) buildRefusal(hello *wire.Hello, isCurrentRunning bool) error {
+	p := t.peer
 	current := p.manager.getBootEntry(p.node.Name)
 	if clusterstate.CompareEntries(newBootEntry(hello.Node, hello.StartCount, hello.BootId), current) > 0 {
 		return newDuplicateNameError(p.node)
@@ -114,80 +129,79 @@ func (p *Peer) buildBootRefusal(hello *wire.Hello, isCurrentRunning bool) error 
 	return &ExclusionError{Reason: reason, Entry: current, isSuccessorRunning: isCurrentRunning}
 }
 
-// applyBootEntry ends all communication with the peer's earlier boots. The entry usually comes from a third
+// applyEntry ends all communication with the peer's earlier boots. The entry usually comes from a third
 // node, so the handler hears of the restart only when the new boot connects.
-func (p *Peer) applyBootEntry(entry *wire.ClusterEntry) {
+func (t *bootTracker) applyEntry(entry *wire.ClusterEntry) {
 	bootID, address := decodeBootEntry(entry)
-	p.setAddress(address)
-	if p.bootID != 0 {
-		p.bootID = bootID
-		p.discardPreviousBoot()
+	t.peer.dialler.setAddress(address)
+	if t.id != 0 {
+		t.id = bootID
+		t.discardPreviousBoot()
 	}
-	p.releaseChallengers()
-	p.failedDialCount = 0
+	t.retryHeldConnections()
+	t.peer.dialler.failedDialCount = 0
 	// The entry may come from the hello of a connection that is about to be established.
-	p.manager.deferCallback(p.dialNewBoot)
+	t.peer.manager.deferCallback(t.dialNewBoot)
 }
 
-func (p *Peer) discardPreviousBoot() {
-	p.remoteResetCount = 0
-	p.stateVersion = 0
-	p.gapCount, p.remoteGapCount = 0, 0
-	p.failCalls(ErrReset, func(call *Call) bool { return call.connection.isEstablished })
+func (t *bootTracker) discardPreviousBoot() {
+	p := t.peer
+	p.losses.remoteResetCount = 0
+	t.stateVersion = 0
+	p.losses.gapCount, p.losses.remoteGapCount = 0, 0
+	p.calls.failCalls(ErrReset, func(call *Call) bool { return call.connection.phase >= phaseEstablished })
 	if p.IsConnected() {
-		p.notifyReset()
+		p.losses.notifyReset()
 	}
-	for _, c := range slices.Clone(p.connections) {
-		if c.isEstablished {
-			p.hasDiscarded = p.hasDiscarded || c.hasUnacknowledgedMessages()
+	for _, c := range slices.Clone(p.connections.all) {
+		if c.isEstablished() {
+			p.losses.hasDiscarded = p.losses.hasDiscarded || c.hasUnacknowledgedMessages()
 			c.heldFrames = nil
 			p.manager.discardConnection(c, errRestarted)
 		}
 	}
-	if p.hasDiscarded {
-		// The first hello then has the reset. In a later one it would fail the new boot's first calls.
-		p.hasDiscarded = false
-		p.resetLink()
-	}
-	p.restartDetector()
+	// The first hello then has the reset. In a later one it would fail the new boot's first calls.
+	p.losses.reportDiscarded()
+	p.monitor.restartDetector()
 }
 
-func (p *Peer) dialNewBoot() {
-	if c := p.control; c != nil && !c.isEstablished && c.address != p.node.Address {
+func (t *bootTracker) dialNewBoot() {
+	p := t.peer
+	if c := p.control; c != nil && !c.isEstablished() && c.address != p.node.Address {
 		p.manager.closeConnection(c, errRestarted)
 	}
-	if p.health.isSuspected {
-		p.redialTimer.Stop()
-		p.scheduleRedial()
-	} else if p.watchCount > 0 || p.health != (health{}) {
-		p.ensureControl()
+	if p.IsSuspected() {
+		p.dialler.redialTimer.Stop()
+		p.dialler.scheduleRedial()
+	} else if p.watchCount > 0 || p.monitor.health != (health{}) {
+		p.dialler.ensureControl()
 	}
 }
 
-// refuseChallengers refuses the held connections whose probe the current boot has answered.
-func (p *Peer) refuseChallengers() {
-	for index := len(p.connections) - 1; index >= 0; index-- {
-		c := p.connections[index]
-		if b := c.challenge; b != nil && b.probed.acknowledgedNumber >= b.probeNumber && b.frames[0].Hello.BootId != p.bootID {
-			p.manager.refuseConnection(c, p.buildBootRefusal(b.frames[0].Hello, true))
+// refuseDuplicates refuses the held connections whose probe the current boot has answered.
+func (t *bootTracker) refuseDuplicates() {
+	for index := len(t.peer.connections.all) - 1; index >= 0; index-- {
+		c := t.peer.connections.all[index]
+		if check := c.duplicateCheck; check != nil && check.probed.acknowledgedNumber >= check.probeNumber && check.frames[0].Hello.BootId != t.id {
+			t.peer.manager.refuseConnection(c, t.buildRefusal(check.frames[0].Hello, true))
 		}
 	}
 }
 
-// releaseChallengers evaluates the held connections again, after the probed connection failed.
-func (p *Peer) releaseChallengers() {
-	for _, c := range p.connections {
-		challenge := c.challenge
-		if challenge == nil {
+// retryHeldConnections evaluates the held connections again, after the probed connection failed.
+func (t *bootTracker) retryHeldConnections() {
+	for _, c := range t.peer.connections.all {
+		check := c.duplicateCheck
+		if check == nil {
 			continue
 		}
-		p.manager.env.Clock.AfterFunc(0, func() {
-			if c.challenge != challenge {
+		t.env.Clock.AfterFunc(0, func() {
+			if c.duplicateCheck != check {
 				return
 			}
-			c.challenge = nil
-			for _, frame := range challenge.frames {
-				p.manager.HandleFrame(c.id, frame)
+			c.duplicateCheck = nil
+			for _, frame := range check.frames {
+				t.peer.manager.HandleFrame(c.id, frame)
 			}
 		})
 	}

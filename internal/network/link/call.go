@@ -22,6 +22,14 @@ var (
 // matches no call of this one. 49 bits take 7 bytes on the wire.
 const callIDBits = 49
 
+// callTable holds the calls that wait for a peer's replies.
+type callTable struct {
+	peer   *Peer
+	env    *host.Environment
+	byID   map[uint64]*Call
+	lastID uint64
+}
+
 // Call is a request that waits for its reply.
 type Call struct {
 	peer *Peer
@@ -39,12 +47,12 @@ type Call struct {
 // unless the call is cancelled. The call fails after timeout, when its request or reply may have
 // been lost, and when the peer is or becomes suspected.
 func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
-	return p.startCall(request, timeout, done, false)
+	return p.calls.startCall(request, timeout, done, false)
 }
 
 // CallBulk is Call on the bulk connection.
 func (p *Peer) CallBulk(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
-	return p.startCall(request, timeout, done, true)
+	return p.calls.startCall(request, timeout, done, true)
 }
 
 // CallDurable is Call for a request that the peer answers after a sync. It also fails when the
@@ -52,7 +60,7 @@ func (p *Peer) CallBulk(request *wire.Message, timeout time.Duration, done func(
 func (p *Peer) CallDurable(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
 	call := p.Call(request, timeout, done)
 	call.needsDisk = true
-	if p.health.isDiskStalled {
+	if p.monitor.health.isDiskStalled {
 		call.fail(ErrDiskStalled)
 	}
 	return call
@@ -81,30 +89,31 @@ func (c *Call) Cancel() {
 	}
 	c.done = nil
 	c.timer.Stop()
-	delete(c.peer.calls, c.id)
-	if !c.peer.isAwaited() {
-		c.peer.detector.Stop()
+	delete(c.peer.calls.byID, c.id)
+	if !c.peer.monitor.isAwaited() {
+		c.peer.monitor.detector.Stop()
 	}
 }
 
-func (p *Peer) startCall(request *wire.Message, timeout time.Duration, done func(*wire.Message, error), useBulk bool) *Call {
-	p.lastCallID++
-	call := &Call{peer: p, id: p.lastCallID, done: done}
+func (t *callTable) startCall(request *wire.Message, timeout time.Duration, done func(*wire.Message, error), useBulk bool) *Call {
+	p := t.peer
+	t.lastID++
+	call := &Call{peer: p, id: t.lastID, done: done}
 	if !p.IsSuspected() {
 		call.connection = p.enqueueMessage(&wire.Message{Key: request.Key, CallId: call.id, Body: request.Body}, useBulk)
 	}
 	// enqueueMessage suspects a peer that fails the admission check.
-	if p.health.isSuspected {
-		p.demandRedial()
+	if p.IsSuspected() {
+		p.dialler.demandRedial()
 		call.fail(ErrSuspected)
 		return call
 	}
-	if p.calls == nil {
-		p.calls = map[uint64]*Call{}
+	if t.byID == nil {
+		t.byID = map[uint64]*Call{}
 	}
-	p.calls[call.id] = call
-	call.timer = p.manager.env.Clock.AfterFunc(timeout, func() { call.finish(nil, ErrTimeout) })
-	p.awaitAcknowledgement()
+	t.byID[call.id] = call
+	call.timer = t.env.Clock.AfterFunc(timeout, func() { call.finish(nil, ErrTimeout) })
+	p.monitor.awaitAcknowledgement()
 	return call
 }
 
@@ -117,24 +126,24 @@ func (c *Call) finish(reply *wire.Message, err error) {
 
 func (c *Call) fail(err error) {
 	c.timer.Stop()
-	delete(c.peer.calls, c.id)
+	delete(c.peer.calls.byID, c.id)
 	c.peer.manager.deferCallback(func() { c.finish(nil, err) })
 }
 
 // failCalls fails, in call order, the calls that isAffected selects.
-func (p *Peer) failCalls(err error, isAffected func(*Call) bool) {
-	for _, id := range slices.Sorted(maps.Keys(p.calls)) {
-		if call := p.calls[id]; isAffected(call) {
+func (t *callTable) failCalls(err error, isAffected func(*Call) bool) {
+	for _, id := range slices.Sorted(maps.Keys(t.byID)) {
+		if call := t.byID[id]; isAffected(call) {
 			call.fail(err)
 		}
 	}
 }
 
-func (p *Peer) failAllCalls(err error) {
-	p.failCalls(err, func(*Call) bool { return true })
+func (t *callTable) failAllCalls(err error) {
+	t.failCalls(err, func(*Call) bool { return true })
 }
 
 // resetCalls fails the calls whose request used c.
-func (p *Peer) resetCalls(c *connection) {
-	p.failCalls(ErrReset, func(call *Call) bool { return call.connection == c })
+func (t *callTable) resetCalls(c *connection) {
+	t.failCalls(ErrReset, func(call *Call) bool { return call.connection == c })
 }

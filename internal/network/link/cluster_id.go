@@ -51,7 +51,7 @@ func (m *Manager) JoinCluster(clusterID uint64) {
 func (m *Manager) FoundCluster(clusterID uint64) {
 	m.clusterID = clusterID
 	for _, c := range m.connections {
-		c.predatesCluster = !c.isInquiry
+		c.predatesCluster = c.kind != kindInquiry
 	}
 	m.announceState()
 }
@@ -60,7 +60,7 @@ func (m *Manager) FoundCluster(clusterID uint64) {
 // is this node itself, done receives neither an answer nor an error.
 func (m *Manager) InquireCluster(address string, done func(answer *wire.RefusalDetail, err error)) {
 	c := m.newConnection(nil, address)
-	c.isInquiry = true
+	c.kind = kindInquiry
 	c.seedDone = func(_ *Peer, err error) {
 		if refusal, isRefused := errors.AsType[*remoteRefusalError](err); isRefused && refusal.detail != nil {
 			done(refusal.detail, nil)

@@ -31,7 +31,7 @@ func (p *Peer) SendState() {
 	if p.IsSelf() || p.IsSuspected() && !p.IsConnected() {
 		return
 	}
-	if c := p.ensureControl(); c != nil && c.stream.HasUnsentChanges() {
+	if c := p.dialler.ensureControl(); c != nil && c.stream.HasUnsentChanges() {
 		c.needsState = true
 		p.manager.scheduleFrame(c)
 	}
@@ -39,7 +39,7 @@ func (p *Peer) SendState() {
 
 // SendLazyState is SendState for the lazy entries. It does not dial.
 func (p *Peer) SendLazyState() {
-	if c := p.control; c != nil && c.isEstablished && c.lazyStream.HasUnsentChanges() {
+	if c := p.control; c != nil && c.isEstablished() && c.lazyStream.HasUnsentChanges() {
 		c.needsLazyState = true
 		p.manager.scheduleFrame(c)
 	}
@@ -48,7 +48,7 @@ func (p *Peer) SendLazyState() {
 func (m *Manager) attachState(c *connection, frame *wire.Frame) {
 	// The overlay's messages are hints (I1), and need no fences. The hello of a new cluster needs its
 	// proposal, and a superseded boot sends the entry that has it refused.
-	needsChanges := c.outboxPayloadBytes > 0 || c.needsState || frame.Hello != nil && c.predatesCluster || m.standing.phase >= bootSuperseded
+	needsChanges := c.outboxPayloadBytes > 0 || c.needsState || frame.Hello != nil && c.predatesCluster || m.localBoot.phase >= bootSuperseded
 	frame.ClusterUpdate = c.stream.BuildUpdate(frame.Number, c.acknowledgedNumber, needsChanges)
 	if slices.ContainsFunc(frame.ClusterUpdate.GetEntries(), (*wire.ClusterEntry).GetNeedsLazyEntries) {
 		c.lazyStream.ResendAll()
@@ -59,10 +59,10 @@ func (m *Manager) attachState(c *connection, frame *wire.Frame) {
 
 func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
 	for _, entry := range changed {
-		m.standing.applyEntry(entry)
+		m.localBoot.applyEntry(entry)
 		name, isBoot := strings.CutPrefix(entry.Key, bootKeyPrefix)
 		if p := m.peersByName[name]; isBoot && p != nil && !p.IsSelf() {
-			p.applyBootEntry(entry)
+			p.boot.applyEntry(entry)
 		}
 	}
 	for _, onChange := range m.stateSubscribers {

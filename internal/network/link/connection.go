@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,27 @@ const (
 	frameTargetBytes = 256 << 10
 	// maxTrackedFrames bounds the send times that a control connection keeps for RTT samples.
 	maxTrackedFrames = 64
+)
+
+type connectionKind uint8
+
+const (
+	kindControl connectionKind = iota
+	kindBulk
+	// kindInquiry only asks for the other end's cluster, and is never established.
+	kindInquiry
+)
+
+// connectionPhase only advances, and can skip to phaseClosed.
+type connectionPhase uint8
+
+const (
+	// phaseConnecting lasts until the transport's handshake has ended.
+	phaseConnecting connectionPhase = iota
+	// phaseOpen lasts until this end has accepted the other one's hello.
+	phaseOpen
+	phaseEstablished
+	phaseClosed
 )
 
 // connection is this end's state of one transport connection.
@@ -32,17 +54,16 @@ type connection struct {
 	helloTimer *host.Timer
 	// acknowledgementTimer is pending while a received awaited frame is unacknowledged.
 	acknowledgementTimer *host.Timer
-	// challenge is set while the connection's boot waits to replace one that may be alive.
-	challenge          *bootChallenge
+	// duplicateCheck is set while the connection's boot waits to replace one that may be alive.
+	duplicateCheck     *duplicateCheck
 	stream, lazyStream *clusterstate.Stream
 	// heldFrames wait while stream is behind.
 	heldFrames []*wire.Frame
 
-	isBulk, isInquiry bool
+	kind  connectionKind
+	phase connectionPhase
 	// predatesCluster means that the peer may still be about to learn the ID of the new cluster.
-	predatesCluster bool
-	// isOpen follows the transport's handshake, and isEstablished the acceptance of the hello.
-	isOpen, isEstablished, isClosed                                   bool
+	predatesCluster                                                   bool
 	isInFlushQueue, needsFrame, needsPing, needsState, needsLazyState bool
 
 	outbox               []*wire.Message
@@ -82,8 +103,21 @@ type sentFrame struct {
 }
 
 func (m *Manager) newConnection(peer *Peer, address string) *connection {
-	return &connection{peer: peer, address: address, stream: m.state.NewStream(), lazyStream: m.lazyState.NewStream()}
+	return &connection{peer: peer, address: address, phase: phaseConnecting, stream: m.state.NewStream(), lazyStream: m.lazyState.NewStream()}
 }
+
+func (c *connection) advancePhase(next connectionPhase) {
+	if next < c.phase {
+		panic(fmt.Sprintf("link: connection %d goes back from phase %d to phase %d", c.id, c.phase, next))
+	}
+	c.phase = next
+}
+
+func (c *connection) isEstablished() bool { return c.phase == phaseEstablished }
+
+func (c *connection) isClosed() bool { return c.phase == phaseClosed }
+
+func (c *connection) isBulk() bool { return c.kind == kindBulk }
 
 func (c *connection) isCarryingKey(key string) bool {
 	return c != nil && c.pinnedKeys[key] > c.acknowledgedNumber
@@ -119,8 +153,8 @@ func (c *connection) acknowledgeFrames(number uint64, now time.Duration) (sentAt
 		frame := c.unacknowledged[count]
 		sentAt, isTracked = max(frame.sentAt, c.openedAt), frame.number == number
 		c.unacknowledgedBytes -= frame.size
-		if c.isBulk {
-			c.peer.observeBulkTransfer(frame.backlogBytes, now-sentAt)
+		if c.isBulk() {
+			c.peer.bulk.observeTransfer(frame.backlogBytes, now-sentAt)
 		}
 	}
 	c.unacknowledged = slices.Delete(c.unacknowledged, 0, count)
@@ -148,9 +182,9 @@ func (m *Manager) schedulePing(c *connection) {
 }
 
 func (m *Manager) flushConnection(c *connection) {
-	if c.needsFrame && !c.isClosed && c.dialState != dialQueued {
+	if c.needsFrame && !c.isClosed() && c.dialState != dialQueued {
 		var piggyback *wire.Piggyback
-		if c.peer != nil && !c.isBulk {
+		if c.peer != nil && !c.isBulk() {
 			piggyback = m.handler.FillPiggyback(c.peer)
 		}
 		m.sendFrame(c, piggyback)
@@ -165,7 +199,7 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 		Number: c.sentNumber, Messages: c.outbox, Piggyback: piggyback,
 		Ping: c.needsPing, BulkAcknowledgements: c.bulkAcknowledgements,
 	}
-	frame.Awaited = c.awaitedNumber == c.sentNumber && len(c.outbox) > 0 && c.isEstablished && c.peer.isDistant()
+	frame.Awaited = c.awaitedNumber == c.sentNumber && len(c.outbox) > 0 && c.isEstablished() && c.peer.monitor.isDistant()
 	if c.receivedNumber > c.reportedNumber {
 		c.acknowledgementTimer.Stop()
 		c.reportedNumber = c.receivedNumber
@@ -178,7 +212,7 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	m.attachState(c, frame)
 	size := m.env.Network.Send(c.id, frame)
 	m.countFrame(c, frame, size)
-	if c.isBulk && len(c.outbox) > 0 || !c.isBulk && len(c.unacknowledged) < maxTrackedFrames {
+	if c.isBulk() && len(c.outbox) > 0 || !c.isBulk() && len(c.unacknowledged) < maxTrackedFrames {
 		c.unacknowledgedBytes += size
 		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, c.unacknowledgedBytes, frame.Awaited})
 	}

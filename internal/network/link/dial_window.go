@@ -44,27 +44,14 @@ func (m *Manager) QueueingDelay() time.Duration { return m.congestion.Estimate(m
 func (m *Manager) admitDial(c *connection) {
 	switch p := c.peer; {
 	case p.watchCount > 0:
-		p.dialControl(dialUncounted)
-	case p.health.isSuspected:
-		p.dialControl(dialRepeated)
+		p.dialler.dialControl(dialUncounted)
+	case p.IsSuspected():
+		p.dialler.dialControl(dialRepeated)
 	case m.dials.counts[dialInWindow] < m.dials.size:
-		p.dialControl(dialInWindow)
+		p.dialler.dialControl(dialInWindow)
 	default:
 		m.setDialState(c, dialQueued)
 		m.dials.queue = append(m.dials.queue, c)
-	}
-}
-
-func (p *Peer) dialControl(state dialState) {
-	p.manager.setDialState(p.control, state)
-	p.manager.startDial(p.control, p.computeDialTimeout())
-	p.awaitAcknowledgement()
-}
-
-// startQueuedDial lets the peer's dial bypass the window.
-func (p *Peer) startQueuedDial() {
-	if p.control != nil && p.control.dialState == dialQueued {
-		p.dialControl(dialUncounted)
 	}
 }
 

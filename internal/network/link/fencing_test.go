@@ -26,10 +26,10 @@ func TestSupersededBootIsRefusedAfterThePeerRestarts(t *testing.T) {
 	require.Error(t, original.runCall(a))
 	n.runFor(time.Minute)
 	require.Empty(t, a.messages)
-	require.ErrorContains(t, original.CheckStanding(), "is already running at b:2")
+	require.ErrorContains(t, original.CheckOwnAdmission(), "is already running at b:2")
 	require.False(t, original.isDead)
 	require.NoError(t, clone.runCall(a))
-	require.NoError(t, clone.CheckStanding())
+	require.NoError(t, clone.CheckOwnAdmission())
 }
 
 func TestFencePrecedesTheMessagesOfAThirdNode(t *testing.T) {

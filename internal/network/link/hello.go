@@ -14,15 +14,15 @@ const WireVersion = 2
 func (m *Manager) buildHello(c *connection) *wire.Hello {
 	hello := &wire.Hello{
 		WireVersion: WireVersion, Node: m.env.Self, BootId: m.env.BootID, ClusterId: m.clusterID,
-		Bulk: c.isBulk, Rank: c.rank, Dialled: c.address != "", DiskStalled: m.disk.IsStalled(), Recovering: m.self.isRecovering,
-		StateVersion: m.self.stateVersion, StartCount: m.standing.bootEntry.Version, Inquiry: c.isInquiry,
+		Bulk: c.isBulk(), Rank: c.rank, Dialled: c.address != "", DiskStalled: m.disk.IsStalled(), Recovering: m.self.boot.isRecovering,
+		StateVersion: m.self.boot.stateVersion, StartCount: m.localBoot.bootEntry.Version, Inquiry: c.kind == kindInquiry,
 	}
 	if p := c.peer; p != nil {
 		hello.ReceiverName = p.node.Name
 		hello.ReceiverIsMember = m.joiner.IsMemberSite(p.node.Site)
-		hello.ReceiverBootId = p.bootID
-		hello.ResetCount = p.resetCount
-		hello.GapCount = p.gapCount
+		hello.ReceiverBootId = p.boot.id
+		hello.ResetCount = p.losses.resetCount
+		hello.GapCount = p.losses.gapCount
 	}
 	return hello
 }
@@ -46,13 +46,16 @@ func (m *Manager) handleHello(c *connection, frame *wire.Frame) {
 		if c.peer == nil {
 			c.peer = m.GetPeer(hello.Node)
 		}
-		c.peer.connections = append(c.peer.connections, c)
-		c.isBulk, c.rank = hello.Bulk, hello.Rank
+		c.peer.connections.all = append(c.peer.connections.all, c)
+		c.rank = hello.Rank
+		if hello.Bulk {
+			c.kind = kindBulk
+		}
 	}
-	if c.isEstablished {
+	if c.isEstablished() {
 		c.peer.applyState(c, hello)
-	} else if c.peer.admitBoot(c, frame) {
-		c.peer.establishConnection(c, hello)
+	} else if c.peer.boot.admitBoot(c, frame) {
+		c.peer.connections.establishConnection(c, hello)
 	}
 }
 
@@ -80,67 +83,34 @@ func (m *Manager) checkHello(c *connection, hello *wire.Hello) error {
 	return m.admission(hello.Node)
 }
 
-func (p *Peer) establishConnection(c *connection, hello *wire.Hello) {
-	m := p.manager
-	if hello.Node.Address != p.node.Address || hello.Node.Site != p.node.Site || hello.Node.FailureDomain != p.node.FailureDomain {
-		p.node = hello.Node
-	}
-	p.failedDialCount = 0
-	p.NoteAddress(c.address)
-	c.isEstablished, c.progressAt = true, m.env.Clock.Now()
-	c.helloTimer.Stop()
-	m.endDial(c, dialUncounted, true)
-	if c.address == "" {
-		// This sends the hello, and the answer gives this end its first RTT sample.
-		m.schedulePing(c)
-	}
-	if c.isBulk {
-		p.adoptBulk(c)
-	} else {
-		p.adoptControl(c, hello)
-	}
-	p.applyState(c, hello)
-	m.finishSeedDial(c, p, nil)
-}
-
 func (p *Peer) applyState(c *connection, hello *wire.Hello) {
-	if c.isBulk {
+	if c.isBulk() {
 		return
 	}
-	hasNewGap := hello.ReceiverBootId == p.manager.env.BootID && hello.GapCount > p.remoteGapCount
+	hasNewGap := hello.ReceiverBootId == p.manager.env.BootID && hello.GapCount > p.losses.remoteGapCount
 	if hasNewGap {
-		p.remoteGapCount = hello.GapCount
+		p.losses.remoteGapCount = hello.GapCount
 	}
-	if p.updateRemoteResetCount(hello) || hasNewGap {
-		p.failAllCalls(ErrReset)
+	if p.losses.updateRemoteResetCount(hello) || hasNewGap {
+		p.calls.failAllCalls(ErrReset)
 	}
-	if hello.StateVersion < p.stateVersion {
+	if hello.StateVersion < p.boot.stateVersion {
 		return
 	}
-	p.stateVersion = hello.StateVersion
-	p.isRecovering = hello.Recovering
-	next := p.health
+	p.boot.stateVersion = hello.StateVersion
+	p.boot.isRecovering = hello.Recovering
+	next := p.monitor.health
 	next.isDiskStalled = hello.DiskStalled
-	p.setHealth(next)
-}
-
-// updateRemoteResetCount reports whether hello announces a new reset, and tells the handler if so.
-func (p *Peer) updateRemoteResetCount(hello *wire.Hello) bool {
-	if hello.ResetCount <= p.remoteResetCount {
-		return false
-	}
-	p.remoteResetCount = hello.ResetCount
-	p.notifyReset()
-	return true
+	p.monitor.setHealth(next)
 }
 
 func (m *Manager) recheckPeers() {
 	for _, p := range m.peers {
-		if !slices.ContainsFunc(p.connections, func(c *connection) bool { return c.isEstablished }) {
+		if !slices.ContainsFunc(p.connections.all, func(c *connection) bool { return c.isEstablished() }) {
 			continue
 		}
 		if err := m.admission(p.node); err != nil {
-			for _, c := range slices.Clone(p.connections) {
+			for _, c := range slices.Clone(p.connections.all) {
 				m.refuseConnection(c, err)
 			}
 		}

@@ -47,7 +47,7 @@ func (m *Manager) startIsolationCheck(silent *Peer) {
 		}
 		sample = append(sample, next)
 	}
-	m.isolation = isolationCheck{sample, !silent.health.isSuspected}
+	m.isolation = isolationCheck{sample, !silent.IsSuspected()}
 	for _, p := range sample[1:] {
 		p.Probe()
 	}
@@ -58,7 +58,7 @@ func (m *Manager) findNearestPeer(sample []*Peer) (nearest *Peer) {
 	var nearestTime time.Duration
 	for _, p := range m.peers {
 		isSameDomain := func(other *Peer) bool { return other.node.FailureDomain == p.node.FailureDomain }
-		probeTime := p.estimateProbeTime()
+		probeTime := p.monitor.estimateProbeTime()
 		if (nearest == nil || probeTime < nearestTime) && m.isInOtherDomain(p) && !slices.ContainsFunc(sample, isSameDomain) {
 			nearest, nearestTime = p, probeTime
 		}
@@ -78,19 +78,5 @@ func (m *Manager) widenIsolationCheck() {
 		for range isolationSampleSize {
 			m.peers[m.env.Random.IntN(len(m.peers))].Probe()
 		}
-	}
-}
-
-func (p *Peer) estimateProbeTime() time.Duration {
-	rtt, isMeasured := p.RTT()
-	switch {
-	case p.health.isSuspected:
-		return helloTimeout
-	case !isMeasured:
-		return 3 * assumedRTT
-	case !p.IsConnected():
-		return 3*rtt + handshakeMargin
-	default:
-		return rtt
 	}
 }

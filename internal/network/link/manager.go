@@ -44,7 +44,7 @@ type Manager struct {
 
 	state, lazyState *clusterstate.Table
 	stateSubscribers []func([]*wire.ClusterEntry)
-	standing         standing
+	localBoot        localBoot
 
 	self        *Peer
 	peers       []*Peer
@@ -90,11 +90,11 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	m.state = clusterstate.Load(env, disk.TableClusterEntry, m.handleStateChange)
 	m.lazyState = clusterstate.Load(env, disk.TableLazyEntry, func([]*wire.ClusterEntry) {})
 	// The stored entry of this node's own name is its disk's start counter.
-	m.standing = standing{env: env, bootEntry: newBootEntry(env.Self, m.getBootEntry(env.Self.Name).GetVersion()+1, env.BootID)}
-	m.state.MergeEntries(m.standing.bootEntry)
+	m.localBoot = localBoot{env: env, bootEntry: newBootEntry(env.Self, m.getBootEntry(env.Self.Name).GetVersion()+1, env.BootID)}
+	m.state.MergeEntries(m.localBoot.bootEntry)
 	m.self = m.GetPeer(env.Self)
-	m.self.bootID = env.BootID
-	m.self.rtt.AddSample(0, 0)
+	m.self.boot.id = env.BootID
+	m.self.monitor.rtt.AddSample(0, 0)
 	m.localTimer = env.Clock.NewTimer(func() { m.DeliverLocal() })
 	m.disk = liveness.NewDiskMonitor(env.Clock, env.Disk, m.handleDiskChange)
 	m.redials = redialQueue{manager: m, timer: env.Clock.NewTimer(m.redials.dialNext)}
@@ -112,7 +112,7 @@ func (m *Manager) GetPeer(node *wire.Node) *Peer {
 		peer = newPeer(m, node)
 		if entry := m.getBootEntry(node.GetName()); entry != nil {
 			_, address := decodeBootEntry(entry)
-			peer.setAddress(address)
+			peer.dialler.setAddress(address)
 		}
 		m.peersByName[node.GetName()] = peer
 		m.peers = append(m.peers, peer)
@@ -133,8 +133,8 @@ func (m *Manager) Peers() []*Peer { return m.peers }
 
 // SetRecovering tells the peers whether some of this node's replicas have not recovered.
 func (m *Manager) SetRecovering(isRecovering bool) {
-	if isRecovering != m.self.isRecovering {
-		m.self.isRecovering = isRecovering
+	if isRecovering != m.self.boot.isRecovering {
+		m.self.boot.isRecovering = isRecovering
 		m.announceState()
 	}
 }
@@ -193,12 +193,12 @@ func (m *Manager) runCallbacks() {
 
 func (m *Manager) handleDiskChange() {
 	m.env.Logger.Warn("disk progress changed", "stalled", m.disk.IsStalled())
-	m.self.setHealth(health{isDiskStalled: m.disk.IsStalled()})
+	m.self.monitor.setHealth(health{isDiskStalled: m.disk.IsStalled()})
 	m.announceState()
 }
 
 func (m *Manager) announceState() {
-	m.self.stateVersion++
+	m.self.boot.stateVersion++
 	for _, peer := range m.peers {
 		peer.announceState()
 	}

@@ -20,14 +20,14 @@ func (m *Manager) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
 	c := m.connections[id]
 	if c == nil {
 		c = m.registerConnection(m.newConnection(nil, ""), id, helloTimeout)
-	} else if c.peer != nil && !c.isBulk {
-		c.helloTimer.Reset(c.peer.computeDialTimeout())
+	} else if c.peer != nil && !c.isBulk() {
+		c.helloTimer.Reset(c.peer.dialler.computeDialTimeout())
 	}
-	c.isOpen = true
+	c.advancePhase(phaseOpen)
 	c.handshake = handshake
 	c.openedAt = m.env.Clock.Now()
 	if c.peer != nil && c == c.peer.control {
-		c.peer.restartDetector()
+		c.peer.monitor.restartDetector()
 	}
 }
 
@@ -40,7 +40,7 @@ func (m *Manager) HandleClose(id host.ConnectionID, cause error) {
 
 // HandleProgress implements host.ConnectionHandler. It repeats the last acknowledgement.
 func (m *Manager) HandleProgress(id host.ConnectionID) {
-	if c := m.connections[id]; c != nil && c.isBulk && c.isEstablished && c.peer.IsConnected() {
+	if c := m.connections[id]; c != nil && c.isBulk() && c.isEstablished() && c.peer.IsConnected() {
 		m.acknowledgeOnControl(c)
 	}
 }
@@ -58,8 +58,8 @@ func (m *Manager) HandleFrame(id host.ConnectionID, frame *wire.Frame) {
 	case c == nil:
 	case frame.Refusal != "":
 		m.handleRefusal(c, frame)
-	case c.challenge != nil:
-		c.challenge.holdFrame(frame)
+	case c.duplicateCheck != nil:
+		c.duplicateCheck.holdFrame(frame)
 	default:
 		m.receiveFrame(c, frame)
 	}
@@ -69,29 +69,22 @@ func (m *Manager) HandleFrame(id host.ConnectionID, frame *wire.Frame) {
 // the entries of its frame, because they may hold the proposal of the cluster that it names.
 func (m *Manager) receiveFrame(c *connection, frame *wire.Frame) {
 	hasNewHello := frame.Hello != nil && frame.Number > c.receivedNumber
-	if hasNewHello && !c.isEstablished {
+	if hasNewHello && !c.isEstablished() {
 		m.handleHello(c, frame)
 		hasNewHello = false
 	}
-	if !c.isEstablished || c.isClosed {
+	if !c.isEstablished() {
 		return
 	}
 	c.lazyStream.HandleUpdate(frame.LazyUpdate)
 	c.stream.HandleUpdate(frame.ClusterUpdate)
-	if hasNewHello && !c.isClosed {
+	if hasNewHello && !c.isClosed() {
 		m.handleHello(c, frame)
 	}
-	if !c.isClosed {
+	if !c.isClosed() {
 		m.handleHeader(c, frame)
 		m.deliverAfterState(c, frame)
 	}
-}
-
-// reportGap tells both ends that frames from the peer were lost.
-func (p *Peer) reportGap() {
-	p.gapCount++
-	p.failAllCalls(ErrReset)
-	p.resetLink()
 }
 
 func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
@@ -100,26 +93,26 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 	}
 	p := c.peer
 	if frame.Number > c.receivedNumber+1 {
-		p.reportGap()
+		p.losses.reportGap()
 	}
 	c.receivedNumber, c.receivedAt = frame.Number, m.env.Clock.Now()
-	if c.isBulk && len(frame.Messages) > 0 && p.IsConnected() {
+	if c.isBulk() && len(frame.Messages) > 0 && p.IsConnected() {
 		m.acknowledgeOnControl(c)
-	} else if frame.Ping || c.isBulk && len(frame.Messages) > 0 {
+	} else if frame.Ping || c.isBulk() && len(frame.Messages) > 0 {
 		m.scheduleFrame(c)
 	} else if frame.Awaited {
 		m.scheduleAcknowledgement(c)
 	}
-	if !c.isBulk && c != p.control {
+	if !c.isBulk() && c != p.control {
 		// The peer may use this connection because the one that this end prefers is dead.
-		p.awaitAcknowledgement()
+		p.monitor.awaitAcknowledgement()
 	}
 	if frame.Ping && p.node.Name < m.env.Self.Name {
-		p.isKeepaliveResponder = true
+		p.monitor.isKeepaliveResponder = true
 	}
 	for _, acknowledgement := range frame.BulkAcknowledgements {
-		for _, bulk := range p.connections {
-			if bulk.isBulk && bulk.rank == acknowledgement.Rank && acknowledgement.Number >= bulk.acknowledgedNumber {
+		for _, bulk := range p.connections.all {
+			if bulk.isBulk() && bulk.rank == acknowledgement.Rank && acknowledgement.Number >= bulk.acknowledgedNumber {
 				bulk.acknowledgeFrames(acknowledgement.Number, c.receivedAt)
 			}
 		}
@@ -134,31 +127,31 @@ func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
 	sentAt, isTracked := c.acknowledgeFrames(frame.Acknowledged, now)
 	hold := time.Duration(frame.HoldMicroseconds) * time.Microsecond
 	if c == p.control {
-		p.refuseChallengers()
+		p.boot.refuseDuplicates()
 		if hold <= maxProgressHold {
-			p.handleProgress()
-		} else if !p.health.isOverdue && !p.isAwaited() {
-			p.detector.Stop()
+			p.monitor.handleProgress()
+		} else if !p.monitor.health.isOverdue && !p.monitor.isAwaited() {
+			p.monitor.detector.Stop()
 		}
 	}
 	sample := now - sentAt - hold
-	if !isTracked || c.isBulk || hold > maxSampleHold || sample < 0 {
+	if !isTracked || c.isBulk() || hold > maxSampleHold || sample < 0 {
 		return
 	}
-	if p.rtt.AddSample(now, sample) {
+	if p.monitor.rtt.AddSample(now, sample) {
 		c.newSample, c.hasNewSample = sample, true
 	}
-	m.congestion.Observe(now, p.node.FailureDomain, sample-p.rtt.Minimum())
+	m.congestion.Observe(now, p.node.FailureDomain, sample-p.monitor.rtt.Minimum())
 }
 
 // deliverFrame runs the handler, which may close c at any point.
 func (m *Manager) deliverFrame(c *connection, frame *wire.Frame) {
 	p := c.peer
 	m.runCallbacks()
-	if !m.standing.admitFrame(frame) {
+	if !m.localBoot.admitFrame(frame) {
 		return
 	}
-	if frame.Piggyback != nil && !c.isClosed {
+	if frame.Piggyback != nil && !c.isClosed() {
 		m.handler.HandlePiggyback(p, frame.Piggyback)
 	}
 	if c.hasNewSample {
@@ -166,7 +159,7 @@ func (m *Manager) deliverFrame(c *connection, frame *wire.Frame) {
 		m.handler.HandleRTT(p, c.newSample)
 	}
 	for _, message := range frame.Messages {
-		if c.isClosed {
+		if c.isClosed() {
 			return
 		}
 		p.deliverMessage(message)

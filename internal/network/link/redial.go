@@ -22,34 +22,6 @@ const (
 	maxRepeatedDials = 8
 )
 
-func (p *Peer) isDemanded() bool {
-	return p.watchCount > 0 || p.manager.env.Clock.Now() < p.demandedUntil
-}
-
-// demandRedial notes that something waits for the suspected peer.
-func (p *Peer) demandRedial() {
-	p.demandedUntil = p.manager.env.Clock.Now() + demandPeriod
-	p.scheduleRedial()
-}
-
-// scheduleRedial dials a suspected peer after a jittered exponential backoff, if it is demanded.
-func (p *Peer) scheduleRedial() {
-	if p.control != nil || p.redialTimer.IsPending() || !p.isDemanded() {
-		return
-	}
-	env := p.manager.env
-	delay := env.DrawBackoff(minRedialDelay, maxRedialDelay, p.failedDialCount, 4)
-	p.redialTimer = env.Clock.AfterFunc(max(0, p.dialledAt+delay-env.Clock.Now()), p.redialControl)
-}
-
-func (p *Peer) redialControl() {
-	if m := p.manager; p.watchCount > 0 || m.dials.counts[dialRepeated] < maxRepeatedDials {
-		p.ensureControl()
-	} else if p.isDemanded() {
-		p.redialTimer.Reset(backgroundDialInterval)
-	}
-}
-
 // redialQueue dials the suspected peers that nothing waits for, one at a time.
 type redialQueue struct {
 	manager *Manager
@@ -76,7 +48,7 @@ func (q *redialQueue) dialNext() {
 		q.timer.RunWithin(maxBackgroundRedialDelay / time.Duration(len(q.peers)))
 	}
 	index := slices.IndexFunc(q.peers, func(p *Peer) bool {
-		return p.control == nil && m.env.Clock.Now()-p.dialledAt >= minBackgroundRedialDelay
+		return p.control == nil && m.env.Clock.Now()-p.dialler.dialledAt >= minBackgroundRedialDelay
 	})
 	if index < 0 {
 		return
@@ -84,7 +56,7 @@ func (q *redialQueue) dialNext() {
 	next := q.peers[index]
 	q.peers = slices.Delete(q.peers, index, index+1)
 	// A removed node is not dialled, and leaves the queue.
-	if next.ensureControl() != nil {
+	if next.dialler.ensureControl() != nil {
 		q.peers = append(q.peers, next)
 	}
 }

@@ -36,7 +36,7 @@ func (e *remoteRefusalError) Error() string {
 }
 
 func (m *Manager) refuseConnection(c *connection, reason error) {
-	if c.isClosed {
+	if c.isClosed() {
 		return
 	}
 	if !errors.Is(reason, errInquiry) {
@@ -47,7 +47,7 @@ func (m *Manager) refuseConnection(c *connection, reason error) {
 		ReceiverIsMember: m.joiner.IsMemberSite(c.handshake.Site) && m.HasStarted(c.handshake.Node),
 	}
 	// An excluded node may have entries that the cluster never gets, so its word does not count.
-	if exclusion, isExcluded := errors.AsType[*ExclusionError](reason); isExcluded && m.CheckStanding() == nil {
+	if exclusion, isExcluded := errors.AsType[*ExclusionError](reason); isExcluded && m.CheckOwnAdmission() == nil {
 		detail.Entry, detail.SuccessorRunning = exclusion.Entry, exclusion.isSuccessorRunning
 	}
 	m.env.Network.Send(c.id, &wire.Frame{Refusal: reason.Error(), RefusalDetail: detail})
@@ -58,7 +58,7 @@ func (m *Manager) refuseConnection(c *connection, reason error) {
 func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
 	m.env.Network.Close(c.id)
 	m.removeRefusedConnection(c, &remoteRefusalError{c.handshake.Node, frame.Refusal, frame.RefusalDetail})
-	if c.isInquiry && frame.RefusalDetail != nil {
+	if c.kind == kindInquiry && frame.RefusalDetail != nil {
 		return
 	}
 	m.logRefusal("peer refused the connection", c, frame.Refusal)
@@ -66,7 +66,7 @@ func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
 	switch detail, p := frame.RefusalDetail, m.peersByName[c.handshake.Node]; {
 	case detail == nil || m.admission(&wire.Node{Name: c.handshake.Node, Site: c.handshake.Site}) != nil:
 	case detail.ClusterId == m.clusterID && detail.Entry != nil:
-		m.standing.handleExclusion(m.state, &ExclusionError{frame.Refusal, detail.Entry, detail.SuccessorRunning})
+		m.localBoot.handleExclusion(m.state, &ExclusionError{frame.Refusal, detail.Entry, detail.SuccessorRunning})
 	case detail.ClusterId != 0 && m.clusterID == 0:
 		m.joiner.HandleClusterContact(detail.ClusterId, false)
 	case detail.ClusterId == 0 && c.peer == nil && p != nil:
@@ -77,7 +77,7 @@ func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
 
 func (m *Manager) removeRefusedConnection(c *connection, reason error) {
 	if c.peer != nil && c == c.peer.control {
-		c.peer.markSuspected(reason)
+		c.peer.monitor.markSuspected(reason)
 	}
 	m.removeConnection(c, reason)
 }

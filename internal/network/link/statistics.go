@@ -22,11 +22,11 @@ func (m *Manager) Statistics() Statistics {
 	for _, p := range m.peers {
 		switch {
 		case p.IsSelf():
-		case p.health.isSuspected:
+		case p.IsSuspected():
 			statistics.SuspectedLinks++
-		case p.health.isDiskStalled:
+		case p.monitor.health.isDiskStalled:
 			statistics.DiskStalledLinks++
-		case p.health.isOverdue:
+		case p.monitor.health.isOverdue:
 			statistics.OverdueLinks++
 		case p.IsConnected():
 			statistics.HealthyLinks++
@@ -52,7 +52,7 @@ func (m *Manager) countFrame(c *connection, frame *wire.Frame, size int) {
 	}
 	m.statistics.InterSiteFrames++
 	m.statistics.InterSiteBytes += uint64(size)
-	if c.outboxPayloadBytes > 0 || c.isBulk || len(frame.BulkAcknowledgements) > 0 {
+	if c.outboxPayloadBytes > 0 || c.isBulk() || len(frame.BulkAcknowledgements) > 0 {
 		size = c.outboxBytes - c.outboxPayloadBytes + frame.Piggyback.SizeVT() + frame.ClusterUpdate.SizeVT() + frame.LazyUpdate.SizeVT()
 	}
 	m.statistics.MaintenanceBytes += uint64(size)

@@ -38,78 +38,22 @@ func (m *Manager) sweepLinks() {
 	for _, p := range m.peers {
 		// After a local pause, acknowledgements may still wait in the socket buffers.
 		if lateness < sweepInterval {
-			p.closeExpiredConnection(now)
+			p.connections.closeExpired(now)
 		}
-		p.sendKeepalive(now)
-		for _, c := range p.connections {
+		p.monitor.sendKeepalive(now)
+		for _, c := range p.connections.all {
 			if c.stream.IsBehind() {
 				// The acknowledgement shows whether the request or its answer was lost.
 				m.schedulePing(c)
 			}
 		}
-		if c := p.bulk; c != nil {
+		if c := p.bulk.connection; c != nil {
 			maps.DeleteFunc(c.pinnedKeys, func(_ string, number uint64) bool { return number <= c.acknowledgedNumber })
-			if c.isEstablished && c.hasUnacknowledgedMessages() {
+			if c.isEstablished() && c.hasUnacknowledgedMessages() {
 				m.schedulePing(c)
 			}
 		}
 	}
 	m.selectBusyLinks()
 	m.widenIsolationCheck()
-}
-
-func (p *Peer) sendKeepalive(now time.Duration) {
-	c := p.control
-	if c == nil || !c.isEstablished {
-		return
-	}
-	silence := keepaliveSilence
-	if p.isKeepaliveResponder || p.watchCount == 0 {
-		silence = responderSilence
-	}
-	queueingDelay := p.manager.QueueingDelay()
-	if queueingDelay > 0 && c.awaitedNumber > c.acknowledgedNumber {
-		return
-	}
-	silence += 4 * queueingDelay
-	if p.health.isSuspected {
-		p.sendProbe()
-	} else if now-c.progressAt >= silence && (p.watchCount > 0 || p.health.isDiskStalled || c.hasUnacknowledgedMessages()) {
-		p.isKeepaliveResponder = false
-		// No request waits, so the keepalive has a longer timeout than a probe.
-		p.sendProbe()
-		p.detector.Await()
-	}
-}
-
-func (p *Peer) closeExpiredConnection(now time.Duration) {
-	for _, c := range p.connections {
-		if err := p.checkExpiry(c, now); err != nil {
-			p.manager.closeConnection(c, err)
-			return
-		}
-	}
-}
-
-func (p *Peer) checkExpiry(c *connection, now time.Duration) error {
-	switch {
-	case !c.isEstablished:
-	case c == p.control && p.health.isSuspected:
-		// On a slow link the suspicion itself has taken seconds, which count toward the limit.
-		if elapsed := now - p.suspectedAt; elapsed > p.getSilenceTimeout() ||
-			elapsed > silenceTimeout && p.detector.SilenceDuration() > maxSilenceTimeout {
-			return errSilent
-		}
-	case c.isBulk && c.hasUnacknowledgedMessages():
-		if len(c.unacknowledged) > 0 && now-max(c.unacknowledged[0].sentAt, c.progressAt) > bulkTimeout+p.rtt.UpperBound() {
-			return errSilent
-		}
-	case !c.isBulk && c != p.control:
-		if now-c.progressAt > standbyTimeout {
-			return errIdle
-		}
-	case now-max(c.progressAt, c.receivedAt) > idleTimeout && !p.isAwaited() && !c.hasUnacknowledgedMessages():
-		return errIdle
-	}
-	return nil
 }

@@ -29,7 +29,7 @@ const (
 	versionConfiguredDomain
 )
 
-// RegisterSite makes a site a member of the cluster, and fixes its failure domain for good unless
+// RegisterSite makes a site a member of the cluster, and permanently fixes its failure domain unless
 // failureDomain is empty.
 func (m *Membership) RegisterSite(name, failureDomain string) {
 	entry := &wire.ClusterEntry{Key: domainKeyPrefix + name, Version: versionConfiguredDomain, Value: []byte(failureDomain)}

@@ -26,9 +26,9 @@ func TestFailureDomainSurvivesTheRestartOfEveryNode(t *testing.T) {
 	cluster.RunFor(10 * time.Second)
 	restartNodes(members[8:]...)
 	cluster.RunFor(10 * time.Second)
-	require.ErrorContains(t, misconfigured.Membership.CheckStanding(), "of the same site")
+	require.ErrorContains(t, misconfigured.Membership.CheckOwnAdmission(), "of the same site")
 	for _, node := range members {
-		require.NoError(t, node.Membership.CheckStanding())
+		require.NoError(t, node.Membership.CheckOwnAdmission())
 		require.True(t, node.IsJoined())
 		require.Equal(t, expected.FailureDomain, node.PeekSite(expected.Name).FailureDomain())
 	}
@@ -42,8 +42,8 @@ func TestConfiguredFailureDomainWinsWhenASiteJoinsInAPartition(t *testing.T) {
 	cluster.RunFor(10 * time.Second)
 	partition.Heal()
 	cluster.RunFor(10 * time.Second)
-	require.ErrorContains(t, omitted.Membership.CheckStanding(), "failure_domain")
-	require.NoError(t, configured.Membership.CheckStanding())
+	require.ErrorContains(t, omitted.Membership.CheckOwnAdmission(), "failure_domain")
+	require.NoError(t, configured.Membership.CheckOwnAdmission())
 	require.Equal(t, "a-shared-domain", cluster.Sites[0][0].PeekSite(name).FailureDomain())
 }
 

@@ -72,12 +72,12 @@ func TestNodeJoinsNeitherClusterOfSeedsThatDisagree(t *testing.T) {
 	wipeNodes(returning)
 	cluster.RunFor(10 * time.Second)
 	require.True(t, hasNoCluster(added))
-	require.ErrorContains(t, added.Membership.CheckStanding(), "the seeds disagree")
+	require.ErrorContains(t, added.Membership.CheckOwnAdmission(), "the seeds disagree")
 	require.True(t, hasClusterID(returning) && returning.IsJoined())
 
 	others[0].Crash()
 	require.True(t, cluster.RunUntil(10*time.Second, func() bool { return hasClusterID(added) && added.IsJoined() }))
-	require.NoError(t, added.Membership.CheckStanding())
+	require.NoError(t, added.Membership.CheckOwnAdmission())
 }
 
 func TestSeedsRejoinWhenAllOfThemLoseTheirDisks(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package membership decides who belongs to the cluster: which cluster this node joins, which names were
-// removed for good, and which failure domain each site has. All but the cluster ID are entries of the cluster
+// permanently removed, and which failure domain each site has. All but the cluster ID are entries of the cluster
 // state, which only grows and so needs no quorum.
 package membership
 
@@ -81,15 +81,15 @@ func (m *Membership) State() *wire.ClusterState {
 	return &wire.ClusterState{ClusterId: m.ClusterID(), LostSites: m.removals.sites, LostNodes: m.removals.nodes}
 }
 
-// CheckStanding returns why this node cannot be a member until an operator acts, or nil.
-func (m *Membership) CheckStanding() error {
+// CheckOwnAdmission returns why this node cannot be a member until an operator acts, or nil.
+func (m *Membership) CheckOwnAdmission() error {
 	switch {
 	case m.ownRefusal != nil:
 		return m.ownRefusal
 	case m.ClusterID() == 0 && m.joiner.conflict != nil:
 		return m.joiner.conflict
 	default:
-		return m.links.CheckStanding()
+		return m.links.CheckOwnAdmission()
 	}
 }
 

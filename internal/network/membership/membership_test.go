@@ -144,8 +144,8 @@ func TestRemovedNodeCannotExcludeAMember(t *testing.T) {
 	cluster.RunFor(10 * time.Second)
 	partition.Heal()
 	restartNodes(member)
-	require.False(t, cluster.RunUntil(20*time.Second, func() bool { return member.Membership.CheckStanding() != nil }))
-	require.ErrorContains(t, removed.Membership.CheckStanding(), "was removed")
+	require.False(t, cluster.RunUntil(20*time.Second, func() bool { return member.Membership.CheckOwnAdmission() != nil }))
+	require.ErrorContains(t, removed.Membership.CheckOwnAdmission(), "was removed")
 }
 
 func TestRecordOfDiskFormat2Loads(t *testing.T) {

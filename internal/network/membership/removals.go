@@ -16,7 +16,7 @@ const (
 	removedNodeKeyPrefix = removalKeyPrefix + "node/"
 )
 
-// DeclareLost removes a node for good, or the whole site if node is empty. The name can never be
+// DeclareLost permanently removes a node, or the whole site if node is empty. The name can never be
 // used again. The removal takes effect, and done runs, when it is durable on this node.
 func (m *Membership) DeclareLost(site, node string, done func()) {
 	m.state.MergeAfterSync(newRemovalEntry(site, node))

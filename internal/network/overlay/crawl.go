@@ -32,7 +32,7 @@ func (o *Overlay) CrawlSites(done func(reached, unreachable []*Site)) {
 
 // visitSites queues the known sites that the crawl has not seen, and starts queries for them.
 func (c *crawl) visitSites() {
-	for _, site := range c.overlay.ring {
+	for _, site := range c.overlay.sites.ring {
 		if !c.seen[site.name] {
 			c.seen[site.name] = true
 			c.queue = append(c.queue, site)
@@ -59,15 +59,15 @@ func (c *crawl) querySite(site *Site, remainingAttempts int) {
 		}
 		return
 	}
-	known := slices.DeleteFunc(c.overlay.ring.listAround(site.ringID, true), func(other *Site) bool { return !c.seen[other.name] })
+	known := slices.DeleteFunc(c.overlay.sites.ring.listAround(site.ringID, true), func(other *Site) bool { return !c.seen[other.name] })
 	query := &wire.SiteQuery{RingPosition: new(site.ringID), IncludeUnreachable: true, KnownDigests: listDigests(known)}
 	c.inFlightCount++
-	c.overlay.exchangeWithPeer(peer, &wire.OverlayMessage{Query: query}, func(_ *wire.OverlayMessage, err error) {
+	c.overlay.exchanger.exchangeWithPeer(peer, &wire.OverlayMessage{Query: query}, func(_ *wire.OverlayMessage, err error) {
 		c.inFlightCount--
 		if err != nil {
 			c.querySite(site, remainingAttempts-1)
 		} else {
-			c.reached = append(c.reached, cmp.Or(c.overlay.sites[site.name], site))
+			c.reached = append(c.reached, cmp.Or(c.overlay.sites.byName[site.name], site))
 		}
 		c.visitSites()
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -27,6 +28,12 @@ const (
 	queryStaleSites
 )
 
+// exchanger queries the routing tables of other nodes, and answers their queries.
+type exchanger struct {
+	overlay *Overlay
+	env     *host.Environment
+}
+
 func listDigests(sites []*Site) []uint32 {
 	digests := make([]uint32, len(sites))
 	for index, site := range sites {
@@ -37,47 +44,48 @@ func listDigests(sites []*Site) []uint32 {
 
 func getAnnouncementTime(site *Site) time.Duration { return site.announcedAt }
 
-func (o *Overlay) buildQuery(kind queryKind) *wire.SiteQuery {
+func (e *exchanger) buildQuery(kind queryKind) *wire.SiteQuery {
+	o := e.overlay
 	query := &wire.SiteQuery{Nearest: kind&queryNearest != 0}
 	if kind&queryRing != 0 {
 		query.RingPosition = new(o.local.ringID)
 	}
 	if kind&queryLongLinks != 0 {
-		query.LongLinkIds = o.listIdealIDs()
+		query.LongLinkIds = o.table.listIdealIDs()
 	}
 	switch {
 	case kind&queryStaleSites != 0:
-		query.StaleDigests = listDigests(takeFirst(sortSites(o.listCachedSites(), getAnnouncementTime), 2*staleReportCount))
+		query.StaleDigests = listDigests(takeFirst(sortSites(o.table.listCachedSites(), getAnnouncementTime), 2*staleReportCount))
 	case kind == queryRing:
-		query.KnownDigests = listDigests(o.ring.listAround(o.local.ringID, true))
+		query.KnownDigests = listDigests(o.sites.ring.listAround(o.local.ringID, true))
 	case kind != 0:
-		query.KnownDigests = listDigests(o.ring)
+		query.KnownDigests = listDigests(o.sites.ring)
 	}
 	return query
 }
 
 // exchangeWithSite starts an exchange with a node of site, unless one is in flight.
-func (o *Overlay) exchangeWithSite(site *Site, kind queryKind) {
+func (e *exchanger) exchangeWithSite(site *Site, kind queryKind) {
 	if site.isExchanging {
 		return
 	}
-	if delay := site.nextExchangeAt - o.env.Clock.Now(); delay > 0 {
-		o.table.timer.RunWithin(delay)
+	if delay := site.nextExchangeAt - e.env.Clock.Now(); delay > 0 {
+		e.overlay.table.timer.RunWithin(delay)
 		return
 	}
-	peer := o.selectExchangePeer(site)
+	peer := e.selectPeer(site)
 	if peer == nil {
 		return
 	}
 	site.isExchanging = true
-	o.exchangeWithPeer(peer, &wire.OverlayMessage{Query: o.buildQuery(kind)}, func(reply *wire.OverlayMessage, err error) {
-		o.recordSuggestions(site, reply.GetSites())
+	e.exchangeWithPeer(peer, &wire.OverlayMessage{Query: e.buildQuery(kind)}, func(reply *wire.OverlayMessage, err error) {
+		e.recordSuggestions(site, reply.GetSites())
 		site.isExchanging = false
 		if err != nil || site.isUnmeasured() {
-			site.nextExchangeAt = o.env.Clock.Now() + exchangeRetryDelay
+			site.nextExchangeAt = e.env.Clock.Now() + exchangeRetryDelay
 		}
 		if err != nil || site.answered&kind != kind {
-			o.scheduleRebuild()
+			e.overlay.table.scheduleRebuild()
 		}
 		if err == nil {
 			site.answered |= kind
@@ -87,18 +95,19 @@ func (o *Overlay) exchangeWithSite(site *Site, kind queryKind) {
 
 // recordSuggestions marks the sites that are near a near sender. Measuring them needs no coordinate,
 // so it joins a region whose coordinates have converged in two separate clusters.
-func (o *Overlay) recordSuggestions(sender *Site, reports []*wire.SiteReport) {
+func (e *exchanger) recordSuggestions(sender *Site, reports []*wire.SiteReport) {
 	for _, report := range reports {
-		if site := o.sites[report.Name]; report.NearSender && site != nil && slices.Contains(o.table.shortlist, sender) {
+		if site := e.overlay.sites.byName[report.Name]; report.NearSender && site != nil && slices.Contains(e.overlay.table.shortlist, sender) {
 			site.isSuggested = true
 		}
 	}
 }
 
-// selectExchangePeer returns the counterpart at a site that this node watches or replicates to.
+// selectPeer returns the counterpart at a site that this node watches or replicates to.
 // Elsewhere it prefers an open link, because counterparts change while a site's nodes start.
-func (o *Overlay) selectExchangePeer(site *Site) *link.Peer {
-	isReplicaSite := o.upkeep.isJoined && slices.Contains(takeFirst(o.table.nearest, measuredCount), site)
+func (e *exchanger) selectPeer(site *Site) *link.Peer {
+	o := e.overlay
+	isReplicaSite := o.upkeep.phase == phaseJoined && slices.Contains(takeFirst(o.table.nearest, measuredCount), site)
 	if !isReplicaSite && !slices.Contains(o.table.neighbours, site) {
 		if node := site.selectNode(o.computeRangeMiddle(), (*Node).isConnected); node != nil {
 			return node.peer
@@ -108,77 +117,80 @@ func (o *Overlay) selectExchangePeer(site *Site) *link.Peer {
 }
 
 // exchangeWithPeer sends request with this node's announcement, and merges the reply before done.
-func (o *Overlay) exchangeWithPeer(peer *link.Peer, request *wire.OverlayMessage, done func(*wire.OverlayMessage, error)) {
-	request.Announcement = o.buildAnnouncement(o.getPeerState(peer))
+func (e *exchanger) exchangeWithPeer(peer *link.Peer, request *wire.OverlayMessage, done func(*wire.OverlayMessage, error)) {
+	o := e.overlay
+	request.Announcement = o.announcer.buildAnnouncement(o.announcer.getPeerState(peer))
 	peer.Call(wrapMessage(request), exchangeTimeout, func(message *wire.Message, err error) {
 		reply := message.GetOverlay()
 		if reply != nil {
-			o.mergeAnnouncement(peer, reply.Announcement)
-			o.mergeReports(reply.Sites)
+			o.announcer.mergeAnnouncement(peer, reply.Announcement)
+			o.sites.mergeReports(reply.Sites)
 		}
 		done(reply, err)
 	})
 }
 
-func (o *Overlay) handleExchange(from *link.Peer, message *wire.Message, request *wire.OverlayMessage) {
-	o.mergeReports(request.Sites)
-	site := o.mergeAnnouncement(from, request.Announcement)
+func (e *exchanger) handleExchange(from *link.Peer, message *wire.Message, request *wire.OverlayMessage) {
+	o := e.overlay
+	o.sites.mergeReports(request.Sites)
+	site := o.announcer.mergeAnnouncement(from, request.Announcement)
 	if message.CallId == 0 {
 		return
 	}
-	state := o.getPeerState(from)
+	state := o.announcer.getPeerState(from)
 	if request.Query == nil {
 		// The caller has found that its copy of the local site's nodes differs.
 		state.sentDigest = 0
 	}
-	reply := &wire.OverlayMessage{Announcement: o.buildAnnouncement(state), Sites: o.answerQuery(request.Query, site)}
+	reply := &wire.OverlayMessage{Announcement: o.announcer.buildAnnouncement(state), Sites: e.answerQuery(request.Query, site)}
 	if site != nil && site.digest != request.Announcement.GetSiteDigest() {
 		// This is how a new node learns the other nodes of its own site.
-		reply.Sites = append(reply.Sites, o.buildReport(site, nil))
+		reply.Sites = append(reply.Sites, o.sites.buildReport(site, nil))
 	}
 	from.Reply(message, wrapMessage(reply))
 }
 
 // answerQuery reports the sites that query selects. origin is nil if the query was routed.
-func (o *Overlay) answerQuery(query *wire.SiteQuery, origin *Site) []*wire.SiteReport {
+func (e *exchanger) answerQuery(query *wire.SiteQuery, origin *Site) []*wire.SiteReport {
+	o := e.overlay
 	if query == nil {
 		return nil
 	}
 	var sites, ownNearest []*Site
 	if query.Successors {
-		successors, _ := o.ring.listAdjacent(o.local.ringID, clockwise, neighbourCount)
+		successors, _ := o.sites.ring.listAdjacent(o.local.ringID, clockwise, neighbourCount)
 		sites = append([]*Site{o.local}, successors...)
 	}
 	if query.RingPosition != nil {
-		sites = appendUnique(sites, o.ring.listAround(*query.RingPosition, query.IncludeUnreachable)...)
+		sites = appendUnique(sites, o.sites.ring.listAround(*query.RingPosition, query.IncludeUnreachable)...)
 	}
 	if origin != nil {
 		predict := func(site *Site) time.Duration { return predictRTT(origin, site) }
-		sites = appendUnique(sites, o.ring.selectHolders(origin, query.LongLinkIds, predict)...)
+		sites = appendUnique(sites, o.sites.ring.selectHolders(origin, query.LongLinkIds, predict)...)
 		if query.Nearest {
-			ownNearest = o.selectLeading(o.table.nearest, shortlistCount, measuredDomainCount, (*Site).IsLive)
+			ownNearest = o.table.selectLeading(o.table.nearest, shortlistCount, measuredDomainCount, (*Site).IsLive)
 			sites = appendUnique(sites, ownNearest...)
-			sites = appendUnique(sites, o.selectLeading(sortSites(o.ring, predict), nearestCount+1, 0, (*Site).IsLive)...)
+			sites = appendUnique(sites, o.table.selectLeading(sortSites(o.sites.ring, predict), nearestCount+1, 0, (*Site).IsLive)...)
 		}
 	}
 	reports := make([]*wire.SiteReport, 0, len(sites))
 	for _, site := range sites {
 		if origin == nil || site != origin && site != o.local {
-			report := o.buildReport(site, query.KnownDigests)
+			report := o.sites.buildReport(site, query.KnownDigests)
 			report.NearSender = slices.Contains(ownNearest, site)
 			reports = append(reports, report)
 		}
 	}
-	return append(reports, o.reportRecentSites(query.StaleDigests)...)
+	return append(reports, e.reportRecentSites(query.StaleDigests)...)
 }
 
-func (o *Overlay) reportRecentSites(digests []uint32) (reports []*wire.SiteReport) {
+func (e *exchanger) reportRecentSites(digests []uint32) (reports []*wire.SiteReport) {
 	if len(digests) == 0 {
 		return nil
 	}
-	sites := slices.DeleteFunc(o.KnownSites(), func(site *Site) bool { return !slices.Contains(digests, site.digest) })
+	sites := slices.DeleteFunc(e.overlay.KnownSites(), func(site *Site) bool { return !slices.Contains(digests, site.digest) })
 	for _, site := range sortSites(sites, getAnnouncementTime)[max(0, len(sites)-staleReportCount):] {
-		reports = append(reports, o.buildReport(site, digests))
+		reports = append(reports, e.overlay.sites.buildReport(site, digests))
 	}
 	return reports
 }

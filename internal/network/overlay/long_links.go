@@ -23,24 +23,24 @@ func drawIdealIDs(random *rand.Rand, origin uint64) []uint64 {
 }
 
 // listIdealIDs returns the ideal IDs that lie beyond the ring neighbours: about 2 log2(sites).
-func (o *Overlay) listIdealIDs() []uint64 {
+func (t *table) listIdealIDs() []uint64 {
 	span := uint64(math.MaxUint64)
-	for _, sites := range o.table.adjacent {
+	for _, sites := range t.adjacent {
 		if len(sites) > 0 {
-			span = min(span, computeRingDistance(o.local.ringID, sites[len(sites)-1].ringID))
+			span = min(span, computeRingDistance(t.overlay.local.ringID, sites[len(sites)-1].ringID))
 		}
 	}
 	var idealIDs []uint64
-	for _, idealID := range o.table.idealIDs {
-		if computeRingDistance(o.local.ringID, idealID) > span {
+	for _, idealID := range t.idealIDs {
+		if computeRingDistance(t.overlay.local.ringID, idealID) > span {
 			idealIDs = append(idealIDs, idealID)
 		}
 	}
 	return idealIDs
 }
 
-func (o *Overlay) selectLongLinks() []*Site {
-	return o.ring.selectHolders(o.local, o.listIdealIDs(), func(site *Site) time.Duration { return site.rtt })
+func (t *table) selectLongLinks() []*Site {
+	return t.overlay.sites.ring.selectHolders(t.overlay.local, t.listIdealIDs(), func(site *Site) time.Duration { return site.rtt })
 }
 
 // selectHolders returns the holders of origin's long links. A holder is the fastest live site whose

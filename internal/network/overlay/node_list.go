@@ -35,14 +35,14 @@ func decodeNodeList(compressed []byte) (*wire.NodeList, error) {
 	return list, list.UnmarshalVT(encoded)
 }
 
-func (o *Overlay) mergeNodeList(site *Site, compressed []byte) {
+func (r *siteRegistry) mergeNodeList(site *Site, compressed []byte) {
 	if len(compressed) == 0 || bytes.Equal(compressed, site.nodeList) {
 		return
 	}
 	list, err := decodeNodeList(compressed)
 	if err != nil {
-		o.env.Logger.Warn("ignored an invalid node list", "listed_site", site.name, "error", err)
+		r.env.Logger.Warn("ignored an invalid node list", "listed_site", site.name, "error", err)
 		return
 	}
-	o.mergeDescriptors(site, list.Nodes)
+	r.mergeDescriptors(site, list.Nodes)
 }

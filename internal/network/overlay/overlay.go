@@ -45,34 +45,30 @@ type Handler interface {
 	HandleTopologyChange()
 }
 
-// Overlay is one node's view of the ring.
+// Overlay is one node's view of the ring. Each of its parts owns the state of one concern.
 type Overlay struct {
-	env       *host.Environment
-	links     *link.Manager
-	config    Config
-	handler   Handler
+	env     *host.Environment
+	links   *link.Manager
+	config  Config
+	handler Handler
+	self    *Node
+	local   *Site
+
 	estimator *coordinate.Estimator
-	isLost    func(*wire.Node) bool
-
-	self  *Node
-	local *Site
-	// sites and ring hold the same sites, the local one included.
-	sites map[string]*Site
-	ring  ring
 	// filters outlive the eviction of a site, or a misplaced site would be probed repeatedly.
-	filters map[string]*coordinate.Filter
-	peers   map[*link.Peer]*peerState
-	// resolving holds the site names for which FindSite has recently started a lookup.
-	resolving map[string]bool
+	filters    map[string]*coordinate.Filter
+	statistics Statistics
 
+	sites     siteRegistry
 	table     table
-	upkeep    upkeep
+	store     tableStore
 	seeds     *seedDialler
+	upkeep    upkeep
+	exchanger exchanger
 	announcer announcer
-	saveTimer *host.Timer
-	// nextRefutationAt limits the rate at which two processes with one name refute each other.
-	nextRefutationAt time.Duration
-	statistics       Statistics
+	publisher descriptorPublisher
+	router    router
+	search    siteSearch
 }
 
 // New loads the stored routing table, if there is one, and starts to join the ring through it. The seeds
@@ -80,20 +76,19 @@ type Overlay struct {
 func New(env *host.Environment, links *link.Manager, config Config, handler Handler) *Overlay {
 	config.Alpha = cmp.Or(config.Alpha, defaultAlpha)
 	config.SiteCacheSize = max(0, cmp.Or(config.SiteCacheSize, defaultSiteCacheSize))
-	o := &Overlay{
-		env: env, links: links, config: config, handler: handler,
-		isLost:    func(*wire.Node) bool { return false },
-		sites:     map[string]*Site{},
-		filters:   map[string]*coordinate.Filter{},
-		peers:     map[*link.Peer]*peerState{},
-		resolving: map[string]bool{},
-	}
-	o.table.timer = env.Clock.NewTimer(o.rebuildTable)
-	o.upkeep.timer = env.Clock.NewTimer(o.runRound)
-	o.saveTimer = env.Clock.NewTimer(o.saveState)
-	o.local = o.addSite(env.Self.Site, env.Self.FailureDomain)
+	o := &Overlay{env: env, links: links, config: config, handler: handler, filters: map[string]*coordinate.Filter{}}
+	o.sites = siteRegistry{overlay: o, env: env, byName: map[string]*Site{}, isExcluded: func(*wire.Node) bool { return false }}
+	o.table = table{overlay: o, env: env, timer: env.Clock.NewTimer(o.table.rebuildTable)}
+	o.store = tableStore{overlay: o, env: env, saveTimer: env.Clock.NewTimer(o.store.saveState)}
+	o.upkeep = upkeep{overlay: o, env: env, phase: phaseSearching, timer: env.Clock.NewTimer(o.upkeep.runRound)}
+	o.exchanger = exchanger{overlay: o, env: env}
+	o.announcer = announcer{overlay: o, env: env, peers: map[*link.Peer]*peerState{}}
+	o.publisher = descriptorPublisher{overlay: o, env: env}
+	o.router = router{overlay: o, env: env}
+	o.search = siteSearch{overlay: o, resolving: map[string]bool{}}
+	o.local = o.sites.addSite(env.Self.Site, env.Self.FailureDomain)
 	o.table.idealIDs = drawIdealIDs(env.Random, o.local.ringID)
-	o.loadState()
+	o.store.loadState()
 	o.estimator = coordinate.NewEstimator(env.Random, o.local.coordinate)
 	o.seeds = newSeedDialler(o)
 	o.Refresh()
@@ -102,9 +97,9 @@ func New(env *host.Environment, links *link.Manager, config Config, handler Hand
 
 // IsJoined reports whether the ring neighbours and the nearest sites are known and measured. The
 // first node of a cluster, which has no seed but itself, is joined while it is alone.
-func (o *Overlay) IsJoined() bool { return o.upkeep.isJoined || o.isOnlySite() }
+func (o *Overlay) IsJoined() bool { return o.upkeep.phase == phaseJoined || o.isOnlySite() }
 
-func (o *Overlay) isOnlySite() bool { return len(o.ring) == 1 && o.seeds.haveAllAnswered() }
+func (o *Overlay) isOnlySite() bool { return len(o.sites.ring) == 1 && o.seeds.haveAllAnswered() }
 
 // LocalSite returns this node's site.
 func (o *Overlay) LocalSite() *Site { return o.local }
@@ -114,14 +109,14 @@ func (o *Overlay) LocalNode() *Node { return o.self }
 
 // KnownSites returns the sites of the routing table and the site cache, and the local site, sorted
 // by ring ID.
-func (o *Overlay) KnownSites() []*Site { return slices.Clone(o.ring) }
+func (o *Overlay) KnownSites() []*Site { return slices.Clone(o.sites.ring) }
 
 // HandleMessage processes a message with an Overlay or a Routed body.
 func (o *Overlay) HandleMessage(from *link.Peer, message *wire.Message) {
 	if routed := message.GetRouted(); routed != nil {
-		o.handleRouted(from, message, routed)
+		o.router.handleRouted(from, message, routed)
 	} else if exchange := message.GetOverlay(); exchange != nil {
-		o.handleExchange(from, message, exchange)
+		o.exchanger.handleExchange(from, message, exchange)
 	}
 }
 
@@ -138,7 +133,7 @@ type Statistics struct {
 // Statistics returns the current statistics.
 func (o *Overlay) Statistics() Statistics {
 	statistics := o.statistics
-	statistics.KnownSiteCount = len(o.ring)
+	statistics.KnownSiteCount = len(o.sites.ring)
 	statistics.CoordinateError = o.estimator.Coordinate().Error
 	return statistics
 }

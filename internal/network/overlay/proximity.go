@@ -100,9 +100,9 @@ func sortSites(sites []*Site, getKey func(*Site) time.Duration) []*Site {
 
 // selectLeading returns the first siteCount accepted sites, and the first accepted site of each of
 // domainCount other failure domains, in the order of sites.
-func (o *Overlay) selectLeading(sites []*Site, siteCount, domainCount int, accept func(*Site) bool) []*Site {
+func (t *table) selectLeading(sites []*Site, siteCount, domainCount int, accept func(*Site) bool) []*Site {
 	var selected []*Site
-	domains := []string{o.local.failureDomain}
+	domains := []string{t.overlay.local.failureDomain}
 	for _, site := range sites {
 		isNewDomain := len(domains) <= domainCount && !slices.Contains(domains, site.failureDomain)
 		if (isNewDomain || len(selected) < siteCount) && accept(site) {
@@ -115,7 +115,8 @@ func (o *Overlay) selectLeading(sites []*Site, siteCount, domainCount int, accep
 	return selected
 }
 
-func (o *Overlay) selectNearest() {
+func (t *table) selectNearest() {
+	o := t.overlay
 	byRTT := slices.DeleteFunc(o.KnownSites(), func(site *Site) bool { return site == o.local })
 	for _, site := range byRTT {
 		if site.isMeasured() {
@@ -125,10 +126,10 @@ func (o *Overlay) selectNearest() {
 		}
 	}
 	slices.SortFunc(byRTT, compareRTT)
-	o.table.byRTT = byRTT
+	t.byRTT = byRTT
 
 	// An unmeasured site ranks after the measured set, whatever its coordinate says.
-	nearest := o.selectLeading(byRTT, measuredCount, measuredDomainCount, func(site *Site) bool {
+	nearest := t.selectLeading(byRTT, measuredCount, measuredDomainCount, func(site *Site) bool {
 		return site.isMeasured() && site.IsLive()
 	})
 	var measuredRadius time.Duration
@@ -138,13 +139,13 @@ func (o *Overlay) selectNearest() {
 	for index := 0; index < len(byRTT) && len(nearest) < nearestCount; index++ {
 		nearest = appendUnique(nearest, byRTT[index])
 	}
-	o.table.nearest = sortSites(nearest, func(site *Site) time.Duration {
+	t.nearest = sortSites(nearest, func(site *Site) time.Duration {
 		if site.isUnmeasured() {
 			return max(site.rtt, measuredRadius+1)
 		}
 		return site.rtt
 	})
-	for _, site := range o.table.nearest {
+	for _, site := range t.nearest {
 		if site.isMeasured() && site.failureDomain != o.local.failureDomain && site.CanHost() {
 			o.local.replicaRTT = site.rtt
 			break
@@ -152,24 +153,24 @@ func (o *Overlay) selectNearest() {
 	}
 }
 
-func (o *Overlay) isMeasurementTrusted(site *Site) bool {
+func (t *table) isMeasurementTrusted(site *Site) bool {
 	return site.isMeasured() && site.filter.BucketCount() >= trustedBucketCount &&
-		o.env.Clock.Now()-site.filter.UpdatedAt() < measurementLifetime
+		t.env.Clock.Now()-site.filter.UpdatedAt() < measurementLifetime
 }
 
-func (o *Overlay) listSuggested() []*Site {
-	return slices.DeleteFunc(slices.Clone(o.table.byRTT), func(site *Site) bool {
+func (t *table) listSuggested() []*Site {
+	return slices.DeleteFunc(slices.Clone(t.byRTT), func(site *Site) bool {
 		return !site.isSuggested || site.isMeasured() || !site.IsLive()
 	})
 }
 
 // listShortlist returns the live sites that may be among the nearest, and so must be measured.
-func (o *Overlay) listShortlist() []*Site {
-	candidates := sortSites(o.table.byRTT, func(site *Site) time.Duration {
-		if site.isUnmeasured() || o.isMeasurementTrusted(site) {
+func (t *table) listShortlist() []*Site {
+	candidates := sortSites(t.byRTT, func(site *Site) time.Duration {
+		if site.isUnmeasured() || t.isMeasurementTrusted(site) {
 			return site.rtt
 		}
-		return min(site.rtt, predictRTT(o.local, site))
+		return min(site.rtt, predictRTT(t.overlay.local, site))
 	})
-	return o.selectLeading(candidates, shortlistCount, shortlistDomainCount, (*Site).IsLive)
+	return t.selectLeading(candidates, shortlistCount, shortlistDomainCount, (*Site).IsLive)
 }

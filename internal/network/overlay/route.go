@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -19,6 +20,12 @@ const (
 	// maxAttemptCount bounds the next hops that one node tries for one route.
 	maxAttemptCount = 16
 )
+
+// router forwards calls toward a ring position.
+type router struct {
+	overlay *Overlay
+	env     *host.Environment
+}
 
 // route is one node's part in forwarding a call.
 type route struct {
@@ -59,44 +66,46 @@ func (o *Overlay) Route(
 		done(reply.Payload, int(reply.HopCount), nil)
 	}
 	// The local range node goes first: it has the links to the other sites' nodes for position.
-	o.sendHop(current, o.RangePeer(o.local, position), false)
+	o.router.sendHop(current, o.RangePeer(o.local, position), false)
 }
 
-func (o *Overlay) handleRouted(from *link.Peer, message *wire.Message, request *wire.Routed) {
+func (r *router) handleRouted(from *link.Peer, message *wire.Message, request *wire.Routed) {
 	current := &route{
 		request:  request,
-		deadline: o.env.Clock.Now() + time.Duration(request.TimeoutMs)*time.Millisecond,
+		deadline: r.env.Clock.Now() + time.Duration(request.TimeoutMs)*time.Millisecond,
 		finish:   func(reply *wire.Routed) { from.Reply(message, wrapRouted(reply)) },
 	}
 	if request.Final {
-		o.deliverRoute(current)
+		r.deliverRoute(current)
 	} else {
-		o.advanceRoute(current)
+		r.advanceRoute(current)
 	}
 }
 
-func (o *Overlay) advanceRoute(current *route) {
+func (r *router) advanceRoute(current *route) {
+	o := r.overlay
 	position := current.request.Position
-	next := o.selectNextHop(current)
+	next := r.selectNextHop(current)
 	switch {
 	case next != nil && current.request.HopCount >= MaxHopCount:
 		current.fail("route to position %#x exceeded %d hops", position, MaxHopCount)
 	case next != nil:
-		o.sendHop(current, o.getPeer(next.selectNode(position, current.canUse)), false)
-	case !o.upkeep.isOnRing && !o.isOnlySite():
-		current.finish(&wire.Routed{Declined: true, Failure: fmt.Sprintf("node %s has not joined the overlay", o.env.Self.Name)})
+		r.sendHop(current, o.getPeer(next.selectNode(position, current.canUse)), false)
+	case !o.upkeep.isOnRing() && !o.isOnlySite():
+		current.finish(&wire.Routed{Declined: true, Failure: fmt.Sprintf("node %s has not joined the overlay", r.env.Self.Name)})
 	default:
 		if node := o.local.selectNode(position, current.canUse); node != nil && node != o.self {
-			o.sendHop(current, o.getPeer(node), true)
+			r.sendHop(current, o.getPeer(node), true)
 		} else {
-			o.deliverRoute(current)
+			r.deliverRoute(current)
 		}
 	}
 }
 
 // selectNextHop returns the usable site with the lowest Koala cost among those that are strictly
 // closer to the position than the local site, or nil if there is none.
-func (o *Overlay) selectNextHop(current *route) *Site {
+func (r *router) selectNextHop(current *route) *Site {
+	o := r.overlay
 	position, alpha := current.request.Position, o.config.Alpha
 	if current.request.HopCount >= greedyHopCount {
 		alpha = 1
@@ -104,7 +113,7 @@ func (o *Overlay) selectNextHop(current *route) *Site {
 	localDistance := float64(computeRingDistance(o.local.ringID, position)) + 1
 	var best *Site
 	bestCost := math.Inf(1)
-	for _, site := range o.ring {
+	for _, site := range o.sites.ring {
 		if !isCloser(site, o.local, position) || site.name == current.request.ExcludedSite {
 			continue
 		}
@@ -127,18 +136,18 @@ func (o *Overlay) selectNextHop(current *route) *Site {
 		}
 	}
 	if best != nil {
-		best.usedAt = o.env.Clock.Now()
+		best.usedAt = r.env.Clock.Now()
 	}
 	return best
 }
 
-func (o *Overlay) sendHop(current *route, peer *link.Peer, isFinal bool) {
-	request, timeout := current.request, current.deadline-o.env.Clock.Now()
+func (r *router) sendHop(current *route, peer *link.Peer, isFinal bool) {
+	request, timeout := current.request, current.deadline-r.env.Clock.Now()
 	forwarded := &wire.Routed{
 		Position: request.Position, HopCount: request.HopCount, Payload: request.Payload,
 		TimeoutMs: uint32(max(0, timeout.Milliseconds())), Final: isFinal, ExcludedSite: request.ExcludedSite,
 	}
-	if peer.Node().Site != o.local.name {
+	if peer.Node().Site != r.overlay.local.name {
 		forwarded.HopCount++
 	}
 	current.attemptCount++
@@ -147,21 +156,21 @@ func (o *Overlay) sendHop(current *route, peer *link.Peer, isFinal bool) {
 		switch {
 		case reply != nil && !reply.Declined:
 			current.finish(reply)
-		case o.env.Clock.Now() >= current.deadline:
+		case r.env.Clock.Now() >= current.deadline:
 			current.fail("route to position %#x timed out at node %s", request.Position, peer.Node().Name)
 		case current.attemptCount == maxAttemptCount:
-			current.fail("route to position %#x failed on %d next hops of node %s", request.Position, maxAttemptCount, o.env.Self.Name)
+			current.fail("route to position %#x failed on %d next hops of node %s", request.Position, maxAttemptCount, r.env.Self.Name)
 		default:
 			// After a mere connection reset the same peer is still the right next hop.
 			if reply != nil || peer.IsSuspected() {
 				current.failed = append(current.failed, peer)
 			}
-			o.advanceRoute(current)
+			r.advanceRoute(current)
 		}
 	})
 }
 
-func (o *Overlay) deliverRoute(current *route) {
+func (r *router) deliverRoute(current *route) {
 	payload := current.request.Payload
 	reply := func(message *wire.Message) {
 		current.finish(&wire.Routed{HopCount: current.request.HopCount, Payload: message})
@@ -169,8 +178,8 @@ func (o *Overlay) deliverRoute(current *route) {
 	if payload == nil {
 		current.fail("routed message has no payload")
 	} else if request := payload.GetOverlay(); request != nil {
-		reply(wrapMessage(&wire.OverlayMessage{Sites: o.answerQuery(request.Query, nil)}))
+		reply(wrapMessage(&wire.OverlayMessage{Sites: r.overlay.exchanger.answerQuery(request.Query, nil)}))
 	} else {
-		o.handler.HandleRouted(payload, reply)
+		r.overlay.handler.HandleRouted(payload, reply)
 	}
 }

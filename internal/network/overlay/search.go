@@ -15,32 +15,39 @@ const (
 	maxBackgroundLookups = 32
 )
 
+// siteSearch finds sites that the routing table lacks.
+type siteSearch struct {
+	overlay *Overlay
+	// resolving holds the site names for which FindSite has recently started a lookup.
+	resolving map[string]bool
+}
+
 // FindSite returns the site with the given name, or nil if it is unknown. A miss starts a lookup,
 // so a later call may succeed. The site of a peer that has sent a message is always found.
 func (o *Overlay) FindSite(name string) *Site {
-	if site := o.sites[name]; site != nil {
+	if site := o.sites.byName[name]; site != nil {
 		site.usedAt = o.env.Clock.Now()
 		return site
 	}
-	if name != "" && !o.resolving[name] && len(o.resolving) < maxBackgroundLookups && !o.isLost(&wire.Node{Site: name}) {
-		o.resolving[name] = true
-		o.env.Clock.AfterFunc(searchTimeout, func() { delete(o.resolving, name) })
-		o.fetchSuccessors(ComputeRingID(name), func([]*Site, error) {})
+	if name != "" && !o.search.resolving[name] && len(o.search.resolving) < maxBackgroundLookups && !o.sites.isExcluded(&wire.Node{Site: name}) {
+		o.search.resolving[name] = true
+		o.env.Clock.AfterFunc(searchTimeout, func() { delete(o.search.resolving, name) })
+		o.search.fetchSuccessors(ComputeRingID(name), func([]*Site, error) {})
 	}
 	for _, peer := range o.links.Peers() {
-		if peer.Node().Site == name && peer.BootID() != 0 && !o.isLost(peer.Node()) {
-			return o.registerPeer(peer)
+		if peer.Node().Site == name && peer.BootID() != 0 && !o.sites.isExcluded(peer.Node()) {
+			return o.sites.registerPeer(peer)
 		}
 	}
 	return nil
 }
 
 // PeekSite is FindSite without side effects: it reads only the routing table and the site cache.
-func (o *Overlay) PeekSite(name string) *Site { return o.sites[name] }
+func (o *Overlay) PeekSite(name string) *Site { return o.sites.byName[name] }
 
 // ResolveSite finds a live site by name anywhere on the ring, and calls done in a later event.
 func (o *Overlay) ResolveSite(name string, done func(*Site, error)) {
-	o.fetchSuccessors(ComputeRingID(name), func(sites []*Site, err error) {
+	o.search.fetchSuccessors(ComputeRingID(name), func(sites []*Site, err error) {
 		switch {
 		case err != nil:
 			done(nil, err)
@@ -64,11 +71,11 @@ func (o *Overlay) PeekOrResolveSite(name string, done func(*Site, error)) {
 // FindSuccessors returns the live sites clockwise from position, in order. It returns enough to
 // host a home shard, or every live site if the cluster has too few failure domains.
 func (o *Overlay) FindSuccessors(position uint64, done func([]*Site, error)) {
-	o.extendSuccessors(nil, position, done)
+	o.search.extendSuccessors(nil, position, done)
 }
 
-func (o *Overlay) extendSuccessors(found []*Site, position uint64, done func([]*Site, error)) {
-	o.fetchSuccessors(position, func(sites []*Site, err error) {
+func (s *siteSearch) extendSuccessors(found []*Site, position uint64, done func([]*Site, error)) {
+	s.fetchSuccessors(position, func(sites []*Site, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -87,18 +94,18 @@ func (o *Overlay) extendSuccessors(found []*Site, position uint64, done func([]*
 			done(found, nil)
 			return
 		}
-		o.extendSuccessors(found, found[len(found)-1].ringID, done)
+		s.extendSuccessors(found, found[len(found)-1].ringID, done)
 	})
 }
 
 // fetchSuccessors returns the live site closest to position, and then its live successors.
-func (o *Overlay) fetchSuccessors(position uint64, done func([]*Site, error)) {
-	known := o.ring.listAround(position-1, false)
+func (s *siteSearch) fetchSuccessors(position uint64, done func([]*Site, error)) {
+	known := s.overlay.sites.ring.listAround(position-1, false)
 	query := &wire.SiteQuery{Successors: true, KnownDigests: listDigests(known)}
-	o.Route(position, wrapMessage(&wire.OverlayMessage{Query: query}), searchTimeout, func(reply *wire.Message, _ int, err error) {
+	s.overlay.Route(position, wrapMessage(&wire.OverlayMessage{Query: query}), searchTimeout, func(reply *wire.Message, _ int, err error) {
 		var sites []*Site
 		for _, report := range reply.GetOverlay().GetSites() {
-			site := o.mergeReport(report)
+			site := s.overlay.sites.mergeReport(report)
 			if site == nil {
 				// The site was evicted after the query had listed it as known.
 				site = findByName(known, report.Name)

@@ -109,21 +109,21 @@ func (d *seedDialler) runRound() {
 			missingCount--
 		}
 	}
-	if d.overlay.upkeep.isOnRing {
+	if d.overlay.upkeep.isOnRing() {
 		// A seed that was down may return on another ring.
 		missingCount = max(missingCount, 1)
 	}
 	for range missingCount {
 		d.dialFirst(func(s *seed) bool { return s.peer == nil })
 	}
-	if slices.ContainsFunc(d.seeds, d.mayLeadElsewhere) && d.overlay.mayBeSplit() {
+	if slices.ContainsFunc(d.seeds, d.mayLeadElsewhere) && d.overlay.seeds.mayBeSplit() {
 		d.dialFirst(d.mayLeadElsewhere)
 	}
 }
 
 func (d *seedDialler) drawInterval() time.Duration {
 	switch o := d.overlay; {
-	case !o.upkeep.isOnRing:
+	case !o.upkeep.isOnRing():
 		return o.env.DrawBackoff(minSeedBackoff, maxSeedBackoff, d.roundCount, 4)
 	case d.isSeed:
 		return o.addJitter(minSeedInterval)
@@ -139,9 +139,10 @@ func (d *seedDialler) mayLeadElsewhere(s *seed) bool {
 }
 
 // mayBeSplit reports whether nodes may be running that this one has no address for.
-func (o *Overlay) mayBeSplit() bool {
-	return o.links.ClusterID() == 0 || len(o.ring) == 1 || slices.ContainsFunc(directions[:], func(step direction) bool {
-		_, unreachable := o.ring.listAdjacent(o.local.ringID, step, neighbourCount)
+func (d *seedDialler) mayBeSplit() bool {
+	o := d.overlay
+	return o.links.ClusterID() == 0 || len(o.sites.ring) == 1 || slices.ContainsFunc(directions[:], func(step direction) bool {
+		_, unreachable := o.sites.ring.listAdjacent(o.local.ringID, step, neighbourCount)
 		return len(unreachable) > 0
 	})
 }
@@ -159,8 +160,8 @@ func (d *seedDialler) dialFirst(accept func(*seed) bool) {
 			d.finishDial(s, peer, err)
 			return
 		}
-		request := &wire.OverlayMessage{Query: o.buildQuery(queryRing)}
-		o.exchangeWithPeer(peer, request, func(_ *wire.OverlayMessage, err error) { d.finishDial(s, peer, err) })
+		request := &wire.OverlayMessage{Query: o.exchanger.buildQuery(queryRing)}
+		o.exchanger.exchangeWithPeer(peer, request, func(_ *wire.OverlayMessage, err error) { d.finishDial(s, peer, err) })
 	})
 }
 
@@ -169,7 +170,7 @@ func (d *seedDialler) finishDial(s *seed, peer *link.Peer, err error) {
 	s.isDialling = false
 	if err == nil {
 		s.peer, d.isSeed = peer, d.isSeed || peer.IsSelf()
-	} else if now := o.env.Clock.Now(); !o.upkeep.isOnRing && now-d.warnedAt >= seedWarningInterval {
+	} else if now := o.env.Clock.Now(); !o.upkeep.isOnRing() && now-d.warnedAt >= seedWarningInterval {
 		d.warnedAt = now
 		o.env.Logger.Warn("cannot join the overlay through a seed", "seed", s.address, "error", err)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
 
 const (
@@ -15,36 +16,45 @@ const (
 
 var stateKey = disk.TableNode.Key("overlay")
 
-func (o *Overlay) scheduleSave() { o.saveTimer.RunWithin(saveDelay) }
+// tableStore keeps the routing table on disk, so that a restarted node needs no seed.
+type tableStore struct {
+	overlay   *Overlay
+	env       *host.Environment
+	saveTimer *host.Timer
+}
+
+func (s *tableStore) scheduleSave() { s.saveTimer.RunWithin(saveDelay) }
 
 // saveState writes and syncs the routing table.
-func (o *Overlay) saveState() {
-	state := &wire.OverlayState{Sites: []*wire.SiteReport{o.buildReport(o.local, nil)}}
-	for _, site := range o.ring {
+func (s *tableStore) saveState() {
+	o := s.overlay
+	state := &wire.OverlayState{Sites: []*wire.SiteReport{o.sites.buildReport(o.local, nil)}}
+	for _, site := range o.sites.ring {
 		if site.isInTable {
-			state.Sites = append(state.Sites, o.buildReport(site, nil))
+			state.Sites = append(state.Sites, o.sites.buildReport(site, nil))
 		}
 	}
-	o.saveTimer.Stop()
-	o.env.Disk.Set(stateKey, disk.Encode(state))
-	o.env.Disk.AfterSync(func() {})
+	s.saveTimer.Stop()
+	s.env.Disk.Set(stateKey, disk.Encode(state))
+	s.env.Disk.AfterSync(func() {})
 }
 
 // loadState restores the stored sites and creates this node's descriptor.
-func (o *Overlay) loadState() {
-	if data, found := o.env.Disk.Get(stateKey); found {
+func (s *tableStore) loadState() {
+	o := s.overlay
+	if data, found := s.env.Disk.Get(stateKey); found {
 		for _, report := range disk.Decode[wire.OverlayState](data).Sites {
 			report.AgeMs = uint64(storedReportAge.Milliseconds())
-			if site := o.mergeReport(report); site == o.local {
-				o.setLatencies(site, report.Coordinate, report.ReplicaRttUs, 0)
+			if site := o.sites.mergeReport(report); site == o.local {
+				o.sites.setLatencies(site, report.Coordinate, report.ReplicaRttUs, 0)
 			} else if site != nil {
 				site.isInTable = true
 			}
 		}
 	}
-	descriptor := o.buildDescriptor(false, false, 0)
-	if stored := o.local.FindNode(o.env.Self.Name); stored != nil {
-		descriptor = o.continueDescriptor(stored.descriptor, false)
+	descriptor := o.publisher.buildDescriptor(false, false, 0)
+	if stored := o.local.FindNode(s.env.Self.Name); stored != nil {
+		descriptor = o.publisher.continueDescriptor(stored.descriptor, false)
 	}
-	o.publishDescriptor(descriptor)
+	o.publisher.publishDescriptor(descriptor)
 }

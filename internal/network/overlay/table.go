@@ -26,7 +26,9 @@ const (
 // table is the routing table. It is a function of the known sites, and rebuildTable recomputes all
 // of it. A rebuild replaces the slices, so callers may keep them.
 type table struct {
-	timer *host.Timer
+	overlay *Overlay
+	env     *host.Environment
+	timer   *host.Timer
 	// adjacent holds the live successors and the live predecessors, closest first.
 	adjacent   [len(directions)][]*Site
 	neighbours []*Site
@@ -54,59 +56,62 @@ func (o *Overlay) GossipPeers() []*link.Peer {
 	return peers
 }
 
-func (o *Overlay) scheduleRebuild() {
-	if o.links.IsCongested() {
-		o.table.timer.RunWithin(congestedRebuildDelay)
+func (t *table) scheduleRebuild() {
+	if t.overlay.links.IsCongested() {
+		t.timer.RunWithin(congestedRebuildDelay)
 	} else {
-		o.table.timer.RunWithin(rebuildDelay)
+		t.timer.RunWithin(rebuildDelay)
 	}
 }
 
 // scheduleLazyRebuild follows a change of latencies, which is urgent only while the table converges.
-func (o *Overlay) scheduleLazyRebuild() {
-	o.table.timer.RunWithin(min(o.upkeep.interval/4, maxLazyRebuildDelay))
+func (t *table) scheduleLazyRebuild() {
+	t.timer.RunWithin(min(t.overlay.upkeep.interval/4, maxLazyRebuildDelay))
 }
 
-func (o *Overlay) rebuildTable() {
+func (t *table) rebuildTable() {
+	o := t.overlay
 	o.estimator.Update()
 	o.local.coordinate = o.estimator.Coordinate()
-	o.selectNeighbours()
-	o.selectNearest()
-	o.table.shortlist = o.listShortlist()
-	o.evictSites(slices.Concat(o.ring.listAround(o.local.ringID, true),
-		o.table.nearest, o.selectLongLinks(), o.table.shortlist, o.listSuggested()))
-	o.updateWatches()
-	o.updateAnnouncement()
-	o.startDueExchanges()
-	if o.table.isTopologyChanged {
-		o.table.isTopologyChanged = false
+	t.selectNeighbours()
+	t.selectNearest()
+	t.shortlist = t.listShortlist()
+	t.evictSites(slices.Concat(o.sites.ring.listAround(o.local.ringID, true),
+		t.nearest, t.selectLongLinks(), t.shortlist, t.listSuggested()))
+	t.updateWatches()
+	o.announcer.updateAnnouncement()
+	o.upkeep.startDueExchanges()
+	if t.isTopologyChanged {
+		t.isTopologyChanged = false
 		o.handler.HandleTopologyChange()
 	}
 }
 
-func (o *Overlay) selectNeighbours() {
+func (t *table) selectNeighbours() {
+	o := t.overlay
 	var neighbours []*Site
 	for index, step := range directions {
-		o.table.adjacent[index], _ = o.ring.listAdjacent(o.local.ringID, step, neighbourCount)
-		neighbours = appendUnique(neighbours, o.table.adjacent[index]...)
+		t.adjacent[index], _ = o.sites.ring.listAdjacent(o.local.ringID, step, neighbourCount)
+		neighbours = appendUnique(neighbours, t.adjacent[index]...)
 	}
-	if slices.Equal(neighbours, o.table.neighbours) {
+	if slices.Equal(neighbours, t.neighbours) {
 		return
 	}
-	for _, site := range o.table.neighbours {
+	for _, site := range t.neighbours {
 		if !slices.Contains(neighbours, site) {
 			site.answered &^= queryRing
 		}
 	}
-	o.table.neighbours, o.table.isTopologyChanged = slices.Clip(neighbours), true
-	o.scheduleSave()
-	o.handleTableChange()
+	t.neighbours, t.isTopologyChanged = slices.Clip(neighbours), true
+	o.store.scheduleSave()
+	o.upkeep.handleTableChange()
 }
 
 // evictSites marks the table's entries, and drops the least recently used other sites that exceed
 // the site cache.
-func (o *Overlay) evictSites(entries []*Site) {
-	for _, site := range o.ring {
+func (t *table) evictSites(entries []*Site) {
+	o := t.overlay
+	for _, site := range o.sites.ring {
 		site.isInTable = false
 	}
 	o.statistics.TableSiteCount = 0
@@ -116,25 +121,26 @@ func (o *Overlay) evictSites(entries []*Site) {
 			o.statistics.TableSiteCount++
 		}
 	}
-	excessCount := len(o.ring) - 1 - o.statistics.TableSiteCount - o.config.SiteCacheSize
+	excessCount := len(o.sites.ring) - 1 - o.statistics.TableSiteCount - o.config.SiteCacheSize
 	if excessCount <= 0 {
 		return
 	}
-	cached := o.listCachedSites()
+	cached := t.listCachedSites()
 	slices.SortStableFunc(cached, func(a, b *Site) int { return cmp.Compare(a.usedAt, b.usedAt) })
 	for _, site := range cached[:excessCount] {
-		o.removeSite(site)
+		o.sites.removeSite(site)
 	}
-	o.table.byRTT = slices.DeleteFunc(o.table.byRTT, func(site *Site) bool { return o.sites[site.name] != site })
+	t.byRTT = slices.DeleteFunc(t.byRTT, func(site *Site) bool { return o.sites.byName[site.name] != site })
 }
 
-func (o *Overlay) listCachedSites() []*Site {
-	return slices.DeleteFunc(o.KnownSites(), func(site *Site) bool { return site.isInTable || site == o.local })
+func (t *table) listCachedSites() []*Site {
+	return slices.DeleteFunc(t.overlay.KnownSites(), func(site *Site) bool { return site.isInTable || site == t.overlay.local })
 }
 
 // updateWatches keeps keepalives on the local site's nodes and on the counterparts at the ring
 // neighbours. Unreachable neighbours stay watched, so the two sides of a partition merge again.
-func (o *Overlay) updateWatches() {
+func (t *table) updateWatches() {
+	o := t.overlay
 	var watched []*link.Peer
 	for _, node := range o.local.nodes {
 		if node != o.self {
@@ -143,21 +149,21 @@ func (o *Overlay) updateWatches() {
 	}
 	position := o.computeRangeMiddle()
 	for _, step := range directions {
-		live, unreachable := o.ring.listAdjacent(o.local.ringID, step, neighbourCount)
+		live, unreachable := o.sites.ring.listAdjacent(o.local.ringID, step, neighbourCount)
 		for _, site := range append(live, unreachable...) {
 			rangeNode := site.selectNode(position, func(*Node) bool { return true })
 			watched = appendUnique(watched, o.getPeer(rangeNode), o.RangePeer(site, position))
 		}
 	}
 	for _, peer := range watched {
-		if !slices.Contains(o.table.watched, peer) {
+		if !slices.Contains(t.watched, peer) {
 			peer.Watch()
 		}
 	}
-	for _, peer := range o.table.watched {
+	for _, peer := range t.watched {
 		if !slices.Contains(watched, peer) {
 			peer.Unwatch()
 		}
 	}
-	o.table.watched = watched
+	t.watched = watched
 }

@@ -23,7 +23,7 @@ const (
 	// refreshCount is the number of the estimator's oldest observations that a round renews.
 	refreshCount = 16
 	// explorationCount is the number of unmeasured entries of each kind that a round contacts. A
-	// misplaced coordinate hides the near sites from the shortlist, and only new springs correct it.
+	// misplaced coordinate hides the near sites from the shortlist, and only new measurements correct it.
 	explorationCount = 4
 	// A round measures one more site for each rttPerShortcutProbe of the replica RTT, among those
 	// predicted within shortcutRadiusFactor times that RTT.
@@ -38,15 +38,28 @@ const (
 // upkeep is the state of the active part of table maintenance. Rounds follow a Trickle timer: their
 // interval grows while the table is stable, so a converged overlay relies on piggybacks.
 type upkeep struct {
+	overlay     *Overlay
+	env         *host.Environment
 	timer       *host.Timer
 	interval    time.Duration
 	roundCount  int
 	refreshedAt time.Duration
-	// isOnRing is set once the closest successor and predecessor have answered a ring query.
-	isOnRing bool
-	onRingAt time.Duration
-	isJoined bool
+	phase       joinPhase
+	onRingAt    time.Duration
 }
+
+// joinPhase only advances.
+type joinPhase uint8
+
+const (
+	// phaseSearching lasts until the closest successor and predecessor have answered a ring query.
+	phaseSearching joinPhase = iota
+	// phaseOnRing lasts until the nearest sites are measured.
+	phaseOnRing
+	phaseJoined
+)
+
+func (u *upkeep) isOnRing() bool { return u.phase >= phaseOnRing }
 
 // Refresh repeats the active search of a join. Call it when many sites may have started.
 func (o *Overlay) Refresh() {
@@ -54,160 +67,164 @@ func (o *Overlay) Refresh() {
 	o.upkeep.timer.RunWithin(minRoundInterval)
 }
 
-func (o *Overlay) handleTableChange() {
+func (u *upkeep) handleTableChange() {
 	limit := churnRoundInterval
-	if !o.upkeep.isJoined || o.env.Clock.Now()-o.upkeep.refreshedAt < startupDuration {
+	if u.phase != phaseJoined || u.env.Clock.Now()-u.refreshedAt < startupDuration {
 		limit = minRoundInterval
 	}
-	o.upkeep.interval = min(o.upkeep.interval, limit)
-	o.upkeep.timer.RunWithin(o.upkeep.interval)
+	u.interval = min(u.interval, limit)
+	u.timer.RunWithin(u.interval)
 }
 
 // startDueExchanges queries each new ring neighbour and a new nearest site, and measures the
 // shortlist. Each answer may bring better entries, so the search descends until none does.
-func (o *Overlay) startDueExchanges() {
-	isRingStable := o.queryNeighbours()
-	if !o.upkeep.isOnRing {
+func (u *upkeep) startDueExchanges() {
+	o := u.overlay
+	isRingStable := u.queryNeighbours()
+	if !u.isOnRing() {
 		// The ring neighbours name the local site's nodes. Until then this node does not know its
 		// range, and would dial the wrong counterparts.
 		return
 	}
-	isNearestStable := o.probeShortlist()
-	if nearest := o.findNearestLive(); nearest != nil && nearest.answered&queryNearest == 0 {
-		o.exchangeWithSite(nearest, queryNearest|queryLongLinks)
+	isNearestStable := u.probeShortlist()
+	if nearest := u.findNearestLive(); nearest != nil && nearest.answered&queryNearest == 0 {
+		o.exchanger.exchangeWithSite(nearest, queryNearest|queryLongLinks)
 		isNearestStable = false
 	}
-	if o.upkeep.isJoined {
+	if u.phase == phaseJoined {
 		return
 	}
-	if isRingStable && isNearestStable || o.env.Clock.Now()-o.upkeep.onRingAt > joinTimeout {
-		o.upkeep.isJoined, o.table.isTopologyChanged = true, true
-		o.saveState()
-		o.env.Logger.Info("joined the overlay", "known_sites", len(o.ring), "site_nodes", len(o.local.nodes))
+	if isRingStable && isNearestStable || u.env.Clock.Now()-u.onRingAt > joinTimeout {
+		u.phase, o.table.isTopologyChanged = phaseJoined, true
+		o.store.saveState()
+		u.env.Logger.Info("joined the overlay", "known_sites", len(o.sites.ring), "site_nodes", len(o.local.nodes))
 	}
 }
 
 // queryNeighbours reports whether every ring neighbour has answered a ring query. In each direction
 // the closest one goes first, because its answer often replaces the others.
-func (o *Overlay) queryNeighbours() bool {
-	isStable := len(o.table.neighbours) > 0
+func (u *upkeep) queryNeighbours() bool {
+	isStable := len(u.overlay.table.neighbours) > 0
 	isOnRing := isStable
-	for _, sites := range o.table.adjacent {
+	for _, sites := range u.overlay.table.adjacent {
 		for index, site := range sites {
 			if site.answered&queryRing != 0 {
 				continue
 			}
 			isStable = false
-			o.exchangeWithSite(site, queryRing)
-			if index == 0 && !o.upkeep.isOnRing {
+			u.overlay.exchanger.exchangeWithSite(site, queryRing)
+			if index == 0 && !u.isOnRing() {
 				isOnRing = false
 				break
 			}
 		}
 	}
-	if isOnRing && !o.upkeep.isOnRing {
-		o.upkeep.isOnRing, o.upkeep.onRingAt = true, o.env.Clock.Now()
+	if isOnRing && !u.isOnRing() {
+		u.phase, u.onRingAt = phaseOnRing, u.env.Clock.Now()
 	}
 	return isStable
 }
 
 // probeShortlist reports whether every site of the shortlist has been measured.
-func (o *Overlay) probeShortlist() bool {
+func (u *upkeep) probeShortlist() bool {
 	probeCount := 0
-	for _, site := range o.table.byRTT {
+	for _, site := range u.overlay.table.byRTT {
 		if site.isExchanging && site.isUnmeasured() {
 			probeCount++
 		}
 	}
 	isComplete := true
-	for _, site := range o.table.shortlist {
+	for _, site := range u.overlay.table.shortlist {
 		if site.isMeasured() {
 			continue
 		}
 		isComplete = false
 		if !site.isExchanging && probeCount < maxConcurrentProbes {
 			probeCount++
-			o.exchangeWithSite(site, 0)
-			o.handleTableChange()
+			u.overlay.exchanger.exchangeWithSite(site, 0)
+			u.handleTableChange()
 		}
 	}
 	return isComplete
 }
 
-func (o *Overlay) findNearestLive() *Site {
-	if index := slices.IndexFunc(o.table.nearest, (*Site).IsLive); index >= 0 {
-		return o.table.nearest[index]
+func (u *upkeep) findNearestLive() *Site {
+	if index := slices.IndexFunc(u.overlay.table.nearest, (*Site).IsLive); index >= 0 {
+		return u.overlay.table.nearest[index]
 	}
 	return nil
 }
 
 // runRound sends one table query and refreshes measurements.
-func (o *Overlay) runRound() {
-	o.upkeep.roundCount++
-	o.upkeep.interval = min(o.upkeep.interval*3/2, cmp.Or(o.config.UpkeepPeriod, maxRoundInterval))
-	o.upkeep.timer.Reset(o.addJitter(o.upkeep.interval))
-	switch o.upkeep.roundCount % 4 {
+func (u *upkeep) runRound() {
+	o := u.overlay
+	u.roundCount++
+	u.interval = min(u.interval*3/2, cmp.Or(o.config.UpkeepPeriod, maxRoundInterval))
+	u.timer.Reset(o.addJitter(u.interval))
+	switch u.roundCount % 4 {
 	case 0:
-		o.queryRandomSite(o.table.neighbours, queryRing|queryNearest|queryLongLinks)
+		u.queryRandomSite(o.table.neighbours, queryRing|queryNearest|queryLongLinks)
 	case 2:
-		o.verifyRingPosition()
+		u.verifyRingPosition()
 	default:
-		o.queryRandomSite(takeFirst(o.table.shortlist, measuredCount), queryRing|queryNearest|queryLongLinks)
+		u.queryRandomSite(takeFirst(o.table.shortlist, measuredCount), queryRing|queryNearest|queryLongLinks)
 	}
 	if o.links.IsCongested() {
 		// Measurements would be inflated, and would add to the congestion.
-		o.upkeep.interval = congestedRoundInterval
-		o.upkeep.timer.Reset(o.addJitter(o.upkeep.interval))
+		u.interval = congestedRoundInterval
+		u.timer.Reset(o.addJitter(u.interval))
 		return
 	}
-	if o.upkeep.isOnRing {
-		o.refreshMeasurements()
+	if u.isOnRing() {
+		u.refreshMeasurements()
 	}
-	o.scheduleLazyRebuild()
+	o.table.scheduleLazyRebuild()
 }
 
 // refreshMeasurements swaps coordinates with the ring neighbours, which are a random sample of the
 // world, with the shortlist, and with a few other sites.
-func (o *Overlay) refreshMeasurements() {
-	if len(o.ring) > o.statistics.TableSiteCount+1 {
+func (u *upkeep) refreshMeasurements() {
+	o := u.overlay
+	if len(o.sites.ring) > o.statistics.TableSiteCount+1 {
 		// Cached sites are not contacted, so they would keep the coordinates of their first seconds.
-		o.queryRandomSite(o.ring.listAround(o.local.ringID, false), queryStaleSites)
+		u.queryRandomSite(o.sites.ring.listAround(o.local.ringID, false), queryStaleSites)
 	}
 	for _, site := range slices.Concat(o.table.neighbours, o.table.shortlist) {
 		if site.isMeasured() {
-			o.exchangeWithSite(site, 0)
+			o.exchanger.exchangeWithSite(site, 0)
 		}
 	}
 	oldestFirst := sortSites(o.table.byRTT, func(site *Site) time.Duration { return site.observedAt })
-	o.exchangeWithFirst(oldestFirst, refreshCount, (*Site).isMeasured)
+	u.exchangeWithFirst(oldestFirst, refreshCount, (*Site).isMeasured)
 	// The suggestions that contradict the coordinates most go first.
-	suggested := o.listSuggested()
+	suggested := o.table.listSuggested()
 	slices.Reverse(suggested)
-	o.exchangeWithFirst(suggested, explorationCount, (*Site).isUnmeasured)
-	o.exchangeWithFirst(o.table.nearest, explorationCount, (*Site).isUnmeasured)
-	o.exchangeWithFirst(o.ring.listAround(o.local.ringID, false), explorationCount, (*Site).isUnmeasured)
-	o.exchangeWithFirst(o.selectLongLinks(), explorationCount, (*Site).isUnmeasured)
-	o.searchForShortcuts()
+	u.exchangeWithFirst(suggested, explorationCount, (*Site).isUnmeasured)
+	u.exchangeWithFirst(o.table.nearest, explorationCount, (*Site).isUnmeasured)
+	u.exchangeWithFirst(o.sites.ring.listAround(o.local.ringID, false), explorationCount, (*Site).isUnmeasured)
+	u.exchangeWithFirst(o.table.selectLongLinks(), explorationCount, (*Site).isUnmeasured)
+	u.searchForShortcuts()
 }
 
 // searchForShortcuts measures further sites, the more the farther the replica site is. A remote site
 // often has one direct path that no coordinate predicts, and each of its edits gains from it.
-func (o *Overlay) searchForShortcuts() {
-	if nearest := o.findNearestLive(); nearest == nil || !o.isMeasurementTrusted(nearest) {
+func (u *upkeep) searchForShortcuts() {
+	o := u.overlay
+	if nearest := u.findNearestLive(); nearest == nil || !o.table.isMeasurementTrusted(nearest) {
 		return
 	}
 	candidates := slices.DeleteFunc(slices.Clone(o.table.byRTT), func(site *Site) bool {
 		return site.rtt > shortcutRadiusFactor*o.local.replicaRTT
 	})
-	o.exchangeWithFirst(candidates, min(int(o.local.replicaRTT/rttPerShortcutProbe), refreshCount), (*Site).isUnmeasured)
+	u.exchangeWithFirst(candidates, min(int(o.local.replicaRTT/rttPerShortcutProbe), refreshCount), (*Site).isUnmeasured)
 }
 
 // exchangeWithFirst swaps announcements with the first count accepted sites that are live and idle.
-func (o *Overlay) exchangeWithFirst(sites []*Site, count int, accept func(*Site) bool) {
+func (u *upkeep) exchangeWithFirst(sites []*Site, count int, accept func(*Site) bool) {
 	for _, site := range sites {
 		if count > 0 && accept(site) && !site.isExchanging && site.IsLive() {
 			count--
-			o.exchangeWithSite(site, 0)
+			u.overlay.exchanger.exchangeWithSite(site, 0)
 		}
 	}
 }
@@ -216,29 +233,30 @@ func (o *Overlay) addJitter(interval time.Duration) time.Duration {
 	return time.Duration(float64(interval) * (0.75 + 0.5*o.env.Random.Float64()))
 }
 
-func (o *Overlay) queryRandomSite(sites []*Site, kind queryKind) {
+func (u *upkeep) queryRandomSite(sites []*Site, kind queryKind) {
 	if len(sites) > 0 {
-		o.exchangeWithSite(sites[o.env.Random.IntN(len(sites))], kind)
+		u.overlay.exchanger.exchangeWithSite(sites[u.env.Random.IntN(len(sites))], kind)
 	}
 }
 
 // verifyRingPosition has a random site or a seed route to the local site's ring ID. If the route
 // ends at an unknown site, two rings exist, and the new neighbours' exchanges merge them.
-func (o *Overlay) verifyRingPosition() {
+func (u *upkeep) verifyRingPosition() {
+	o := u.overlay
 	var first *link.Peer
-	if seeds := o.seeds.listPeers(); len(seeds) > 0 && o.env.Random.IntN(seedVerificationOdds) == 0 {
-		first = seeds[o.env.Random.IntN(len(seeds))]
+	if seeds := o.seeds.listPeers(); len(seeds) > 0 && u.env.Random.IntN(seedVerificationOdds) == 0 {
+		first = seeds[u.env.Random.IntN(len(seeds))]
 	} else if sites := o.table.byRTT; len(sites) > 0 {
-		first = o.selectExchangePeer(sites[o.env.Random.IntN(len(sites))])
+		first = o.exchanger.selectPeer(sites[u.env.Random.IntN(len(sites))])
 	}
 	if first == nil || first.Node().Site == o.local.name {
 		return
 	}
 	routed := &wire.Routed{
 		Position: o.local.ringID, HopCount: 1, ExcludedSite: o.local.name, TimeoutMs: uint32(exchangeTimeout.Milliseconds()),
-		Payload: wrapMessage(&wire.OverlayMessage{Query: o.buildQuery(queryRing)}),
+		Payload: wrapMessage(&wire.OverlayMessage{Query: o.exchanger.buildQuery(queryRing)}),
 	}
 	first.Call(wrapRouted(routed), exchangeTimeout, func(reply *wire.Message, _ error) {
-		o.mergeReports(reply.GetRouted().GetPayload().GetOverlay().GetSites())
+		o.sites.mergeReports(reply.GetRouted().GetPayload().GetOverlay().GetSites())
 	})
 }

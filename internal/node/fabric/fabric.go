@@ -179,7 +179,7 @@ func (f *Fabric) Initialize(done func(error)) { f.initializer.Initialize(done) }
 
 // IsReady reports whether the node has joined an initialized cluster that accepts it.
 func (f *Fabric) IsReady() bool {
-	return f.overlay.IsJoined() && f.membership.ClusterID() != 0 && f.membership.CheckStanding() == nil
+	return f.overlay.IsJoined() && f.membership.ClusterID() != 0 && f.membership.CheckOwnAdmission() == nil
 }
 
 // TakeCensus counts the groups of the node. It is safe to stop while AtRiskGroups is 0.

@@ -3,49 +3,9 @@ package overlay
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/coordinate"
 	"github.com/bivane/fabric/internal/network/link"
 )
-
-// peerState records the announcements that this node and one peer have exchanged.
-type peerState struct {
-	sentDigest, receivedDigest uint32
-	sentVersion                uint64
-	sentAt                     time.Duration
-	isReconciling              bool
-}
-
-func (o *Overlay) getPeerState(peer *link.Peer) *peerState {
-	state := o.peers[peer]
-	if state == nil {
-		state = &peerState{}
-		o.peers[peer] = state
-	}
-	return state
-}
-
-// registerPeer makes an authenticated peer and its site known. It returns nil if the peer is lost.
-func (o *Overlay) registerPeer(peer *link.Peer) *Site {
-	node := peer.Node()
-	if o.isLost(node) {
-		return nil
-	}
-	site := o.sites[node.Site]
-	if site == nil {
-		site = o.addSite(node.Site, node.FailureDomain)
-	}
-	if site.failureDomain != node.FailureDomain && site != o.local {
-		// The admission check has accepted the peer, so the known failure domain is obsolete.
-		site.failureDomain, site.nodes = node.FailureDomain, nil
-	}
-	if site.FindNode(node.Name) == nil {
-		// Any descriptor that the node has published replaces this one of version 0.
-		o.mergeDescriptors(site, []*wire.NodeDescriptor{{Name: node.Name, Address: node.Address}})
-	}
-	site.usedAt = o.env.Clock.Now()
-	return site
-}
 
 // HandleRTT records an RTT sample of a link.
 func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) {
@@ -63,12 +23,12 @@ func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) {
 	if current, _ := filter.RTT(); wasMeasured && (current-previous).Abs() <= previous/50 {
 		return
 	}
-	if site := o.sites[name]; site != nil {
+	if site := o.sites.byName[name]; site != nil {
 		site.filter = filter
 		o.observeSite(site)
-		o.scheduleLazyRebuild()
+		o.table.scheduleLazyRebuild()
 		if !wasMeasured && site.isInTable {
-			o.scheduleRebuild()
+			o.table.scheduleRebuild()
 		}
 	}
 }
@@ -84,13 +44,13 @@ func (o *Overlay) observeSite(site *Site) {
 
 // HandleRestart repeats the announcement to a peer that has lost its memory.
 func (o *Overlay) HandleRestart(peer *link.Peer) {
-	o.getPeerState(peer).sentDigest = 0
-	o.scheduleRebuild()
+	o.announcer.getPeerState(peer).sentDigest = 0
+	o.table.scheduleRebuild()
 }
 
 // HandleHealthChange updates the table after a peer failed or returned.
 func (o *Overlay) HandleHealthChange(peer *link.Peer) {
-	site := o.sites[peer.Node().Site]
+	site := o.sites.byName[peer.Node().Site]
 	if site == nil {
 		return
 	}
@@ -98,15 +58,15 @@ func (o *Overlay) HandleHealthChange(peer *link.Peer) {
 		node.peer = peer
 	}
 	if peer.IsSuspected() && site != o.local && !o.links.IsCongested() {
-		o.probeSite(site, peer)
+		o.upkeep.probeSite(site, peer)
 	}
-	o.scheduleRebuild()
+	o.table.scheduleRebuild()
 }
 
 // probeSite finds out whether more of a site than the suspected peer has failed. It probes the node
 // that takes over the peer's range, and all nodes once two are suspected. Probing all at once would
 // flood a site with handshakes whenever one of its nodes fails.
-func (o *Overlay) probeSite(site *Site, suspected *link.Peer) {
+func (u *upkeep) probeSite(site *Site, suspected *link.Peer) {
 	index, found := site.searchNode(suspected.Node().Name)
 	if !found {
 		return
@@ -121,6 +81,6 @@ func (o *Overlay) probeSite(site *Site, suspected *link.Peer) {
 		remaining = []*Node{remaining[index%len(remaining)]}
 	}
 	for _, node := range remaining {
-		o.getPeer(node).Probe()
+		u.overlay.getPeer(node).Probe()
 	}
 }

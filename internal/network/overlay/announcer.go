@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/coordinate"
 	"github.com/bivane/fabric/internal/network/link"
 )
@@ -24,6 +25,9 @@ const (
 
 // announcer tracks the changes of the local site that peers must hear of.
 type announcer struct {
+	overlay *Overlay
+	env     *host.Environment
+	peers   map[*link.Peer]*peerState
 	// version rises when coordinate or replicaRTT is replaced.
 	version    uint64
 	coordinate coordinate.Coordinate
@@ -32,23 +36,42 @@ type announcer struct {
 	budgetAvailableAt time.Duration
 }
 
+// peerState records the announcements that this node and one peer have exchanged.
+type peerState struct {
+	sentDigest, receivedDigest uint32
+	sentVersion                uint64
+	sentAt                     time.Duration
+	isReconciling              bool
+}
+
+func (a *announcer) getPeerState(peer *link.Peer) *peerState {
+	state := a.peers[peer]
+	if state == nil {
+		state = &peerState{}
+		a.peers[peer] = state
+	}
+	return state
+}
+
 // updateAnnouncement makes changed latencies due on every link, and pushes a changed node list to
 // the watched peers.
-func (o *Overlay) updateAnnouncement() {
-	if o.local.coordinate.MeasureDisplacement(o.announcer.coordinate) > coordinateThreshold ||
-		(o.local.replicaRTT-o.announcer.replicaRTT).Abs() > max(replicaRTTThreshold, o.local.replicaRTT/10) {
-		o.announcer.version++
-		o.announcer.coordinate, o.announcer.replicaRTT = o.local.coordinate, o.local.replicaRTT
+func (a *announcer) updateAnnouncement() {
+	o := a.overlay
+	if o.local.coordinate.MeasureDisplacement(a.coordinate) > coordinateThreshold ||
+		(o.local.replicaRTT-a.replicaRTT).Abs() > max(replicaRTTThreshold, o.local.replicaRTT/10) {
+		a.version++
+		a.coordinate, a.replicaRTT = o.local.coordinate, o.local.replicaRTT
 	}
 	for _, peer := range o.table.watched {
-		if state := o.getPeerState(peer); state.sentDigest != o.local.digest && !peer.IsSuspected() {
-			peer.Send(wrapMessage(&wire.OverlayMessage{Announcement: o.buildAnnouncement(state)}))
+		if state := a.getPeerState(peer); state.sentDigest != o.local.digest && !peer.IsSuspected() {
+			peer.Send(wrapMessage(&wire.OverlayMessage{Announcement: a.buildAnnouncement(state)}))
 		}
 	}
 }
 
 // buildAnnouncement returns the announcement for a peer and records it as sent.
-func (o *Overlay) buildAnnouncement(state *peerState) *wire.Announcement {
+func (a *announcer) buildAnnouncement(state *peerState) *wire.Announcement {
+	o := a.overlay
 	announcement := &wire.Announcement{
 		Coordinate: o.local.coordinate.Encode(), ReplicaRttUs: encodeMicroseconds(o.local.replicaRTT), SiteDigest: o.local.digest,
 	}
@@ -56,25 +79,25 @@ func (o *Overlay) buildAnnouncement(state *peerState) *wire.Announcement {
 		announcement.NodeList = o.local.nodeList
 	}
 	state.sentDigest = o.local.digest
-	state.sentVersion = o.announcer.version
-	state.sentAt = o.env.Clock.Now()
+	state.sentVersion = a.version
+	state.sentAt = a.env.Clock.Now()
 	return announcement
 }
 
 // FillPiggyback returns the upkeep for the next frame to a peer, which is usually nil.
 func (o *Overlay) FillPiggyback(to *link.Peer) *wire.Piggyback {
-	state, now := o.getPeerState(to), o.env.Clock.Now()
+	state, now := o.announcer.getPeerState(to), o.env.Clock.Now()
 	elapsed := now - state.sentAt
 	if state.sentDigest != o.local.digest || state.sentVersion != o.announcer.version && elapsed >= minAnnounceInterval {
-		return &wire.Piggyback{Announcement: o.buildAnnouncement(state)}
+		return &wire.Piggyback{Announcement: o.announcer.buildAnnouncement(state)}
 	}
 	isRemote := to.Node().Site != o.local.name
 	if elapsed < reannounceInterval || isRemote && now < o.announcer.budgetAvailableAt {
 		return nil
 	}
-	piggyback := &wire.Piggyback{Announcement: o.buildAnnouncement(state)}
-	if site := o.ring[o.env.Random.IntN(len(o.ring))]; site != o.local && site.IsLive() {
-		piggyback.Sites = []*wire.SiteReport{o.buildReport(site, nil)}
+	piggyback := &wire.Piggyback{Announcement: o.announcer.buildAnnouncement(state)}
+	if site := o.sites.ring[o.env.Random.IntN(len(o.sites.ring))]; site != o.local && site.IsLive() {
+		piggyback.Sites = []*wire.SiteReport{o.sites.buildReport(site, nil)}
 	}
 	if isRemote {
 		o.announcer.budgetAvailableAt = now + time.Duration(piggyback.SizeVT())*time.Second/piggybackBytesPerSecond
@@ -84,57 +107,58 @@ func (o *Overlay) FillPiggyback(to *link.Peer) *wire.Piggyback {
 
 // HandlePiggyback merges the upkeep of a received frame.
 func (o *Overlay) HandlePiggyback(from *link.Peer, piggyback *wire.Piggyback) {
-	o.mergeAnnouncement(from, piggyback.GetAnnouncement())
-	o.mergeReports(piggyback.GetSites())
+	o.announcer.mergeAnnouncement(from, piggyback.GetAnnouncement())
+	o.sites.mergeReports(piggyback.GetSites())
 }
 
 // mergeAnnouncement returns the sender's site, or nil if announcement is nil or the sender is lost.
-func (o *Overlay) mergeAnnouncement(from *link.Peer, announcement *wire.Announcement) *Site {
+func (a *announcer) mergeAnnouncement(from *link.Peer, announcement *wire.Announcement) *Site {
+	o := a.overlay
 	if announcement == nil {
 		return nil
 	}
-	wasKnown := o.sites[from.Node().Site] != nil
-	site := o.registerPeer(from)
+	wasKnown := o.sites.byName[from.Node().Site] != nil
+	site := o.sites.registerPeer(from)
 	if site == nil {
 		return nil
 	}
-	o.mergeNodeList(site, announcement.NodeList)
+	o.sites.mergeNodeList(site, announcement.NodeList)
 	if site != o.local {
-		o.setLatencies(site, announcement.Coordinate, announcement.ReplicaRttUs, o.env.Clock.Now())
+		o.sites.setLatencies(site, announcement.Coordinate, announcement.ReplicaRttUs, a.env.Clock.Now())
 		o.observeSite(site)
 	}
-	state := o.getPeerState(from)
+	state := a.getPeerState(from)
 	state.receivedDigest = announcement.SiteDigest
 	switch {
 	case site.digest == announcement.SiteDigest || state.isReconciling:
 	case wasKnown:
-		o.reconcileNodes(from, state, site)
+		a.reconcileNodes(from, state, site)
 	default:
 		// The site was evicted, and the next rebuild probably evicts it again.
-		o.reconcileLater(from, state, site)
+		a.reconcileLater(from, state, site)
 	}
 	return site
 }
 
 // reconcileNodes swaps copies of the peer's node list with the peer until their digests agree.
-func (o *Overlay) reconcileNodes(peer *link.Peer, state *peerState, site *Site) {
+func (a *announcer) reconcileNodes(peer *link.Peer, state *peerState, site *Site) {
 	state.isReconciling = true
-	request := &wire.OverlayMessage{Sites: []*wire.SiteReport{o.buildReport(site, nil)}}
-	o.exchangeWithPeer(peer, request, func(_ *wire.OverlayMessage, err error) {
+	request := &wire.OverlayMessage{Sites: []*wire.SiteReport{a.overlay.sites.buildReport(site, nil)}}
+	a.overlay.exchanger.exchangeWithPeer(peer, request, func(_ *wire.OverlayMessage, err error) {
 		state.isReconciling = false
 		if err == nil {
-			o.reconcileLater(peer, state, site)
+			a.reconcileLater(peer, state, site)
 		}
 	})
 }
 
 // reconcileLater calls reconcileNodes after reconcileInterval, if site is still known and still differs.
-func (o *Overlay) reconcileLater(peer *link.Peer, state *peerState, site *Site) {
+func (a *announcer) reconcileLater(peer *link.Peer, state *peerState, site *Site) {
 	state.isReconciling = true
-	o.env.Clock.AfterFunc(reconcileInterval, func() {
+	a.env.Clock.AfterFunc(reconcileInterval, func() {
 		state.isReconciling = false
-		if o.sites[site.name] == site && site.digest != state.receivedDigest {
-			o.reconcileNodes(peer, state, site)
+		if a.overlay.sites.byName[site.name] == site && site.digest != state.receivedDigest {
+			a.reconcileNodes(peer, state, site)
 		}
 	})
 }
