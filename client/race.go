@@ -24,7 +24,7 @@ const (
 
 // hedgeBudget bounds, for the whole process, the attempts that run beside another of the same Client.
 // When thousands of Clients reconnect together, dials are slow because of the other dials, and
-// hedging each would keep the process and the nodes overloaded for good.
+// hedging each would keep the process and the nodes overloaded permanently.
 var hedgeBudget = semaphore.NewWeighted(16)
 
 // candidate is a set of equivalent nodes. Attempts go through urls in rotation, from nextIndex.

@@ -16,7 +16,7 @@ import (
 func newRemoveCommand(kind targetKind) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NAME",
-		Short: fmt.Sprintf("Take a %s out of the cluster for good", kind),
+		Short: fmt.Sprintf("Take a %s out of the cluster permanently", kind),
 		Long: fmt.Sprintf(`Drain a %s, wait until it has no replica, and take it out of the cluster.
 
 With --lost, declare that it and its disks are gone: nothing waits for it any longer, and its replicas

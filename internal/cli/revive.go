@@ -14,8 +14,8 @@ import (
 func newReviveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revive [ID...]",
-		Short: "Find splits that have lost their quorum for good, and restart them from a surviving replica",
-		Long: `Find the splits and home shards that have lost a majority of their replicas for good. Without IDs, search the whole cluster.
+		Short: "Find splits that have lost their quorum permanently, and restart them from a surviving replica",
+		Long: `Find the splits and home shards that have lost a majority of their replicas permanently. Without IDs, search the whole cluster.
 
 With --accept-data-loss, restart each from its most recent surviving replica. Acknowledged edits that this replica had not received are lost.`,
 	}

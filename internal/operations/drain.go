@@ -144,7 +144,7 @@ func (m *Manager) sendDrainingFlag(nodes []*overlay.Node, isDraining bool, done 
 		}
 		slices.Sort(failedNames)
 		done(fmt.Errorf("%d of %d nodes applied the change, and %q did not answer: "+
-			"repeat the command when they run, or use remove --lost if they are gone for good",
+			"repeat the command when they run, or use remove --lost if they are gone permanently",
 			len(nodes)-len(failedNames), len(nodes), failedNames))
 	})
 }

@@ -21,7 +21,7 @@ const (
 	RemoveForced RemovalMode = "forced"
 )
 
-// Remove takes target out of the cluster for good. Removing a removed name succeeds.
+// Remove takes target out of the cluster permanently. Removing a removed name succeeds.
 func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)) {
 	isRemoved := m.Membership.IsLost(&wire.Node{Site: target.Site, Name: target.Node})
 	if err := m.checkOwnAdmission(); err != nil && !isRemoved {

@@ -259,7 +259,7 @@ func (x *MaintenanceResult) GetSites() []string {
 	return nil
 }
 
-// Inspection finds out whether a group has lost its quorum for good.
+// Inspection finds out whether a group has lost its quorum permanently.
 type Inspection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A record of the group. Without one the node looks for it.

@@ -29,7 +29,7 @@ func (i *injector) repeatRevival() error {
 	})
 }
 
-// DestroySites exceeds the fault model: it kills the nodes of sites for good, and declares them lost.
+// DestroySites exceeds the fault model: it kills the nodes of sites permanently, and declares them lost.
 func (c *Cluster) DestroySites(sites []string) (err error) {
 	c.logger.Printf("destroy %v", sites)
 	var survivors []*Node
