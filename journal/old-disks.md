@@ -80,3 +80,8 @@ that finds no quorum left now reads the home shard.
 If an owner commits the end of a joint configuration and loses its disk before any other member learns of that commit, the others stay in
 the joint configuration. If the outgoing voter is lost too, the old half has no quorum and the group needs `bivane revive`. No
 acknowledged edit is lost. Ending this would mean using a configuration as soon as it is in the log, which the model does not cover.
+
+Moves of the first release were not registered in advance and raised no shard index. A disk copy from before such a move can therefore still
+form a second group after the upgrade, if the document's record has stayed unpublished or the group is a home shard. With a region that
+stayed cut off across the upgrade, 111 of 200 documents did. Distrusting the home shards until every node has published its old
+configurations would block recoveries for as long as any node is down, so this is an upgrade step instead.
