@@ -32,9 +32,9 @@ func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.M
 }
 
 func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uint64) *wire.Report {
-	r.handleObstacleOfAsker(query)
 	if query.Recovering {
-		r.confirmOwnership(query.Key, query.AskerId)
+		r.recordObstacleOfAsker(query)
+		r.confirmOwnership(query)
 	}
 	report := r.engine.AnswerQuery(from, query)
 	report.ShardIndex = r.shardIndexes.getEntry(query.Key)

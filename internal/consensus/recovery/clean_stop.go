@@ -21,7 +21,10 @@ var cleanStopKey = disk.TableNode.Key("clean-stop")
 func (r *Recovery) DistributeStopToken(done func(*wire.CleanStop)) {
 	stop := &wire.CleanStop{BootId: r.env.BootID, Token: r.env.NewID()}
 	request := &wire.Message{Body: &wire.Message_StopToken{StopToken: &wire.StopToken{Token: stop.Token}}}
-	host.RunForEach(r.listSharingPeers(), func(peer *link.Peer, finish func()) {
+	peers := slices.DeleteFunc(slices.Clone(r.links.Peers()), func(peer *link.Peer) bool {
+		return peer.IsSelf() || r.engine.SharedCount(peer) == 0
+	})
+	host.RunForEach(peers, func(peer *link.Peer, finish func()) {
 		peer.Call(request, stopTokenTimeout, func(reply *wire.Message, err error) {
 			if wire.CheckOutcome(reply, err) == nil {
 				stop.Holders = append(stop.Holders, peer.Node().Name)

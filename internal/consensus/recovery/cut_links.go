@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -16,8 +17,9 @@ const announcementDelay = time.Second
 // cutLinks lets a node know which of its peers cannot reach each other. A group whose other voters are
 // connected only through this node has no quorum while it stops, although all its own links are healthy.
 type cutLinks struct {
-	listPeers func() []*link.Peer
-	timer     *host.Timer
+	links  *link.Manager
+	engine *replication.Engine
+	timer  *host.Timer
 	// received holds the names of the nodes that each peer suspects.
 	received map[*link.Peer][]string
 	// sent has an entry for each peer that has ever been sent a list.
@@ -29,8 +31,8 @@ type sentList struct {
 	mayBeLost bool
 }
 
-func newCutLinks(clock *host.Clock, listPeers func() []*link.Peer) *cutLinks {
-	c := &cutLinks{listPeers: listPeers, received: map[*link.Peer][]string{}, sent: map[*link.Peer]*sentList{}}
+func newCutLinks(clock *host.Clock, links *link.Manager, engine *replication.Engine) *cutLinks {
+	c := &cutLinks{links: links, engine: engine, received: map[*link.Peer][]string{}, sent: map[*link.Peer]*sentList{}}
 	c.timer = clock.NewTimer(c.announceSuspicions)
 	return c
 }
@@ -63,25 +65,24 @@ func (c *cutLinks) handleReset(peer *link.Peer) {
 
 func (c *cutLinks) announceSuspicions() {
 	var names []string
-	var reachable []*link.Peer
-	for _, peer := range c.listPeers() {
-		if peer.IsSuspected() {
+	for _, peer := range c.links.Peers() {
+		if c.engine.SharedCount(peer) > 0 && peer.IsSuspected() {
 			names = append(names, peer.Node().Name)
-		} else {
-			reachable = append(reachable, peer)
 		}
 	}
 	message := &wire.Message{Body: &wire.Message_UnreachablePeers{UnreachablePeers: &wire.UnreachablePeers{Names: names}}}
-	for _, peer := range reachable {
-		if last := c.sent[peer]; last == nil && len(names) > 0 || last != nil && (last.mayBeLost || !slices.Equal(last.names, names)) {
+	for _, peer := range c.links.Peers() {
+		isDue := len(names) > 0 && c.engine.SharedCount(peer) > 0
+		if last := c.sent[peer]; last != nil {
+			isDue = last.mayBeLost || !slices.Equal(last.names, names)
+		}
+		if isDue && !peer.IsSelf() && !peer.IsSuspected() {
 			c.sent[peer] = &sentList{names: names}
 			peer.Send(message)
 		}
 	}
-	// No event reports that a peer has begun to share a group, so the lists are reviewed until all are empty.
-	for _, last := range c.sent {
-		if len(last.names) > 0 {
-			c.scheduleAnnouncement()
-		}
+	// No event reports that a peer has begun or ceased to share a group.
+	if len(names) > 0 {
+		c.scheduleAnnouncement()
 	}
 }

@@ -109,15 +109,9 @@ func describeUnavailablePeers(peers []*link.Peer) string {
 	return strings.Join(descriptions, " and ") + ": start it, or declare it lost with `bivane site remove --lost` or `bivane node remove --lost`"
 }
 
-// handleObstacleOfAsker ends a leadership that cannot commit without blocked voters. Their links are
-// healthy, so the leader would otherwise hold its requests until they time out without a cause.
-func (r *Recovery) handleObstacleOfAsker(query *wire.Query) {
-	if query.Obstacle == "" {
-		return
-	}
-	r.obstacles.reported.Add(memberKey{query.Key, query.AskerId}, reportedObstacle{query.Obstacle, r.env.Clock.Now() + obstacleLifetime})
-	if r.DescribeBlockedGroup(query.Key) != nil {
-		r.engine.EndLeadership(query.Key)
+func (r *Recovery) recordObstacleOfAsker(query *wire.Query) {
+	if query.Obstacle != "" {
+		r.obstacles.reported.Add(memberKey{query.Key, query.AskerId}, reportedObstacle{query.Obstacle, r.env.Clock.Now() + obstacleLifetime})
 	}
 }
 

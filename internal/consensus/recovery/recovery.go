@@ -8,7 +8,6 @@
 package recovery
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -87,13 +86,11 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 		surveys: map[string]*survey{}, demanded: map[string]bool{}, confirming: map[string]bool{}, senders: map[string]*wire.Member{},
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
-	r.obstacles, r.cutLinks = newObstacles(), newCutLinks(env.Clock, r.listSharingPeers)
+	r.obstacles, r.cutLinks = newObstacles(), newCutLinks(env.Clock, links, engine)
 	r.elections = env.Clock.NewPacer(electionsPerMillisecond)
 	r.passTimer = env.Clock.NewTimer(func() {
 		if r.hasUnsurveyedReplica() {
 			r.sweep.RequestPass(0)
-		} else if engine.Statistics().RecoveringReplicas > 0 {
-			r.RequestPass()
 		}
 	})
 	r.sweep = engine.NewSweep(sweepConcurrency, r)
@@ -153,13 +150,6 @@ func (r *Recovery) HandleSender(key string, sender *link.Peer, senderID uint64) 
 func (r *Recovery) forgetRecovery(key string) {
 	delete(r.senders, key)
 	r.obstacles.own.Remove(key)
-}
-
-// listSharingPeers returns the other nodes with a member of one of this node's groups.
-func (r *Recovery) listSharingPeers() []*link.Peer {
-	return slices.DeleteFunc(slices.Clone(r.links.Peers()), func(peer *link.Peer) bool {
-		return peer.IsSelf() || r.engine.SharedCount(peer) == 0
-	})
 }
 
 // HandleMembershipChange follows the removal of a node, which now counts as answering "lost".
@@ -233,16 +223,18 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 func (r *Recovery) EndPass() {
 	r.findings.expireEntries()
 	r.current = comparisons{}
-	if r.engine.Statistics().RecoveringReplicas == 0 {
+	isRecovered := r.engine.Statistics().RecoveringReplicas == 0
+	if isRecovered {
 		r.sweep.DelayNextPass()
+	}
+	if isRecovered && !r.isRetryDue {
+		r.retryDelay = minRetryDelay
+		return
 	}
 	if r.isRetryDue || r.hasUnsurveyedReplica() {
 		r.sweep.RequestPass(r.retryDelay)
-		r.retryDelay = min(2*r.retryDelay, maxRetryDelay)
-	} else {
-		r.retryDelay = minRetryDelay
-		r.RequestPass()
 	}
+	r.retryDelay = min(2*r.retryDelay, maxRetryDelay)
 }
 
 // HandleUnload checks later whether a closed replica has missed its removal.

@@ -115,18 +115,19 @@ func TestOwnerIsNotSafeToStopWhileItsFollowersCannotReachEachOther(t *testing.T)
 	require.Zero(t, s.takeCensus("A").AtRiskGroups)
 }
 
-// A hears of its successor from neither voter: its link to C is cut, and B cannot recover without C.
+// A hears of its successor from neither voter: its link to C is cut, and B has an old disk
+// and cannot recover without C.
 func TestReplacedOwnerStepsDownWhenItsOnlyPeerIsRecovering(t *testing.T) {
 	s := newScript(t)
 	s.partitionSites("A", "C")
-	former := s.getNode("A")
+	former, rollBack := s.getNode("A"), s.copyDisk("B")
 	former.Do(func() { getFabric(former).Links().GetPeer(s.getNode("C").Self).Probe() })
 	s.runFor(time.Second)
 	s.dropStep(stepAck, "B", "A")
 	s.sendRaftMessage("B", "C", &wire.RaftMessage{Type: int32(raftpb.MsgTimeoutNow), Term: s.getState("C").Term})
 	s.runUntil(func() bool { return s.isOwner("C") })
 	s.partitionSites("B", "C")
-	s.restartNodes(s.getNode("B"))
+	rollBack()
 	require.True(t, s.isOwner("A"))
 	// This ends before A would start to replace C, and so stop being idle.
 	s.runFor(3500 * time.Millisecond)

@@ -1,0 +1,103 @@
+package recovery
+
+import (
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// maxDetachedCount bounds the surveys that wait for a home shard without a slot of the sweep. It lets
+// a batch of reads have about 16 keys for each shard.
+const maxDetachedCount = 16 * location.ShardCount
+
+// concludeFullSurvey follows the last answer of a round, and a read of the home shard.
+func (s *survey) concludeFullSurvey(required round) {
+	answered := s.collectAnswered(required)
+	switch {
+	case len(answered) < len(required):
+		s.recordObstacle(obstacle{cause: causeSilentMember, silent: required.listSilentPeers()})
+		s.finishSurvey(false)
+	case !s.engine.IsIntact(s.key, s.state):
+		s.concludeRecovery(answered)
+	case s.phase == phaseQuerying && !location.IsShardKey(s.key) && answered.selectVoters(s.newest.Configuration).countLostDomains() > 0:
+		// The lost voter may have been the only member that knew of this replica's removal.
+		s.readHomeShard()
+	default:
+		s.reconcileReplicas(answered)
+	}
+}
+
+// concludeRecovery applies rules 3 to 5 to the answers of all other members.
+func (s *survey) concludeRecovery(answers round) {
+	newest, isShard := s.newest.Configuration, location.IsShardKey(s.key)
+	voters := answers.selectVoters(newest)
+	// Each half of a configuration has at most one voter in a failure domain, so the others know what that one did.
+	isShardInDoubt := isShard && (voters.countLostDomains() > 1 || s.shardIndexes.isSuperseded(s.key, newest))
+	needsHomeRead := isShardInDoubt || !isShard && !voters.isIntact()
+	switch {
+	case (isShard || location.IsMoving(newest)) && s.repeated != newest:
+		// The answers of one round are from different times. An outgoing owner may have committed with an
+		// acknowledgement of this replica's last boot after the others answered, and then have answered as
+		// a retired voter. The members of a home shard may have had old disks one after the other.
+		s.firstRound, s.repeated, s.round = s.round, newest, nil
+		s.advanceSurvey()
+	case needsHomeRead && s.phase == phaseQuerying:
+		s.recordObstacle(obstacle{cause: causeHomeShard})
+		s.readHomeShard()
+	case isShardInDoubt:
+		// A home shard reads itself only to find a newer configuration.
+		s.finishSurvey(false)
+	default:
+		s.completeRecovery(voters)
+		s.reconcileReplicas(answers)
+	}
+}
+
+// readHomeShard continues the survey with the registered record, or ends it if the read fails.
+func (s *survey) readHomeShard() {
+	s.phase = phaseReadingHome
+	s.homeReadCount++
+	readNumber := s.homeReadCount
+	s.homeReader.readRecord(s.key, s.newest.Configuration, func(record *wire.Record, failure *wire.Error) {
+		switch {
+		case s.phase != phaseReadingHome || s.homeReadCount != readNumber:
+		case failure != nil:
+			s.finishSurvey(false)
+		default:
+			s.phase = phaseHomeRead
+			s.learnRecord(record, true)
+			s.advanceSurvey()
+		}
+	})
+	if s.isUrgent {
+		s.homeReader.markUrgent(s.key)
+	} else if readNumber == 1 && s.engine.IsRecovering(s.state) && s.detachedCount < maxDetachedCount {
+		s.detachFromSweep()
+	}
+}
+
+// detachFromSweep frees the survey's slot. The sweep visits keys in their own order, so its window alone
+// would hold about one key of each home shard.
+func (s *survey) detachFromSweep() {
+	s.detachedCount++
+	s.done(true)
+	s.done = func(isSettled bool) {
+		s.detachedCount--
+		s.retryUnlessSettled(isSettled)
+	}
+}
+
+func (s *survey) completeRecovery(voters round) {
+	var minimum replication.Position
+	// A configuration that committed during the survey may postdate the reports of all its voters.
+	if newest := s.newest.Configuration; s.hasNewerConfiguration() {
+		minimum = replication.Position{Term: newest.Term, Index: newest.Index}
+	}
+	for _, voter := range voters {
+		if minimum.IsBefore(voter.getLastPosition()) {
+			minimum = voter.getLastPosition()
+		}
+	}
+	s.forgetRecovery(s.key)
+	s.engine.CompleteRecovery(s.key, s.state, s.round.getHighestTerm(), minimum)
+}
