@@ -71,7 +71,7 @@ No seed has broken a safety invariant.
 | A fenced move request ran while its fence was being applied, and the node panicked. | 3 in 1,500 |
 | A paused voter was replaced, and then its two former peers were wiped and removed. It compared itself only with them, and campaigned for ever. | 32 in 18,000 |
 | With a cut link between the owner and a new replica, a requested move started and was abandoned 28 times a second. No check failed; a replica ID of 644 in another failure showed it. There is a check now. | seen once |
-| A superseded process knew a later boot than its peers did, so it took their refusals for outdated and never restarted. | 1 in 1,500 |
+| A superseded process knew a later boot than its peers did, so it took their refusals for outdated and never restarted. | seen once |
 | Two halves of the overlay each contained a seed, and no node that had joined dialled a seed again. | 1 in 18,000 |
 | A deposed owner counted a voter that could not recover toward its quorum, and kept its subscribers. | 2 in 18,000 |
 

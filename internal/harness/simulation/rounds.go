@@ -44,7 +44,7 @@ func (n *injector) runDegradedBurst(clients *workload) {
 	n.advanceTime(2 * time.Second)
 }
 
-// runFailoverWithoutTraffic interrupts the owners during one write, and then sends nothing. Any request
+// runFailoverWithoutTraffic interrupts the owner until the election that one write causes, and then sends nothing. Any request
 // through a deposed owner would tell it so, and hide that nothing else does.
 func (n *injector) runFailoverWithoutTraffic(clients *workload) {
 	d := drawOne(n.cluster, n.documents...)
@@ -58,7 +58,10 @@ func (n *injector) runFailoverWithoutTraffic(clients *workload) {
 	n.advanceTime(time.Second)
 	outage := n.injectFault(drawOne(n.cluster, pauseFault, drawOne(n.cluster, n.outages...).choice), owners)
 	d.submitOnce(d.newOneTimeWriter()(), func() {})
-	n.advanceTime(n.DrawDuration(500*time.Millisecond, 2*time.Second))
+	step := drawOne(n.cluster, stepPreVote, stepVote, stepVoteResponse)
+	stepCount := n.counters[step]
+	n.RunUntil(2*time.Second, func() bool { return n.counters[step] > stepCount })
+	n.advanceTime(drawOne(n.cluster, 0, n.drawLogUniform(100*time.Microsecond, time.Second)))
 	n.healFault(outage)
 	n.advanceTime(maxSubscriberSilence + 2*time.Second)
 }
@@ -87,7 +90,12 @@ func (n *injector) scheduleFaults(kinds []weighted[fault], count int, duration t
 		chosen := drawOne(n.cluster, mix...)
 		n.scheduleOnTarget(duration, func(target *world.Node) {
 			faultDuration := drawOne(n.cluster, n.drawLogUniform(time.Millisecond, time.Second), n.drawLogUniform(300*time.Millisecond, time.Minute))
-			n.healAfter(faultDuration, n.injectFault(chosen, n.drawScope(target)))
+			started := n.injectFault(chosen, n.drawScope(target))
+			n.healAfter(faultDuration, started)
+			// A node that returns in the middle of a protocol step is as hard a case as one that fails there.
+			if n.DrawBool(0.3) {
+				n.scheduleOnTarget(min(faultDuration, time.Second), func(*world.Node) { n.scheduleFault(0, func() { n.healFault(started) }) })
+			}
 		})
 	}
 }
