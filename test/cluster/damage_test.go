@@ -124,7 +124,8 @@ func TestFlippedBitOnEveryNodeStopsNoNodeAndIsRepaired(t *testing.T) {
 			assert.Equal(c, 1, countLogLines(c, node, "quarantined a damaged replica"))
 			assert.Empty(c, listDataFiles(t, node, "*.quarantined"))
 		})
-		require.Equal(t, 3, countLogLines(t, node, "node started"))
+		require.Equal(t, 3, countLogLines(t, node, `msg="node started"`))
+		require.Contains(t, requireSuccess(t, "", "status", "--admin-url", node.AdminURL), "Node "+node.Name+" has found damage")
 	}
 	require.NoError(t, nodes[0].Kill())
 	for _, stored := range documents {
