@@ -88,6 +88,7 @@ func newLocalCommand(o *options) *cobra.Command {
 	var plan faults.Plan
 	command.Flags().IntVar(&plan.RoundCount, "rounds", 4, "number of rounds of faults")
 	command.Flags().DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of the faults of one round")
+	command.Flags().IntVar(&plan.RemovalCount, "removals", 0, "number of rounds that remove a site")
 	command.Flags().BoolVar(&o.mustRevive, "revive", false, "after the rounds, destroy a majority of sites of some documents and revive them")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		plan.Seed = o.Seed
@@ -116,6 +117,7 @@ func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) err
 			return err
 		}
 	}
+	o.IsRemoved = cluster.IsRemoved
 	if o.mustRevive {
 		o.MajorityLoss = cluster
 	}

@@ -26,7 +26,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	o := &options{Config: config, timeouts: timeouts, output: report}
 	err = o.auditLocalCluster([]string{"--sites", "6"}, faults.Plan{Seed: 2, RoundCount: 1, RoundDuration: 10 * time.Second})
 	require.NoError(t, err, report.String())
-	for _, rule := range []string{"P1 final_read", "P2 linearizable_read", "P5 writable", "P5 subscription_continues", "Yjs converges"} {
+	for _, rule := range []string{
+		"P1 final_read", "P2 linearizable_read", "P5 writable", "P5 subscription_continues", "API snapshot_never_reverts", "Yjs converges",
+	} {
 		require.Contains(t, report.String(), rule)
 	}
 }

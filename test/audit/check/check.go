@@ -60,7 +60,7 @@ type document struct {
 	// undoneEdits has the edits whose result a revival has undone.
 	undoneEdits map[editKey]bool
 	// sentSnapshots has each snapshot that a client may have stored.
-	sentSnapshots map[snapshotKey]bool
+	sentSnapshots map[snapshotKey]effectInterval
 	// These are the first times at which the document was seen to exist, a deletion was sent, and it
 	// was seen to be deleted.
 	existedAt, deleteSentAt, deletedAt time.Duration
@@ -95,6 +95,7 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 		d.checkRefusals()
 		d.checkReads()
 		d.checkSnapshots()
+		d.checkSnapshotOrder()
 		d.checkSubscriptions()
 		d.checkPresence()
 		d.buildLifeCycle()

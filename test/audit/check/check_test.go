@@ -64,6 +64,7 @@ func buildValidRecord() record {
 	addMessage("open", h.Open, h.Native, "viewer", newAck(0), nil)
 	add("first", h.Append, h.Request{ClientID: "w", ClientSeq: 1, Digest: "x"}, newAck(1))
 	add("retry", h.Append, r["first"].Request, newAck(1))
+	add("early read", h.Read, h.Request{}, newPage(first))
 	add("heal", h.Heal, h.Request{}, h.Response{})
 	add("second", h.Append, h.Request{ClientID: "w", ClientSeq: 2, Digest: "y", ExpectedSeq: new(uint64(1))}, newAck(2))
 	add("mismatch", h.Append, h.Request{ClientID: "v", ClientSeq: 1, Digest: "z", ExpectedSeq: new(uint64(1))},
@@ -73,13 +74,14 @@ func buildValidRecord() record {
 	addMessage("delivery", h.Delivery, h.Native, "viewer", newPage(first, second), nil)
 	addMessage("drain", h.Drain, h.Native, "viewer", h.Response{}, nil)
 	add("read", h.Read, h.Request{}, newPage(first, second))
-	add("continued", h.Read, h.Request{KnownSeq: 1}, newPage(first))
+	add("continued", h.Read, h.Request{KnownSeq: 1}, newPage(first, second))
 	add("backup", h.Backup, h.Request{CopyPrefix: "copy/"}, h.Response{})
 	add("restore", h.Restore, h.Request{CopyPrefix: "copy/"}, h.Response{})
 	add("copy", h.Read, h.Request{CopyPrefix: "copy/"}, newPage(first, second))
 	add("final copy", h.Read, h.Request{CopyPrefix: "copy/", IsFinal: true}, newPage(first, second))
 	add("copy retry", h.Append, r["first"].Request, newAck(1)).CopyPrefix = "copy/"
 	add("beyond", h.Snapshot, h.Request{SnapshotSeq: 3}, newRefusal("snapshot_beyond_end", 2, 0))
+	add("replaced", h.Snapshot, h.Request{SnapshotSeq: 1, Digest: "r"}, h.Response{Seq: 1})
 	add("snapshot", h.Snapshot, h.Request{SnapshotSeq: 1, Digest: "s"}, h.Response{Seq: 1})
 	add("locate", h.Locate, h.Request{}, h.Response{Epoch: 2, Owner: "a", Replicas: []h.Replica{{Site: "a"}, {Site: "b"}, {Site: "c"}}})
 	add("final", h.Read, h.Request{IsFinal: true}, newPage(second)).Snapshot = &h.Edit{Seq: 1, Digest: "s"}
@@ -126,6 +128,7 @@ var plantedViolations = map[string]func(record){
 	"P2 edit_was_sent: unknown edit":      func(r record) { delete(r, "second") },
 	"P2 append_real_time: earlier seq":    func(r record) { r["open"].Seq = 1 },
 	"P2 linearizable_read: stale":         func(r record) { r["read"].Seq, r["read"].Edits = 1, r["read"].Edits[:1] },
+	"P2 linearizable_read: known_seq":     func(r record) { r["continued"].Response = r["early read"].Response },
 	"P2 gapless_page: skipped seq":        func(r record) { r["delivery"].Edits = r["delivery"].Edits[1:] },
 	"P2 gapless_page: repeated seq":       func(r record) { r["delivery"].After = 1 },
 	"P3 one_owner: two owners":            func(r record) { r["second"].Owner = "b" },
@@ -151,6 +154,8 @@ var plantedViolations = map[string]func(record){
 	"API already_applied: within window":  func(r record) { r["retry"].Response = newRefusal("already_applied", 0, 3) },
 	"API snapshot_beyond_end: at the end": func(r record) { r["beyond"].SnapshotSeq = 2 },
 	"API snapshot_was_sent: corrupt":      func(r record) { r["final"].Snapshot.Digest = "z" },
+	"API snapshot_was_sent: refused":      func(r record) { r["snapshot"].Response = r["beyond"].Response },
+	"API snapshot_never_reverts: late":    func(r record) { r["final"].Snapshot.Digest = "r" },
 	"API snapshot_is_kept: lost":          func(r record) { r["final"].Response = r["read"].Response },
 	"API presence: missing":               func(r record) { delete(r, "presence") },
 	"API presence: ended session":         func(r record) { r["right"].Digest, r["presence"].ClientID = "", "viewer" },
@@ -159,14 +164,14 @@ var plantedViolations = map[string]func(record){
 	"API no_hang: slow":                   func(r record) { r["read"].End += 8 * time.Second },
 	"API documented_error: status":        func(r record) { r["gap"].Error.Status = 400 },
 	"API documented_error: no retry hint": func(r record) { r["read"].Error = &h.Error{Code: "unavailable", Status: 503, Retryable: true} },
-	"API known_seq: older page":           func(r record) { r["continued"].KnownSeq = 2 },
+	"API known_seq: older page":           func(r record) { r["continued"].KnownSeq = 3 },
 	"Backup restored: failed":             func(r record) { r["restore"].Error = &h.Error{Code: h.NoResponse, Retryable: true} },
 	"Backup restored: unreadable":         func(r record) { delete(r, "final copy") },
-	"Backup complete: lost tail":          func(r record) { r["final copy"].Response = r["continued"].Response },
+	"Backup complete: lost tail":          func(r record) { r["final copy"].Response = r["early read"].Response },
 	"Backup complete: not found":          func(r record) { r["final copy"].Response = newRefusal("not_found", 0, 0) },
 	"Backup complete: spurious deletion":  func(r record) { r["final copy"].Response = r["deleted"].Response },
 	"Backup complete: lost deletion":      func(r record) { r["deleted copy"].Response = newAck(0) },
-	"Backup atomic: partial copy":         func(r record) { r["copy"].Response = r["continued"].Response },
+	"Backup atomic: partial copy":         func(r record) { r["copy"].Response = r["early read"].Response },
 	"Backup content: replaced edit":       func(r record) { r["final copy"].Edits[0].Digest = "z" },
 	"Backup applied_once: lost window":    func(r record) { r["copy retry"].Seq = 3 },
 	"Revival bounded_loss: old edit":      func(r record) { r["revival"].Start, r["revival"].End = 2*time.Second, 3*time.Second },
@@ -205,5 +210,12 @@ func TestSlowRequestAtASilentNodeIsNoHang(t *testing.T) {
 	r := buildValidRecord()
 	r["read"].End += 8 * time.Second
 	r["silence"] = &h.Event{Kind: h.Silence, Node: "a-1", Start: time.Second, End: 2 * time.Second}
+	require.Empty(t, r.verifyEvents().Violations)
+}
+
+func TestSnapshotWithoutAFinalAnswerMayApplyLater(t *testing.T) {
+	r := buildValidRecord()
+	r["replaced"].Response = h.Response{Error: &h.Error{Code: h.NoResponse, Retryable: true}}
+	r["final"].Snapshot.Digest = "r"
 	require.Empty(t, r.verifyEvents().Violations)
 }

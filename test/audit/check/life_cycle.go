@@ -40,7 +40,7 @@ func (d *document) checkLifeCycle() {
 		case event.GetCode() == "deleted":
 			d.expectTrue(d.deleteSentAt < event.End, "I6 delete_was_sent", event, "every deletion sent by then got a terminal error")
 		}
-		if event.Start > d.deletedAt && event.IsDefinite() && !mayBeStale(event) {
+		if event.Start > d.deletedAt && event.IsDefinite() {
 			d.expectTrue(event.GetCode() == "deleted", "I6 stays_deleted", event, "the document was deleted at %v", d.deletedAt)
 		}
 	}

@@ -16,7 +16,7 @@ func (d *document) checkOwnership() {
 		owners[event.Epoch] = cmp.Or(owners[event.Epoch], event.Owner)
 		d.expectTrue(event.Epoch > 0 && owners[event.Epoch] == event.Owner, "P3 one_owner", event,
 			"epoch %d had owner %q", event.Epoch, owners[event.Epoch])
-		if event.Kind != history.Append && event.Kind != history.Delivery && !mayBeStale(event) {
+		if event.Kind != history.Append && event.Kind != history.Delivery {
 			epochBefore := epochs.getBefore(event.Start)
 			d.expectTrue(event.Epoch >= epochBefore, "P3 epoch_fence", event, "epoch %d was observed before the request", epochBefore)
 		}

@@ -12,14 +12,10 @@ type snapshotKey struct {
 	digest string
 }
 
-// mayBeStale reports whether the event is a page that need not be linearizable.
-func mayBeStale(event *history.Event) bool { return event.KnownSeq > 0 && event.Error == nil }
-
 func (d *document) checkReads() {
 	for _, event := range d.selectSuccesses(history.Read, history.Open) {
-		if mayBeStale(event) {
+		if event.KnownSeq > 0 {
 			d.expectTrue(event.Seq >= event.KnownSeq, "API known_seq", event, "seq is %d", event.Seq)
-			continue
 		}
 		seqBefore := d.seqs.getBefore(event.Start)
 		d.expectTrue(event.Seq >= seqBefore, "P2 linearizable_read", event,
@@ -63,12 +59,9 @@ func (d *document) checkPage(event *history.Event) {
 }
 
 func (d *document) checkSnapshots() {
-	d.sentSnapshots = map[snapshotKey]bool{}
+	d.sentSnapshots = d.collectSnapshotIntervals()
 	var snapshotSeqs watermark
 	for _, event := range d.events {
-		if event.Kind == history.Snapshot && mayHaveEffect(event) {
-			d.sentSnapshots[snapshotKey{event.SnapshotSeq, event.Digest}] = true
-		}
 		if event.Kind == history.Snapshot && event.Error == nil {
 			snapshotSeqs.addValue(event.End, event.SnapshotSeq)
 		} else if event.Snapshot != nil {
@@ -78,7 +71,7 @@ func (d *document) checkSnapshots() {
 	for _, event := range d.selectSuccesses(history.Read, history.Delivery) {
 		d.checkSnapshotContent(event)
 		storedSeq := snapshotSeqs.getBefore(event.Start)
-		if event.Kind == history.Read && !mayBeStale(event) && event.After < storedSeq && (event.Limit == nil || *event.Limit > 0) {
+		if event.Kind == history.Read && event.After < storedSeq && (event.Limit == nil || *event.Limit > 0) {
 			d.expectTrue(event.Snapshot != nil && event.Snapshot.Seq >= storedSeq, "API snapshot_is_kept", event,
 				"a snapshot at seq %d was stored before the request", storedSeq)
 		}
@@ -87,8 +80,8 @@ func (d *document) checkSnapshots() {
 
 func (d *document) checkSnapshotContent(event *history.Event) {
 	if snapshot := event.Snapshot; snapshot != nil && !history.IsYjsDocument(d.id) {
-		d.expectTrue(d.sentSnapshots[snapshotKey{snapshot.Seq, snapshot.Digest}], "API snapshot_was_sent", event,
-			"no client wrote this snapshot at seq %d", snapshot.Seq)
+		_, wasSent := d.sentSnapshots[snapshotKey{snapshot.Seq, snapshot.Digest}]
+		d.expectTrue(wasSent, "API snapshot_was_sent", event, "no client wrote this snapshot at seq %d", snapshot.Seq)
 	}
 }
 

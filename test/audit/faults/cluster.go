@@ -33,6 +33,8 @@ type Cluster struct {
 
 	mutex      sync.Mutex
 	conditions []*condition
+	// removedSites has the names of sites as its keys.
+	removedSites sync.Map
 }
 
 // StartCluster runs `bivane dev` with arguments in directory, which must not exist.

@@ -46,22 +46,6 @@ func (i *injector) selectSiteOrNode() []*Node {
 	return i.selectNodes(func(a, b *Node) bool { return isWholeSite && a.Site == b.Site })
 }
 
-func (i *injector) repeatDiskLoss() error {
-	nodes := i.selectNodes(func(a, b *Node) bool { return a.FailureDomain == b.FailureDomain })
-	hasCopy := false
-	return i.repeatFault(func() error {
-		switch choice := i.random.IntN(4); {
-		case choice == 3:
-			return i.crashNodes("empty disk", nodes, i.drawDuration()/2, (*Node).wipeDisk)
-		case choice == 2 || !hasCopy:
-			hasCopy = true
-			return i.crashNodes("crash and copy", nodes, 0, (*Node).copyDisk)
-		default:
-			return i.crashNodes("old disk", nodes, i.drawDuration()/2, func(node *Node) error { return node.restoreDisk(choice) })
-		}
-	})
-}
-
 func (i *injector) repeatProcessFaults() error {
 	return i.repeatFault(func() error {
 		switch nodes, duration := i.selectSiteOrNode(), i.drawDuration(); i.random.IntN(7) {
@@ -100,6 +84,16 @@ func (i *injector) repeatConditions() error {
 			added.Isolate = true
 		}
 		return i.applyCondition(added, i.drawDuration())
+	})
+}
+
+// repeatOneWayCuts delays requests for long enough that their sender tries another path, and heals the
+// link before it closes the connection. The abandoned attempts then arrive late.
+func (i *injector) repeatOneWayCuts() error {
+	return i.repeatFault(func() error {
+		cut := &condition{Isolate: true, OneWay: true, PeerSites: []string{i.selectSiteOrNode()[0].Site}}
+		cut.Nodes = getNames(i.selectNodes(func(_, _ *Node) bool { return i.random.IntN(3) == 0 }))
+		return i.applyCondition(cut, time.Duration(300+i.random.IntN(1200))*time.Millisecond)
 	})
 }
 
@@ -147,6 +141,9 @@ func (c *Cluster) drainSite(node *Node, duration time.Duration) error {
 	c.logger.Printf("%s: drain for %v: %v", node.Site, duration, err)
 	time.Sleep(duration)
 	return waitUntilSuccess(func() error {
+		if c.IsRemoved(node.Site) {
+			return nil
+		}
 		_, err := node.callAdmin(http.MethodPost, "/v1/drain", fmt.Sprintf(`{"site": %q, "cancel": true}`, node.Site))
 		return err
 	})

@@ -47,7 +47,7 @@ func (n *Node) stopProcess(signal syscall.Signal) error {
 }
 
 func (n *Node) startProcess() error {
-	logFile, err := os.OpenFile(filepath.Join(n.DataDirectory, "..", "node.log"), os.O_WRONLY|os.O_APPEND, 0)
+	logFile, err := os.OpenFile(n.getLogPath(), os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
@@ -61,6 +61,8 @@ func (n *Node) startProcess() error {
 	go func() { _ = command.Wait() }()
 	return nil
 }
+
+func (n *Node) getLogPath() string { return filepath.Join(n.DataDirectory, "..", "node.log") }
 
 // getMarkDirectory returns where the emulation records the synced length of each open data file.
 func (n *Node) getMarkDirectory() string { return n.DataDirectory + ".synced" }

@@ -19,19 +19,30 @@ type Plan struct {
 	Seed          uint64
 	RoundCount    int
 	RoundDuration time.Duration
+	// RemovalCount is the number of rounds, from the first on, that remove a site.
+	RemovalCount int
 }
 
 // InjectFaults runs rounds of overlapping faults. A round loses the disks of one failure domain, and the
 // next one starts only when the cluster reports that it has repaired them, as the fault model requires.
 func (c *Cluster) InjectFaults(plan Plan, reportHeal func(isLast bool)) error {
 	random := rand.New(rand.NewPCG(plan.Seed, 1))
+	if err := c.copyRunningDisks(); err != nil {
+		return err
+	}
 	for round := 1; round <= plan.RoundCount; round++ {
 		endAt := time.Now().Add(plan.RoundDuration)
 		newInjector := func() *injector { return &injector{c, rand.New(rand.NewPCG(random.Uint64(), 0)), endAt} }
-		err := runConcurrently([]func() error{
-			newInjector().repeatDiskLoss, newInjector().repeatProcessFaults, newInjector().repeatConditions, newInjector().repeatConditions,
-			(&injector{c, rand.New(rand.NewPCG(plan.Seed, uint64(round)+1)), endAt}).repeatRevival,
-		}, func(run func() error) error { return run() })
+		diskInjector, removalInjector := newInjector(), newInjector()
+		damaged := diskInjector.selectNodes(func(a, b *Node) bool { return a.FailureDomain == b.FailureDomain })
+		sequences := []func() error{
+			func() error { return diskInjector.repeatDiskLoss(damaged) }, newInjector().repeatProcessFaults,
+			newInjector().repeatConditions, newInjector().repeatConditions, newInjector().repeatOneWayCuts, newInjector().repeatRevival,
+		}
+		if round <= plan.RemovalCount {
+			sequences = append(sequences, func() error { return removalInjector.removeSite(damaged[0]) })
+		}
+		err := errors.Join(runConcurrently(sequences, func(run func() error) error { return run() }), c.stopRemovedNodes())
 		if (uint64(round)+plan.Seed)%3 == 0 {
 			// The power fails during recovery, or with an odd seed when edits are being acknowledged again.
 			time.Sleep(time.Duration(plan.Seed%2) * 4 * time.Second)

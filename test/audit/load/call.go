@@ -30,6 +30,12 @@ func newAppend(document, clientID string, clientSeq uint64) operation {
 	return edit
 }
 
+func (w *workload) newSnapshot(document string, seq uint64) operation {
+	snapshot := newOperation(history.Snapshot, document)
+	snapshot.SnapshotSeq, snapshot.body = seq, generateData(w.generateName("snapshot"))
+	return snapshot
+}
+
 // newSeqRead returns a read of only the document's last seq.
 func newSeqRead(document string) operation {
 	read := newOperation(history.Read, document)

@@ -51,7 +51,9 @@ type Config struct {
 	TypeScriptCommand []string
 	// MajorityLoss, if set, is injected after the schedule.
 	MajorityLoss MajorityLoss
-	Seed         uint64
+	// IsRemoved, if set, reports the sites that take no new clients.
+	IsRemoved func(site string) bool
+	Seed      uint64
 	// Scale multiplies the numbers of clients and documents.
 	Scale float64
 }
@@ -69,7 +71,7 @@ type workload struct {
 	nextID     atomic.Uint64
 	tasks      sync.WaitGroup
 
-	hotDocuments, stormDocuments, closedDocuments, contendedDocuments, yjsDocuments []string
+	hotDocuments, stormDocuments, closedDocuments, quietDocuments, contendedDocuments, yjsDocuments []string
 
 	mutex sync.Mutex
 	// lastSeqs has the highest observed seq of each document that was ever requested.
@@ -124,6 +126,7 @@ func (w *workload) createDocuments() {
 	w.hotDocuments = createGroup("hot", 40)
 	w.stormDocuments = createGroup("storm", 200)
 	w.closedDocuments = createGroup("closed", 200)
+	w.quietDocuments = createGroup("quiet", 200)
 	w.contendedDocuments = createGroup("contended", 2)
 	for range w.scaleCount(3) {
 		w.yjsDocuments = append(w.yjsDocuments, w.prefix+w.generateName("text")+history.YjsSuffix)
@@ -145,6 +148,8 @@ func (w *workload) startClients(ctx context.Context) {
 		w.tasks.Go(func() { w.runBackups(ctx) })
 	}
 	w.startPeriodic(ctx, 25*time.Millisecond, w.readRecentEdits)
+	w.startPeriodic(ctx, 25*time.Millisecond, w.supersedeRequest)
+	w.startPeriodic(ctx, 50*time.Millisecond, w.appendOutOfOrder)
 	w.startPeriodic(ctx, 200*time.Millisecond, w.appendAnonymously)
 	w.startPeriodic(ctx, 200*time.Millisecond, w.locateOrMove)
 	for _, document := range w.yjsDocuments {

@@ -23,7 +23,13 @@ func selectElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-func (w *workload) selectNode() Node { return selectElement(w.random, w.Nodes) }
+func (w *workload) selectNode() Node {
+	for {
+		if node := selectElement(w.random, w.Nodes); w.IsRemoved == nil || !w.IsRemoved(node.Site) {
+			return node
+		}
+	}
+}
 
 func (w *workload) selectHotDocument() string {
 	return w.hotDocuments[rand.NewZipf(w.random, 1.1, 1, uint64(len(w.hotDocuments)-1)).Uint64()]

@@ -92,9 +92,7 @@ func (w *workload) runSnapshotWriter(ctx context.Context) {
 		}
 		readSeq := parts[len(parts)-1].Seq
 		readSeqs[read.Document] = readSeq
-		snapshot := newOperation(history.Snapshot, read.Document)
-		snapshot.SnapshotSeq = selectElement(w.random, []uint64{readSeq, readSeq, readSeq, 1 + w.random.Uint64N(readSeq), 1 << 40})
-		snapshot.body = generateData(w.generateName("snapshot"))
+		snapshot := w.newSnapshot(read.Document, selectElement(w.random, []uint64{readSeq, readSeq, readSeq, 1 + w.random.Uint64N(readSeq), 1 << 40}))
 		if w.drawBoolean(0.05) {
 			snapshot.body = bytes.Repeat(snapshot.body, 1_500_000/len(snapshot.body))
 		}
