@@ -61,10 +61,12 @@ clusters, so the state was reachable and only the draw was too unlikely: it is a
 
 The seeds belong to the generator of that day, with the kinds of fault that a row does not need switched off, so they give other runs now.
 The last row is a weakness: only a scripted test covers the reported case, although the check later found another one.
+A failover without later requests, and heals at protocol steps, were added for it. With that bug planted, 1,200 seeds still passed.
 
 ## What it found in the new rules
 
-No seed has broken a safety invariant.
+None of 42,000 seeds in two sweeps broke a safety invariant. The second sweep, 24,000 seeds with every kind of fault at f967d6d, had no
+violation at all. These findings come from the first sweep and from shorter runs.
 
 | finding | frequency |
 |---|---|
@@ -72,7 +74,7 @@ No seed has broken a safety invariant.
 | A paused voter was replaced, and then its two former peers were wiped and removed. It compared itself only with them, and campaigned for ever. | 32 in 18,000 |
 | With a cut link between the owner and a new replica, a requested move started and was abandoned 28 times a second. No check failed; a replica ID of 644 in another failure showed it. There is a check now. | seen once |
 | A superseded process knew a later boot than its peers did, so it took their refusals for outdated and never restarted. | seen once |
-| Two halves of the overlay each contained a seed, and no node that had joined dialled a seed again. | 1 in 18,000 |
+| After two of three seeds were removed or had moved, the overlay formed two halves that never merged. The cause is not established, and it is not fixed. | 1 in 42,000 |
 | A deposed owner counted a voter that could not recover toward its quorum, and kept its subscribers. | 2 in 18,000 |
 
 ## Two limits of the checks
