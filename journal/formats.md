@@ -23,7 +23,7 @@ change, and the `format-3.zip` ones are written again at the release. The wire f
 |---|---|---|
 | Generation | `Configuration.generation` counts restores and revivals. A record's version is (generation, epoch, configuration index), and a request carries all three. A route token needs only the epoch, which [never falls](lost-documents.md). | Generation 0 |
 | History ID | Pages, acks and appends carry `history_id`, which is derived from the group ID and the generation. Clients compare it for equality, and an owner refuses an append that names another. | The append is not checked |
-| Cluster state | A set of `ClusterEntry{key, version, value}`. The higher (version, value) wins, and a node stores, hashes and passes on entries whose keys it does not know. Each is its own key in the store. Shard indexes, boot generations, failure domains, drains, revocations and the finalized wire version are entries. | The cluster ID and the removed names are read from the format 2 record |
+| Cluster state | A set of `ClusterEntry{key, version, value}`. The higher (version, value) wins, and a node stores, hashes and passes on entries whose keys it does not know. Each is its own key in the store. Shard indexes are in a second, lazy table. Boots, failure domains, drains, revocations and the finalized wire version are entries. | The cluster ID and the removed names are read from the format 2 record |
 | Subject | `subject` on an append, an edit and a client window. | The first subject that continues the window claims it |
 | Time | `DocumentCommand.time`, the maximum of the owner's clock and the previous entry's time. | The edit has no time |
 | Client expiry | `Append.known_seq`, and an expiry watermark in `DocumentState`. | The client keeps a compact record, and nothing has expired |
