@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -12,11 +13,12 @@ import (
 )
 
 // The cluster state has an entry for the newest boot of each node. Its version is the start counter of the
-// node's disk, and its value the boot ID followed by the address. The order of entries is therefore the
+// node's disk, and its value the boot ID, the site and the address. The order of entries is therefore the
 // order of boots, which every node agrees on.
 const (
-	bootKeyPrefix = "boot/"
-	bootIDBytes   = 8
+	bootKeyPrefix  = "boot/"
+	bootIDBytes    = 8
+	siteTerminator = "\x00"
 )
 
 // maxCheckFrames bounds the frames that wait for a duplicateCheck. Later ones are lost, which the frame
@@ -26,12 +28,27 @@ const maxCheckFrames = 256
 var errRestarted = errors.New("peer restarted")
 
 func newBootEntry(node *wire.Node, startCount, bootID uint64) *wire.ClusterEntry {
-	value := append(binary.BigEndian.AppendUint64(nil, bootID), node.Address...)
+	value := append(binary.BigEndian.AppendUint64(nil, bootID), node.Site+siteTerminator+node.Address...)
 	return &wire.ClusterEntry{Key: bootKeyPrefix + node.Name, Version: startCount, Value: value}
 }
 
-func decodeBootEntry(entry *wire.ClusterEntry) (bootID uint64, address string) {
-	return binary.BigEndian.Uint64(entry.Value), string(entry.Value[bootIDBytes:])
+func decodeBootEntry(entry *wire.ClusterEntry) (bootID uint64, site, address string) {
+	site, address, _ = strings.Cut(string(entry.Value[bootIDBytes:]), siteTerminator)
+	return binary.BigEndian.Uint64(entry.Value), site, address
+}
+
+// checkSite binds a name to its site, because configurations and routing tables place the node there.
+func (m *Manager) checkSite(node *wire.Node) error {
+	site := node.Site
+	if entry := m.getBootEntry(node.Name); entry != nil {
+		_, site, _ = decodeBootEntry(entry)
+	} else if p := m.peersByName[node.Name]; p != nil {
+		site = p.node.Site
+	}
+	if site != node.Site {
+		return fmt.Errorf("node %q changed its site from %q to %q; give it a new name", node.Name, site, node.Site)
+	}
+	return nil
 }
 
 // HasStarted reports whether the cluster has ever accepted a boot of the named node.
@@ -132,7 +149,7 @@ func (t *bootTracker) buildRefusal(hello *wire.Hello, isCurrentRunning bool) err
 // applyEntry ends all communication with the peer's earlier boots. The entry usually comes from a third
 // node, so the handler hears of the restart only when the new boot connects.
 func (t *bootTracker) applyEntry(entry *wire.ClusterEntry) {
-	bootID, address := decodeBootEntry(entry)
+	bootID, _, address := decodeBootEntry(entry)
 	t.peer.dialler.setAddress(address)
 	if t.id != 0 {
 		t.id = bootID

@@ -48,6 +48,8 @@ func TestFencePrecedesTheMessagesOfAThirdNode(t *testing.T) {
 
 func TestSupersededBootHandlesNoMessageForItsSuccessor(t *testing.T) {
 	n, a, original, clone := startSupersededPair(t)
+	require.Error(t, original.runCall(a))
+	n.runFor(rtt)
 	clone.crash()
 	n.listeners["b:2"] = original
 	n.runFor(rtt)

@@ -80,6 +80,9 @@ func (m *Manager) checkHello(c *connection, hello *wire.Hello) error {
 	if err := m.checkCluster(c, hello); err != nil {
 		return err
 	}
+	if err := m.checkSite(hello.Node); err != nil {
+		return err
+	}
 	return m.admission(hello.Node)
 }
 

@@ -64,7 +64,7 @@ func (b *localBoot) applyEntry(entry *wire.ClusterEntry) {
 		if b.phase == bootAccepted {
 			b.takeoverAt = b.env.Clock.Now() + takeoverDelay
 		}
-		_, address := decodeBootEntry(entry)
+		_, _, address := decodeBootEntry(entry)
 		b.phase = bootSuperseded
 		b.exclusion = &ExclusionError{Entry: entry, Reason: fmt.Sprintf(
 			"start %d of this node was superseded by start %d at %s", b.bootEntry.Version, entry.Version, address)}

@@ -111,7 +111,7 @@ func (m *Manager) GetPeer(node *wire.Node) *Peer {
 	if peer == nil {
 		peer = newPeer(m, node)
 		if entry := m.getBootEntry(node.GetName()); entry != nil {
-			_, address := decodeBootEntry(entry)
+			_, _, address := decodeBootEntry(entry)
 			peer.dialler.setAddress(address)
 		}
 		m.peersByName[node.GetName()] = peer

@@ -162,3 +162,14 @@ func TestRecordOfDiskFormat2Loads(t *testing.T) {
 	require.True(t, proto.Equal(stored, upgraded.Membership.State()))
 	require.True(t, cluster.RunUntil(10*time.Second, func() bool { return proto.Equal(stored, other.Membership.State()) }))
 }
+
+func TestNodeCannotMoveToAnotherSite(t *testing.T) {
+	cluster := createCluster(t, 5)
+	moved, other := cluster.Sites[4][0], cluster.Sites[3][0]
+	moved.Reconfigure(func(self *wire.Node) { self.Site, self.FailureDomain = other.Self.Site, other.Self.FailureDomain })
+	wipeNodes(moved)
+	cluster.RunFor(10 * time.Second)
+	require.False(t, moved.IsJoined())
+	require.Contains(t, moved.Links.RecentRefusal(time.Minute), "changed its site")
+	require.Len(t, other.LocalSite().Nodes(), 2)
+}

@@ -105,6 +105,8 @@ func (r *siteRegistry) mergeDescriptors(site *Site, descriptors []*wire.NodeDesc
 		switch {
 		case known != nil && known == r.overlay.self:
 			r.overlay.publisher.refuteDescriptor(descriptor)
+		case descriptor.Name == r.env.Self.Name && site != r.overlay.local:
+			// A route to that site would return to this node without progress (P4).
 		case known != nil && descriptor.Version <= known.descriptor.Version:
 		case !r.isExcluded(&wire.Node{Name: descriptor.Name, Site: site.name, FailureDomain: site.failureDomain}):
 			r.storeDescriptor(site, descriptor)
