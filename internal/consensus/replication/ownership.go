@@ -142,7 +142,7 @@ func (r *Replica) stopLeading() {
 	if leadership == nil {
 		return
 	}
-	r.leadership, r.election.leaderID = nil, 0
+	r.leadership = nil
 	r.lastUsedAt = r.engine.getTime()
 	for _, contact := range r.contacts {
 		contact.progress = nil
