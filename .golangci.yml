@@ -33,6 +33,15 @@ linters:
           files: ["**/internal/**", "!**/internal/{cli,harness}/**", "!**/overlaytest/**", "!$test"]
           deny:
             - { pkg: github.com/bivane/fabric/internal/harness, desc: a harness supplies a node.Platform instead }
+        raft:
+          files: ["**/internal/consensus/raft/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - fmt
+            - slices
+            - go.etcd.io/raft/v3/raftpb
+            - go.etcd.io/raft/v3/tracker
+            - github.com/bivane/fabric/internal/format
         client:
           files: ["**/client/*.go", "**/client/protocol/*.go", "!$test"]
           deny:

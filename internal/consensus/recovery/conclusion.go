@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -88,10 +88,10 @@ func (s *survey) detachFromSweep() {
 }
 
 func (s *survey) completeRecovery(voters round) {
-	var minimum replication.Position
+	var minimum raft.Position
 	// A configuration that committed during the survey may postdate the reports of all its voters.
 	if newest := s.newest.Configuration; s.hasNewerConfiguration() {
-		minimum = replication.Position{Term: newest.Term, Index: newest.Index}
+		minimum = raft.Position{Term: newest.Term, Index: newest.Index}
 	}
 	for _, voter := range voters {
 		if minimum.IsBefore(voter.getLastPosition()) {

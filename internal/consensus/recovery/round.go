@@ -3,7 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
@@ -35,8 +35,8 @@ func (a *answer) isLost() bool { return a.report.GetStatus() == wire.ReplicaStat
 
 func (a *answer) isMissing() bool { return a.report == nil }
 
-func (a *answer) getLastPosition() replication.Position {
-	return replication.Position{Term: a.report.LastTerm, Index: a.report.LastIndex}
+func (a *answer) getLastPosition() raft.Position {
+	return raft.Position{Term: a.report.LastTerm, Index: a.report.LastIndex}
 }
 
 // round holds one answer for each replica that a survey has asked since it last started over.

@@ -3,7 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
@@ -25,7 +25,7 @@ type survey struct {
 	// hasAnnouncedObstacle is set once the leader has been told what blocks the survey.
 	hasAnnouncedObstacle bool
 	// last is the end of the log at the start of a full survey. A recovering replica does not change it.
-	last replication.Position
+	last raft.Position
 	// newest holds the newest committed configuration that is known.
 	newest *wire.Record
 	round  round

@@ -1,8 +1,9 @@
 package replication
 
 import (
-	"go.etcd.io/raft/v3"
+	"time"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -13,96 +14,103 @@ const (
 	checkpointBytes      = 1 << 20
 )
 
-// finishStep applies the committed entries and runs the callbacks that a step of Raft has made due.
-func (r *Replica) finishStep() {
-	if r.isApplying {
-		panic("replica " + r.key + ": a step started while an entry was applied")
-	}
-	if r.mustSaveState {
-		r.saveState()
-	}
-	hasNewLeader, hasWon := r.hasNewLeader, r.hasWon
-	r.mustSaveState, r.hasNewLeader, r.hasWon = false, false, false
-	if r.role != raft.StateLeader {
-		r.stopLeading()
-	} else if hasWon {
-		// The packages above use a leader's state machine freely, so its load must not fail there.
-		r.TryRead(func() { r.StateMachine() })
-		r.engine.handler.HandleElected(r)
-	}
-	if !r.isLoaded() {
-		return
-	}
-	r.isApplying = true
-	previous, previousIndex := r.state.Record, r.log.applied.Index
-	for isReadable := true; isReadable && r.log.applied.Index < r.state.Commit; {
-		isReadable = r.TryRead(r.applyEntries)
-	}
-	r.isApplying = false
-	if r.log.applied.Index > previousIndex && r.IsOwner() && r.TryRead(r.machine.NotifyApplied) {
-		if l := r.leadership; l != nil && l.configurationDone != nil && r.log.applied.Index >= l.configurationIndex {
-			done := l.configurationDone
-			l.configurationDone = nil
-			done(true)
-		}
-	}
-	if r.isDamaged {
-		return
-	}
-	if r.state.Record != previous && r.IsLeader() && !r.isVoter() {
-		r.HandOver(r.chooseSuccessor())
-	}
-	r.reportProgress(previous, hasNewLeader)
-	r.completeReads()
+// applier applies a replica's committed entries to its state machine and its record, and writes its checkpoints.
+type applier struct {
+	replica *Replica
+	// machine is nil until Replica.StateMachine loads it.
+	machine StateMachine
+	// uncheckpointedBytes is the size of the commands applied since the last checkpoint.
+	uncheckpointedBytes int
+	configuredAt        time.Duration
+	// isApplying serves only to assert that the state machine starts no step.
+	isApplying bool
 }
 
-func (r *Replica) applyEntries() {
-	if r.leadership != nil {
-		r.updateStoredAt(r.state.Commit)
+// applyCommitted repeats while a new configuration lets the leader commit further entries.
+func (a *applier) applyCommitted() {
+	for r := a.replica; r.core.HasCommittedEntries(); {
+		previous := r.Configuration()
+		a.isApplying = true
+		isReadable := r.TryRead(a.applyEntries)
+		a.isApplying = false
+		if !isReadable {
+			return
+		}
+		// A leader that no longer votes is about to hand over.
+		if leader := r.core.Leader(); leader != nil && r.Configuration() != previous && r.core.IsVoter() {
+			leader.ResumeReplication()
+			r.drainOutbox()
+		}
 	}
-	hasReconfigured := false
-	for r.log.applied.Index < r.state.Commit && !r.isDamaged {
-		entry := r.log.takeNextUnapplied()
+}
+
+func (a *applier) applyEntries() {
+	r := a.replica
+	if r.leadership != nil {
+		r.leadership.lastCommit.updateVoters(r)
+	}
+	for r.core.HasCommittedEntries() && !r.isDamaged {
+		entry := r.core.TakeCommitted()
 		r.engine.handler.HandleApply(r, entry)
 		if entry.IsConfiguration {
-			r.applyConfiguration(entry)
-			hasReconfigured = true
+			a.applyConfiguration(entry)
 		} else if isCommand(entry) {
-			r.uncheckpointedBytes += len(entry.Data)
+			a.uncheckpointedBytes += len(entry.Data)
 			r.StateMachine().Apply(entry)
 		}
 	}
-	if r.log.applied.Index-r.state.CheckpointIndex >= checkpointEntryCount || r.uncheckpointedBytes >= checkpointBytes {
-		r.writeCheckpoint()
+	if a.uncheckpointedBytes >= checkpointBytes {
+		a.writeCheckpoint()
 	}
-	if r.leadership != nil && hasReconfigured && r.isVoter() {
-		// The quorum has changed, and new members wait for their first append.
-		r.broadcastAppend(r.commitAcknowledged() && r.announcesCommits())
+	r.LimitReplay(checkpointEntryCount)
+}
+
+func (a *applier) applyConfiguration(entry *wire.Entry) {
+	r, e := a.replica, a.replica.engine
+	record, previous := disk.Decode[wire.Record](entry.Data), r.Configuration()
+	a.setRecord(record)
+	a.configuredAt = e.getTime()
+	e.countMembers(record.Configuration, 1)
+	e.countMembers(previous, -1)
+	a.recordFormerHolders(previous)
+	r.endpoints.updateMembers(e.links, record.Configuration)
+	a.writeCheckpoint()
+	if r.leadership != nil {
+		r.leadership.handleConfiguration(previous)
 	}
 }
 
-// reportProgress runs the callbacks that a new configuration, term or leader makes due. They may use the replica.
-func (r *Replica) reportProgress(previous *wire.Record, hasNewLeader bool) {
-	state := r.state
+// updateOwner names the leader in the record, once an applied entry proves that it has committed in its term.
+func (a *applier) updateOwner() {
+	r := a.replica
 	// Every reader of a record relies on its owner being a member.
-	if r.log.applied.Term == state.Term && state.Record.Epoch < state.Term && location.FindMember(r.Configuration(), r.election.leaderID) != nil {
-		r.setRecord(&wire.Record{Epoch: state.Term, OwnerId: r.election.leaderID, Configuration: r.Configuration()})
+	if r.Record().Epoch < r.Term() && r.log.Applied().Term == r.Term() && location.FindMember(r.Configuration(), r.core.LeaderID()) != nil {
+		a.setRecord(&wire.Record{Epoch: r.Term(), OwnerId: r.core.LeaderID(), Configuration: r.Configuration()})
 		r.saveState()
 	}
-	if r.leadership != nil && !r.leadership.isOwner && state.Record.Epoch == state.Term {
-		r.startOwnership(previous)
-	}
-	if state.Record != previous || hasNewLeader {
-		r.engine.handler.HandleRecord(r.key, state.Record)
-		if state.Record.Epoch == state.Term && r.election.leaderID != 0 {
-			r.endAttempt()
-		}
-	}
 }
 
-func (r *Replica) setRecord(record *wire.Record) {
-	if record.OwnerId != r.state.Record.OwnerId {
-		r.state.PublishedIndex = 0
+func (a *applier) setRecord(record *wire.Record) {
+	state := a.replica.state
+	if record.OwnerId != state.Record.OwnerId {
+		state.PublishedIndex = 0
 	}
-	r.state.Record = record
+	state.Record = record
+}
+
+// writeCheckpoint stores the applied state, so that a load applies only later entries.
+func (a *applier) writeCheckpoint() {
+	r := a.replica
+	if r.isDamaged {
+		return
+	}
+	if a.machine != nil {
+		a.machine.Checkpoint()
+	}
+	applied, truncated := r.log.Applied(), r.log.Truncated()
+	r.state.CheckpointTerm, r.state.CheckpointIndex = applied.Term, applied.Index
+	r.state.TruncatedTerm, r.state.TruncatedIndex = truncated.Term, truncated.Index
+	r.state.HasTail = r.log.Last() != applied
+	a.uncheckpointedBytes = 0
+	r.saveState()
 }

@@ -5,17 +5,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
+	etcdraft "go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
+var referenceRoles = map[raft.Role]etcdraft.StateType{
+	raft.RoleFollower: etcdraft.StateFollower, raft.RolePreCandidate: etcdraft.StatePreCandidate,
+	raft.RoleCandidate: etcdraft.StateCandidate, raft.RoleLeader: etcdraft.StateLeader,
+}
+
 type electionMessage struct {
 	messageType raftpb.MessageType
 	to, term    uint64
-	last        Position
+	last        raft.Position
 	isRejection bool
 }
 
@@ -29,7 +35,7 @@ func isElectionMessage(messageType raftpb.MessageType) bool {
 }
 
 // drainReference steps the library's votes for itself, and returns its other election messages.
-func drainReference(t *testing.T, node *raft.RawNode) (sent []electionMessage) {
+func drainReference(t *testing.T, node *etcdraft.RawNode) (sent []electionMessage) {
 	for node.HasReady() {
 		for _, outer := range node.Ready().Messages {
 			for _, message := range append([]*raftpb.Message{outer}, outer.Responses...) {
@@ -48,13 +54,13 @@ func appendElectionMessage(sent []electionMessage, m *raftpb.Message) []election
 	if !isElectionMessage(m.GetType()) {
 		return sent
 	}
-	return append(sent, electionMessage{m.GetType(), m.GetTo(), m.GetTerm(), Position{m.GetLogTerm(), m.GetIndex()}, m.GetReject()})
+	return append(sent, electionMessage{m.GetType(), m.GetTo(), m.GetTerm(), raft.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, m.GetReject()})
 }
 
 // stepRandomEvent gives the replica and the library the same event.
-func stepRandomEvent(t *testing.T, random *rand.Rand, replica *Replica, node *raft.RawNode) {
+func stepRandomEvent(t *testing.T, random *rand.Rand, replica *Replica, node *etcdraft.RawNode) {
 	if random.IntN(6) == 0 {
-		replica.startPreVote()
+		replica.election.startPreVote()
 		require.NoError(t, node.Campaign())
 		return
 	}
@@ -64,11 +70,7 @@ func stepRandomEvent(t *testing.T, random *rand.Rand, replica *Replica, node *ra
 		LogTerm: random.Uint64N(3), Index: random.Uint64N(3), Reject: random.IntN(3) == 0,
 	}
 	require.NoError(t, node.Step(toRaftMessage(message)))
-	if raft.IsResponseMsg(messageType) {
-		replica.handleVoteResponse(message)
-	} else {
-		replica.answerVoteRequest(message)
-	}
+	replica.stepMessage(message)
 }
 
 func TestElectionsMatchTheRaftLibrary(t *testing.T) {
@@ -76,7 +78,6 @@ func TestElectionsMatchTheRaftLibrary(t *testing.T) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
 		for node := newRawNode(f.Replica); !f.IsLeader(); {
 			stepRandomEvent(t, random, f.Replica, node)
-			f.finishStep()
 			expected, status := drainReference(t, node), node.BasicStatus()
 			var sent []electionMessage
 			for _, message := range append(f.endTurn(), f.syncDisk()...) {
@@ -85,14 +86,15 @@ func TestElectionsMatchTheRaftLibrary(t *testing.T) {
 			require.ElementsMatch(t, expected, sent, "seed %d", seed)
 			encoded, _ := f.engine.env.Disk.Get(disk.TableReplicaState.Key(f.key))
 			stored := disk.Decode[wire.ReplicaState](encoded)
-			require.Equal(t, []any{status.RaftState, status.GetTerm(), status.GetVote()}, []any{f.role, stored.Term, stored.Vote}, "seed %d", seed)
+			require.Equal(t, []any{status.RaftState, status.GetTerm(), status.GetVote()}, []any{referenceRoles[f.core.Role()], stored.Term, stored.Vote}, "seed %d", seed)
 		}
 	}
 }
 
 func TestCandidateCountsItsOwnVoteOnlyAfterItsSync(t *testing.T) {
 	f := newFixture(t)
-	f.startVote()
+	f.core.StartVote()
+	f.finishStep()
 	f.receiveMessage(raftpb.MsgVoteResp, &wire.RaftMessage{From: 2, Term: f.Term()})
 	require.False(t, f.IsLeader())
 	f.syncDisk()

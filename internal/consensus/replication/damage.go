@@ -33,9 +33,9 @@ func (id storageID) catchDamage(operation func()) bool {
 // later operation, and the replica is quarantined before the turn ends. Every use of the state machine
 // that yields an answer must go through TryRead. A damaged read outside of it ends the boot.
 func (r *Replica) TryRead(operation func()) bool {
-	if !r.isDamaged && !r.log.id.catchDamage(operation) {
+	if !r.isDamaged && !r.getLogStore().id.catchDamage(operation) {
 		r.isDamaged = true
-		r.engine.scheduleQuarantine(r.key, r.log.id)
+		r.engine.scheduleQuarantine(r.key, r.getLogStore().id)
 	}
 	return !r.isDamaged
 }

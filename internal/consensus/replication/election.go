@@ -3,8 +3,7 @@ package replication
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
@@ -17,19 +16,30 @@ const (
 	leaderCheckMargin = 400 * time.Millisecond
 )
 
-// election is a replica's search for an owner. It runs in attempts, each started by a demand.
+// electionPhase is the state of a replica's search for an owner.
+type electionPhase uint8
+
+const (
+	// electionIdle lasts until a request, a signal or another replica's campaign starts an attempt.
+	electionIdle electionPhase = iota
+	// electionActive checks the leader, campaigns, or waits for the replica's recovery.
+	electionActive
+	// electionDeferred waits for the campaign of another replica, because a second one could split the vote.
+	electionDeferred
+)
+
+// election decides when a replica campaigns, in place of Raft's election timeout. It runs in attempts,
+// each started by a demand. An attempt ends when an owner is known, or at its timeout.
 type election struct {
-	// leaderID is the replica that leads the current term, or 0 if none is known to.
-	leaderID uint64
-	// roundCount is the number of pre-votes and votes that the replica has started.
-	roundCount uint64
-	// timer is pending during an attempt.
-	timer   *host.Timer
-	waiters []func()
-	// deferredPreVote waits for the result of a check of the leader.
-	deferredPreVote *wire.RaftMessage
-	// awaitedID is the replica for whose campaign the attempt waits, or 0.
+	replica *Replica
+	phase   electionPhase
+	// timer is pending unless the phase is electionIdle.
+	timer *host.Timer
+	// awaitedID is the candidate in electionDeferred.
 	awaitedID uint64
+	waiters   []func()
+	// earlyWaiterCount is the number of waiters that arrived before the leader's first entry was sent.
+	earlyWaiterCount int
 	// awaitedTargetTerm is the last term in which an attempt waited for the target of a move.
 	awaitedTargetTerm uint64
 	// nextWakeAt paces the signals of a replica that cannot campaign.
@@ -44,156 +54,162 @@ func (r *Replica) AwaitOwner(done func()) {
 		return
 	}
 	r.election.waiters = append(r.election.waiters, done)
-	r.seekOwner()
+	r.election.startAttempt()
 }
 
 // HasLiveLeader reports whether the replica leads or follows a leader that is not suspected.
 func (r *Replica) HasLiveLeader() bool {
-	leader := r.findContact(r.election.leaderID)
+	leader := r.endpoints.findByID(r.core.LeaderID())
 	return leader != nil && leader.isReachable()
 }
 
-func (r *Replica) seekOwner() {
-	if !r.election.timer.IsPending() {
-		r.continueAttempt()
+// startAttempt starts an attempt, unless one is running.
+func (e *election) startAttempt() {
+	if e.phase == electionIdle {
+		e.continueAttempt()
 	}
-	r.probeAwaited()
+	e.probeAwaited()
 }
 
-func (r *Replica) continueAttempt() {
-	r.lastUsedAt = r.engine.getTime()
+func (e *election) continueAttempt() {
+	r := e.replica
+	r.markUsed()
 	switch {
 	case r.IsRecovering():
-		r.extendAttempt(leaderCheckMargin)
+		e.extendAttempt(leaderCheckMargin)
 		r.engine.handler.HandleRecoveryDemand(r.key)
-	case r.leadership != nil || !r.isLoaded():
-		r.extendAttempt(attemptMargin)
+	case r.IsLeader() || r.isUnloaded:
+		// A leader waits for its first commit, and a replica that is being unloaded must write no vote.
+		e.extendAttempt(attemptMargin)
 	case r.HasLiveLeader():
-		r.extendAttempt(leaderCheckMargin)
-		r.sendSignal(r.findContact(r.election.leaderID), wire.SignalKind_SIGNAL_KIND_CHECK_LEADER)
-	case r.isBehindMinimum(r.log.last):
-		r.extendAttempt(attemptMargin)
-		r.broadcastSignal(wire.SignalKind_SIGNAL_KIND_WAKE)
+		e.extendAttempt(leaderCheckMargin)
+		r.signaler.checkLeader()
+	case r.core.IsBehindMinimum(r.log.Last()):
+		e.extendAttempt(attemptMargin)
+		r.signaler.broadcastSignal(wire.SignalKind_SIGNAL_KIND_WAKE)
 		r.engine.handler.HandleRecoveryDemand(r.key)
-	case !r.isVoter():
+	case !r.core.IsVoter():
 		// Any one member may believe that it is no voter either, and wake this replica in turn.
-		if now := r.engine.getTime(); now >= r.election.nextWakeAt {
-			r.election.nextWakeAt = now + wakeInterval + 2*r.getMaxRTT()
-			r.broadcastSignal(wire.SignalKind_SIGNAL_KIND_WAKE)
+		if now := r.engine.getTime(); now >= e.nextWakeAt {
+			e.nextWakeAt = now + wakeInterval + 2*r.endpoints.getMaxRTT(r.engine.links)
+			r.signaler.broadcastSignal(wire.SignalKind_SIGNAL_KIND_WAKE)
 		}
-		r.endAttempt()
-	case r.shouldAvoidOwnership():
-		r.endAttempt()
-	case r.election.awaitedTargetTerm < r.state.Term && r.mayBeHandingOver():
-		r.election.awaitedTargetTerm = r.state.Term
-		r.extendAttempt(leaderCheckMargin)
-		r.election.awaitedID = r.Configuration().TargetOwnerId
-		r.sendSignal(r.findContact(r.election.awaitedID), wire.SignalKind_SIGNAL_KIND_WAKE)
-		r.probeAwaited()
+		e.endAttempt()
+	case e.shouldAvoidOwnership():
+		e.endAttempt()
+	case e.awaitedTargetTerm < r.Term() && e.mayBeHandingOver():
+		e.awaitedTargetTerm = r.Term()
+		e.extendAttempt(leaderCheckMargin)
+		e.phase, e.awaitedID = electionDeferred, r.Configuration().TargetOwnerId
+		r.signaler.sendSignal(r.endpoints.findByID(e.awaitedID), wire.SignalKind_SIGNAL_KIND_WAKE)
+		e.probeAwaited()
 	default:
-		r.startCampaign()
+		e.startCampaign()
 	}
+}
+
+// shouldAvoidOwnership reports whether this node is stopping or has a stalled disk, and the other
+// voters can commit without it.
+func (e *election) shouldAvoidOwnership() bool {
+	r := e.replica
+	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.endpoints.hasQuorum((*endpoint).canTakeOwnership)
 }
 
 // mayBeHandingOver reports whether the group moves between two other, healthy replicas. It then has no
 // leader because the owner has stepped down for the target, and a campaign would race the target's.
-func (r *Replica) mayBeHandingOver() bool {
-	owner := r.findContact(r.state.Record.OwnerId)
-	target := r.findContact(r.Configuration().TargetOwnerId)
+func (e *election) mayBeHandingOver() bool {
+	r := e.replica
+	owner := r.endpoints.findByID(r.Record().OwnerId)
+	target := r.endpoints.findByID(r.Configuration().TargetOwnerId)
 	return owner != nil && target != nil && owner != target && owner.canTakeOwnership() && target.canTakeOwnership()
 }
 
-func (r *Replica) startCampaign() {
-	r.extendAttempt(attemptMargin)
+func (e *election) startCampaign() {
+	r := e.replica
+	e.extendAttempt(attemptMargin)
 	// The last owner skips the pre-vote. Any later leader already has the next term or a higher
 	// one, so this cannot depose it. A voter that recovered later would find its vote in that term spent (I8).
-	isLastOwner := r.state.Record.OwnerId == r.ID() && r.state.Record.Epoch == r.state.Term
-	if isLastOwner && r.role == raft.StateFollower && r.hasQuorum((*contact).canAnswer) {
-		r.campaignWithoutPreVote()
-		return
+	isLastOwner := r.Record().OwnerId == r.ID() && r.Record().Epoch == r.Term()
+	if isLastOwner && r.core.Role() == raft.RoleFollower && r.endpoints.hasQuorum((*endpoint).canAnswer) {
+		e.campaignWithoutPreVote()
+	} else {
+		e.startPreVote()
 	}
-	r.startPreVote()
-	r.finishStep()
 }
 
-func (r *Replica) campaignWithoutPreVote() {
-	r.extendAttempt(attemptMargin)
-	if r.role != raft.StateFollower {
+func (e *election) startPreVote() {
+	e.replica.core.StartPreVote()
+	e.replica.finishStep()
+}
+
+func (e *election) campaignWithoutPreVote() {
+	r := e.replica
+	e.extendAttempt(attemptMargin)
+	if r.core.Role() != raft.RoleFollower {
 		r.stepDown()
 	}
-	r.startVote()
+	r.core.StartVote()
 	r.finishStep()
 }
 
-// extendAttempt allows for a pre-vote, a vote, a commit and its notice. Jitter separates rivals.
-func (r *Replica) extendAttempt(margin time.Duration) {
-	if r.election.timer == nil {
-		r.election.timer = r.engine.env.Clock.NewTimer(r.endAttempt)
+// extendAttempt allows for a pre-vote, a vote, a commit and its notice. Jitter separates concurrent candidates.
+func (e *election) extendAttempt(margin time.Duration) {
+	r, env := e.replica, e.replica.engine.env
+	if e.timer == nil {
+		e.timer = env.Clock.NewTimer(e.endAttempt)
 	}
-	jitter := time.Duration(r.engine.env.Random.Int64N(int64(attemptMargin)))
-	roundDuration := r.getMaxRTT() + r.engine.env.Disk.SyncDuration() + r.engine.env.Clock.Backoff()
-	r.election.timer.Reset(min(4*roundDuration, maxAttemptDuration) + margin + jitter)
-	r.election.awaitedID = 0
+	jitter := time.Duration(env.Random.Int64N(int64(attemptMargin)))
+	roundDuration := r.endpoints.getMaxRTT(r.engine.links) + env.Disk.SyncDuration() + env.Clock.Backoff()
+	e.timer.Reset(min(4*roundDuration, maxAttemptDuration) + margin + jitter)
+	e.phase = electionActive
 }
 
-// deferCampaign keeps the replica from campaigning while candidateID does.
-func (r *Replica) deferCampaign(candidateID uint64) {
-	if r.election.awaitedID == 0 {
-		r.extendAttempt(attemptMargin)
+// deferCampaign keeps the replica from campaigning while candidateID does. With 0 it only starts the timeout.
+func (e *election) deferCampaign(candidateID uint64) {
+	// A series of candidates must not extend the attempt without end.
+	if e.phase != electionDeferred {
+		e.extendAttempt(attemptMargin)
 	}
-	r.election.awaitedID = candidateID
+	e.phase, e.awaitedID = electionDeferred, candidateID
+	if candidateID == 0 {
+		e.phase = electionActive
+	}
 }
 
-func (r *Replica) probeAwaited() {
-	if awaited := r.findContact(r.election.awaitedID); awaited != nil {
+// probeAwaited makes the link notice soon if the awaited candidate has failed.
+func (e *election) probeAwaited() {
+	if awaited := e.replica.endpoints.findByID(e.awaitedID); e.phase == electionDeferred && awaited != nil {
 		awaited.peer.Probe()
 	}
 }
 
 // stopAwaiting resumes an attempt that waits for candidateID, which cannot win.
-func (r *Replica) stopAwaiting(candidateID uint64) {
-	if r.election.awaitedID == candidateID {
-		r.election.awaitedID = 0
-		r.resumeAttempt()
-	}
-}
-
-func (r *Replica) endAttempt() {
-	r.election.timer.Stop()
-	waiters := r.election.waiters
-	r.election.waiters, r.election.awaitedID = nil, 0
-	if r.leadership != nil {
-		r.leadership.earlyWaiterCount = 0
-	}
-	for _, done := range waiters {
-		done()
+func (e *election) stopAwaiting(candidateID uint64) {
+	if e.phase == electionDeferred && e.awaitedID == candidateID {
+		e.phase = electionActive
+		e.resumeAttempt()
 	}
 }
 
 // resumeAttempt continues an attempt whose obstacle is gone.
-func (r *Replica) resumeAttempt() {
-	if r.isLoaded() && r.election.timer.IsPending() && r.election.awaitedID == 0 && r.role == raft.StateFollower {
-		r.continueAttempt()
+func (e *election) resumeAttempt() {
+	if e.phase == electionActive && !e.replica.isUnloaded && e.replica.core.Role() == raft.RoleFollower {
+		e.continueAttempt()
 	}
 }
 
-func (r *Replica) forgetLeader() {
-	r.election.leaderID = 0
-	if preVote := r.election.deferredPreVote; preVote != nil {
-		r.election.deferredPreVote = nil
-		r.handleVoteRequest(preVote)
-	}
-	r.resumeAttempt()
+// takeEarlyWaiters removes the waiters whose reads the leader's first commit has confirmed.
+func (e *election) takeEarlyWaiters() []func() {
+	early := e.waiters[:e.earlyWaiterCount]
+	e.waiters, e.earlyWaiterCount = e.waiters[e.earlyWaiterCount:], 0
+	return early
 }
 
-func (r *Replica) handleLeaderAlive() {
-	if preVote := r.election.deferredPreVote; preVote != nil {
-		r.election.deferredPreVote = nil
-		if candidate := r.findContact(preVote.From); candidate != nil {
-			r.sendSignal(candidate, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
-		}
-	}
-	if r.state.Record.Epoch == r.state.Term {
-		r.endAttempt()
+func (e *election) endAttempt() {
+	e.timer.Stop()
+	waiters := e.waiters
+	e.phase, e.waiters, e.earlyWaiterCount = electionIdle, nil, 0
+	for _, done := range waiters {
+		done()
 	}
 }

@@ -4,8 +4,8 @@
 // request needs an owner, link health replaces heartbeats, and an unused group is unloaded. The log
 // is also the document's storage, so the bytes of an edit are written once for each replica.
 //
-// Raft's rules run directly on the replica's state (campaign.go, leader.go, follower.go). etcd's Raft
-// library supplies the flow control, and is the reference that the tests compare these rules with.
+// Package raft holds the rules. This package gives them a store, links and timers (step.go), and
+// decides when to campaign, to retransmit and to unload.
 package replication
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -93,13 +94,11 @@ type Engine struct {
 	tails *simplelru.LRU[uint64, tailSummary]
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
-	// A sync has been requested for the first syncingCount responses.
-	responses    []appendResponse
-	syncingCount int
-	// monitored holds the leaders that wait for a member.
-	monitored       []*Replica
-	retransmitTimer *host.Timer
-	unloadTimer     *host.Timer
+	// outbox serves the steps of all replicas, so it stays in the processor's cache.
+	outbox        raft.Outbox
+	responses     responseQueue
+	retransmitter retransmitter
+	unloadTimer   *host.Timer
 	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
 	unloadCursor int
 	linkEvents   *host.Pacer
@@ -120,7 +119,8 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 		env: env, links: links, handler: handler,
 		replicas: map[string]*Replica{}, sharedCounts: link.WatchCounts{}, spareQueues: map[*link.Peer]*spareQueue{},
 	}
-	engine.retransmitTimer = env.Clock.NewTimer(engine.retryStalledMembers)
+	engine.responses.disk = env.Disk
+	engine.retransmitter.timer = env.Clock.NewTimer(engine.retransmitter.checkLeaders)
 	engine.tails, _ = simplelru.NewLRU[uint64, tailSummary](tailCacheSize, nil) // The size is positive.
 	engine.states = newStateCache(env.Clock)
 	engine.linkEvents = env.Clock.NewPacer(linkStepsPerMillisecond)
@@ -166,12 +166,16 @@ func (e *Engine) Statistics() Statistics {
 // Flush runs the work that replicas batched during this turn, and reports whether there was any.
 func (e *Engine) Flush() bool {
 	e.damage.checkStore()
-	defer e.syncResponses()
+	defer e.responses.requestSync()
 	if len(e.flushQueue) == 0 {
 		return false
 	}
 	for index := 0; index < len(e.flushQueue); index++ {
-		e.flushQueue[index].flushBatches()
+		replica := e.flushQueue[index]
+		replica.isFlushDue = false
+		if replica.leadership != nil && !replica.isDamaged {
+			replica.leadership.flushBatches()
+		}
 	}
 	clear(e.flushQueue)
 	e.flushQueue = e.flushQueue[:0]

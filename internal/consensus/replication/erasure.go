@@ -37,7 +37,8 @@ func (e *Engine) EraseAtFormerOwners(key string, tombstone *wire.Record) {
 
 // recordFormerHolders notes the nodes that have left since previous. The notes are among the values, so
 // they move with the document without enlarging its location record.
-func (r *Replica) recordFormerHolders(previous *wire.Configuration) {
+func (a *applier) recordFormerHolders(previous *wire.Configuration) {
+	r := a.replica
 	for _, member := range previous.Members {
 		if location.IsRemoved(r.Configuration(), member.ReplicaId) && !location.IsShardKey(r.key) {
 			r.Values().Set(formerHolderPrefix+member.Node.Name, disk.Encode(member.Node))

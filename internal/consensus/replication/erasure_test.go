@@ -46,7 +46,7 @@ func (f fixture) deleteDocument() {
 func TestDeletionErasesEveryCopy(t *testing.T) {
 	for name, runCase := range map[string]func(*testing.T, fixture){
 		"replaced by a transfer": func(t *testing.T, f fixture) {
-			require.NoError(t, f.importSecret().Install(f.findContact(2).peer, &wire.TransferHeader{
+			require.NoError(t, f.importSecret().Install(f.endpoints.findByID(2).peer, &wire.TransferHeader{
 				Record: f.Record(), ReplicaId: f.ID(), SenderId: 2, Term: 5, AppliedTerm: 5, AppliedIndex: 9, TruncatedTerm: 5, TruncatedIndex: 9,
 			}))
 			f.deleteDocument()

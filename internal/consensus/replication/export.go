@@ -17,18 +17,18 @@ type Export struct {
 
 // NewExport captures the leader's applied state for the member replicaID.
 func (r *Replica) NewExport(replicaID uint64) *Export {
-	r.writeCheckpoint()
-	store, id := r.log.store, r.log.id
+	r.applier.writeCheckpoint()
+	store, id := r.engine.env.Disk, r.getLogStore().id
 	store.Commit(0)
 	return &Export{
 		Header: &wire.TransferHeader{
 			Record: r.state.Record, ReplicaId: replicaID, SenderId: r.ID(), Term: r.state.Term,
-			AppliedTerm: r.log.applied.Term, AppliedIndex: r.log.applied.Index,
-			TruncatedTerm: r.log.truncated.Term, TruncatedIndex: r.log.truncated.Index,
+			AppliedTerm: r.log.Applied().Term, AppliedIndex: r.log.Applied().Index,
+			TruncatedTerm: r.log.Truncated().Term, TruncatedIndex: r.log.Truncated().Index,
 		},
 		snapshot: store.NewSnapshot(),
 		ranges: [][2][]byte{
-			{id.makeEntryKey(r.log.truncated.Index + 1), id.makeEntryKey(r.log.applied.Index + 1)},
+			{id.makeEntryKey(r.log.Truncated().Index + 1), id.makeEntryKey(r.log.Applied().Index + 1)},
 			{id.makeKey(valueSection), id.makeKey(valueSection + 1)},
 		},
 	}
@@ -58,9 +58,8 @@ func (e *Export) Close() { e.snapshot.Close() }
 // EndTransfer makes the leader probe the member replicaID, unless it has acknowledged the state.
 // If it still needs state, MemberStatus says so again.
 func (r *Replica) EndTransfer(replicaID uint64) {
-	if contact := r.findContact(replicaID); r.IsLeader() && contact != nil && contact.needsState() {
-		contact.progress.BecomeProbe()
-		contact.progress.MsgAppFlowPaused = true
-		r.monitorProgress()
+	if progress := r.findProgress(replicaID); progress != nil {
+		r.core.Leader().EndTransfer(progress)
+		r.drainOutbox()
 	}
 }

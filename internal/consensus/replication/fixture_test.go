@@ -104,7 +104,7 @@ func (f fixture) syncDisk() []*wire.RaftMessage {
 
 func (f fixture) receiveMessage(messageType raftpb.MessageType, message *wire.RaftMessage) {
 	message.Type, message.GroupId, message.To = int32(messageType), f.Configuration().GroupId, f.ID()
-	f.engine.HandleRaftMessage(f.findContact(message.From).peer, f.key, message)
+	f.engine.HandleRaftMessage(f.endpoints.findByID(message.From).peer, f.key, message)
 }
 
 func (f fixture) receiveAcknowledgement(from, index uint64) {
@@ -113,7 +113,7 @@ func (f fixture) receiveAcknowledgement(from, index uint64) {
 
 // winElection makes the replica the leader of the next term, with its first entry synced.
 func (f fixture) winElection() {
-	f.campaignWithoutPreVote()
+	f.election.campaignWithoutPreVote()
 	f.syncDisk()
 	f.receiveMessage(raftpb.MsgVoteResp, &wire.RaftMessage{From: 2, Term: f.Term()})
 	f.syncDisk()
@@ -122,7 +122,7 @@ func (f fixture) winElection() {
 func newOwnerFixture(t *testing.T) fixture {
 	f := newFixture(t)
 	f.winElection()
-	f.receiveAcknowledgement(2, f.log.last.Index)
+	f.receiveAcknowledgement(2, f.log.Last().Index)
 	require.True(t, f.IsOwner())
 	f.endTurn()
 	return f

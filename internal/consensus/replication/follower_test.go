@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -40,7 +41,7 @@ func (h leaderHistory) drawAppend(random *rand.Rand) *wire.RaftMessage {
 
 type appendOutcome struct {
 	term, commit, index uint64
-	last, hint          Position
+	last, hint          raft.Position
 	isRejection         bool
 }
 
@@ -52,14 +53,14 @@ func predictOutcome(t *testing.T, replica *Replica, message *wire.RaftMessage) a
 		converted.Entries = append(converted.Entries, &raftpb.Entry{Term: &entry.Term, Index: &entry.Index})
 	}
 	require.NoError(t, node.Step(converted))
-	ready, last := node.Ready(), replica.log.last
+	ready, last := node.Ready(), replica.log.Last()
 	for _, entry := range ready.Entries {
-		last = Position{entry.GetTerm(), entry.GetIndex()}
+		last = raft.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
 	response := ready.Messages[0].Responses[0]
 	return appendOutcome{
 		term: response.GetTerm(), commit: node.BasicStatus().GetCommit(), index: response.GetIndex(),
-		last: last, hint: Position{response.GetLogTerm(), response.GetRejectHint()}, isRejection: response.GetReject(),
+		last: last, hint: raft.Position{Term: response.GetLogTerm(), Index: response.GetRejectHint()}, isRejection: response.GetReject(),
 	}
 }
 
@@ -76,8 +77,8 @@ func TestFollowerAnswersAppendsLikeTheRaftLibrary(t *testing.T) {
 				require.Empty(t, f.endTurn(), "seed %d: response before the sync", seed)
 				response := f.syncDisk()[0]
 				require.Equal(t, expected, appendOutcome{
-					term: response.Term, commit: f.log.applied.Index, index: response.Index,
-					last: f.log.last, hint: Position{response.LogTerm, response.RejectHint}, isRejection: response.Reject,
+					term: response.Term, commit: f.log.Applied().Index, index: response.Index,
+					last: f.log.Last(), hint: raft.Position{Term: response.LogTerm, Index: response.RejectHint}, isRejection: response.Reject,
 				}, "seed %d", seed)
 			}
 		}
@@ -88,10 +89,10 @@ func TestFollowerAnswersAppendsLikeTheRaftLibrary(t *testing.T) {
 func TestRecordNeverNamesAnOwnerOutsideItsConfiguration(t *testing.T) {
 	const strangerID = 4
 	f := newFixture(t)
-	f.contacts = append(f.contacts, &contact{replicaID: strangerID, peer: f.engine.links.GetPeer(newMember(strangerID, wire.Role_ROLE_VOTER).Node)})
+	f.endpoints = append(f.endpoints, &endpoint{replicaID: strangerID, peer: f.engine.links.GetPeer(newMember(strangerID, wire.Role_ROLE_VOTER).Node)})
 	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
 		From: strangerID, Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*wire.Entry{{Term: 2, Index: 2}},
 	})
-	require.EqualValues(t, 2, f.log.applied.Index)
+	require.EqualValues(t, 2, f.log.Applied().Index)
 	require.EqualValues(t, 1, f.Record().OwnerId)
 }

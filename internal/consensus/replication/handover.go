@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/consensus/raft"
 )
 
 const (
@@ -21,69 +21,36 @@ const (
 // keeps the offer behind the last append instead, and the successor commits what is in flight.
 func (r *Replica) HandOver(successorID uint64) {
 	r.stepDown()
-	r.offerOwnership(successorID)
+	r.election.deferCampaign(successorID)
+	r.sender.sendMessage(&raft.Message{Type: raftpb.MsgTimeoutNow, To: successorID, Term: r.Term()})
 }
 
-func (r *Replica) offerOwnership(successorID uint64) {
-	r.deferCampaign(successorID)
-	r.sendElectionMessage(successorID, newOutgoingMessage(raftpb.MsgTimeoutNow, r.state.Term))
-}
-
-// chooseSuccessor returns the target of the move if it is available, or else the first such voter.
-func (r *Replica) chooseSuccessor() uint64 {
-	var successorID uint64
-	for _, member := range r.Configuration().Members {
-		if location.IsVoter(member) && r.findContact(member.ReplicaId).canTakeOwnership() &&
-			(successorID == 0 || member.ReplicaId == r.Configuration().TargetOwnerId) {
-			successorID = member.ReplicaId
+// handleHealthChange reacts to a member that has become reachable or unreachable.
+func (l *leadership) handleHealthChange(changed *endpoint) {
+	l.checkQuorum()
+	if changed.isReachable() {
+		if !changed.peer.IsSelf() {
+			l.replica.sender.sendHeartbeat(changed)
 		}
+	} else if progress := l.leader.FindProgress(changed.replicaID); progress != nil {
+		progress.StopPipelining()
 	}
-	return successorID
+	l.markChanged()
 }
 
-// canTakeOwnership reports whether the member could take the ownership from this replica.
-func (c *contact) canTakeOwnership() bool {
-	return !c.peer.IsSelf() && !c.isLost() && c.peer.IsAvailable()
-}
-
-// shouldAvoidOwnership reports whether this node is stopping or has a stalled disk, and the other
-// voters can commit without it.
-func (r *Replica) shouldAvoidOwnership() bool {
-	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.hasQuorum((*contact).canTakeOwnership)
-}
-
-func (r *Replica) handleHealthChange(changed *contact) {
-	switch {
-	case r.leadership != nil:
-		r.checkQuorum()
-		if !changed.isReachable() {
-			changed.stopPipelining()
-		} else if !changed.peer.IsSelf() {
-			r.sendHeartbeatTo(changed)
-		}
-		r.markChanged()
-	case !changed.isReachable():
-		if changed.replicaID == r.election.leaderID {
-			r.forgetLeader()
-		}
-		r.stopAwaiting(changed.replicaID)
-	case r.state.Record.OwnerId == r.ID() && r.election.leaderID == 0 && !changed.peer.IsSelf():
-		// An owner that lost its quorum may have left a voter behind.
-		r.seekOwner()
+// checkQuorum makes the leader step down if it has no reachable quorum now and after a grace period.
+func (l *leadership) checkQuorum() {
+	r := l.replica
+	if r.HasReachableQuorum() {
+		return
 	}
-}
-
-// checkQuorum makes a leader step down if it has no reachable quorum now and after a grace period.
-func (r *Replica) checkQuorum() {
-	if leadership := r.leadership; !r.HasReachableQuorum() {
-		gracePeriod := quorumGracePeriod
-		if r.log.last != r.log.applied {
-			gracePeriod = busyGracePeriod
-		}
-		r.engine.env.Clock.AfterFunc(gracePeriod, func() {
-			if r.leadership == leadership && !r.HasReachableQuorum() {
-				r.stepDown()
-			}
-		})
+	gracePeriod := quorumGracePeriod
+	if len(r.log.Unapplied()) > 0 {
+		gracePeriod = busyGracePeriod
 	}
+	r.engine.env.Clock.AfterFunc(gracePeriod, func() {
+		if l.isCurrent() && !r.HasReachableQuorum() {
+			r.stepDown()
+		}
+	})
 }

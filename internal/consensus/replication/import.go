@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -57,7 +58,7 @@ func (e *Engine) discardIncompleteTransfers() {
 // A replica whose log already holds that state keeps its log, which may hold acknowledged entries.
 func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 	engine, key := i.engine, i.key
-	applied := Position{header.AppliedTerm, header.AppliedIndex}
+	applied := raft.Position{Term: header.AppliedTerm, Index: header.AppliedIndex}
 	if !header.Record.Configuration.Deleted {
 		engine.HandleRemoval(key, header.Record)
 	}
@@ -66,7 +67,7 @@ func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 		i.Discard()
 		return err
 	}
-	if replica != nil && (applied.Index <= replica.log.applied.Index || replica.log.hasUnapplied(applied)) {
+	if replica != nil && (applied.Index <= replica.log.Applied().Index || replica.log.HasUnapplied(applied)) {
 		i.Discard()
 	} else {
 		i.replaceState(replica, header)
@@ -122,7 +123,7 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
 			state.Vote = replica.state.Vote
 		}
 		engine.deleteState(key, replica.state)
-		engine.releaseStorage(key, replica.log.id)
+		engine.releaseStorage(key, replica.getLogStore().id)
 	}
 	engine.env.Disk.Delete(disk.TableIncomplete.NumericKey(uint64(i.id)))
 	engine.env.Disk.Delete(disk.TableForwarding.Key(key))

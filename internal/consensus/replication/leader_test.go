@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -17,7 +18,7 @@ func TestLeaderCountsItselfOnlyAfterItsSync(t *testing.T) {
 	f.receiveAcknowledgement(2, index)
 	require.Less(t, f.state.Commit, index)
 	f.syncDisk()
-	require.Equal(t, index, f.log.applied.Index)
+	require.Equal(t, index, f.log.Applied().Index)
 }
 
 // This is figure 8 of the Raft paper.
@@ -67,10 +68,10 @@ func TestRetiredMemberReceivesNoAppendOrHeartbeat(t *testing.T) {
 		next.NextReplicaId = 5
 	}, nil)
 	f.syncDisk()
-	f.receiveAcknowledgement(2, f.log.last.Index)
+	f.receiveAcknowledgement(2, f.log.Last().Index)
 	f.endTurn()
 	f.Propose([]byte("command"))
-	f.sendHeartbeat()
+	f.sender.broadcastHeartbeat()
 	recipients := map[uint64]bool{}
 	for _, message := range f.endTurn() {
 		recipients[message.To] = true
@@ -102,9 +103,9 @@ func TestReadNeedsTheAnswerToALaterHeartbeat(t *testing.T) {
 // Each probe reads the member's backlog from the store, also while the member is down.
 func TestProbeBeforeLargeEntriesIsNotRepeatedForEachProposal(t *testing.T) {
 	f := newOwnerFixture(t)
-	f.receiveAcknowledgement(3, f.log.last.Index)
-	f.Propose(make([]byte, maxMessageBytes))
-	f.findContact(3).stopPipelining()
+	f.receiveAcknowledgement(3, f.log.Last().Index)
+	f.Propose(make([]byte, raft.MaxMessageBytes))
+	f.findProgress(3).StopPipelining()
 	f.endTurn()
 	for range 3 {
 		f.Propose([]byte("command"))

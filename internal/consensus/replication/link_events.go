@@ -4,54 +4,79 @@ import "github.com/bivane/fabric/internal/network/link"
 
 const linkStepsPerMillisecond = 8
 
+// linkEvent is what a group has yet to learn about the link to one member. Idle groups learn it at a
+// limited rate, because thousands share a link. Each value includes the work of the lower ones.
+type linkEvent uint8
+
+const (
+	linkUnchanged linkEvent = iota
+	linkReset
+	linkHealthChanged
+)
+
 // HandleHealthChange updates the groups that have a member on peer.
 func (e *Engine) HandleHealthChange(peer *link.Peer) {
-	e.visitShared(peer, func(replica *Replica, changed *contact) {
+	e.visitShared(peer, func(replica *Replica, changed *endpoint) {
 		// A request may wait for a follower to give up on its leader.
 		if replica.leadership == nil && !changed.isReachable() || replica.isMonitored {
 			replica.handleHealthChange(changed)
 		} else {
-			changed.hasHealthChanged = true
-			e.queueLinkEvent(replica, changed)
+			e.queueLinkEvent(replica, changed, linkHealthChanged)
 		}
 	})
 }
 
 // HandleReset resends what peer may have missed.
 func (e *Engine) HandleReset(peer *link.Peer) {
-	e.visitShared(peer, func(replica *Replica, changed *contact) {
+	e.visitShared(peer, func(replica *Replica, changed *endpoint) {
 		if replica.leadership != nil {
-			e.queueLinkEvent(replica, changed)
+			e.queueLinkEvent(replica, changed, linkReset)
 		}
 	})
 }
 
-func (e *Engine) queueLinkEvent(replica *Replica, changed *contact) {
-	if changed.isEventQueued {
+func (e *Engine) queueLinkEvent(replica *Replica, changed *endpoint, event linkEvent) {
+	isQueued := changed.queuedEvent != linkUnchanged
+	changed.queuedEvent = max(changed.queuedEvent, event)
+	if isQueued {
 		return
 	}
-	changed.isEventQueued = true
 	e.linkEvents.Add(func() {
-		hasHealthChanged := changed.hasHealthChanged
-		changed.isEventQueued, changed.hasHealthChanged = false, false
+		hasHealthChanged := changed.queuedEvent == linkHealthChanged
+		changed.queuedEvent = linkUnchanged
 		switch {
-		case !replica.isLoaded() || replica.findContact(changed.replicaID) != changed:
+		case replica.isUnloaded || replica.endpoints.findByID(changed.replicaID) != changed:
 		case hasHealthChanged:
 			replica.handleHealthChange(changed)
 		default:
-			replica.sendHeartbeatTo(changed)
+			replica.sender.sendHeartbeat(changed)
 		}
 	})
 }
 
-func (e *Engine) visitShared(peer *link.Peer, visit func(*Replica, *contact)) {
+func (r *Replica) handleHealthChange(changed *endpoint) {
+	switch {
+	case r.leadership != nil:
+		r.leadership.handleHealthChange(changed)
+	case !changed.isReachable():
+		if changed.replicaID == r.core.LeaderID() {
+			r.votes.handleLeaderLoss()
+		}
+		r.election.stopAwaiting(changed.replicaID)
+	case r.Record().OwnerId == r.ID() && r.core.LeaderID() == 0 && !changed.peer.IsSelf():
+		// An owner that lost its quorum may have left a voter behind.
+		r.election.startAttempt()
+	}
+}
+
+func (e *Engine) visitShared(peer *link.Peer, visit func(*Replica, *endpoint)) {
 	if e.sharedCounts[peer] == 0 {
 		return
 	}
 	for _, replica := range e.ListLoaded() {
-		for _, contact := range replica.contacts {
-			if contact.peer == peer && replica.isLoaded() {
-				visit(replica, contact)
+		for _, member := range replica.endpoints {
+			if member.peer == peer && !replica.isUnloaded {
+				visit(replica, member)
 			}
 		}
 	}

@@ -20,42 +20,22 @@ const (
 )
 
 func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
-	var log replicaLog
-	if id := storageID(state.StorageId); !id.catchDamage(func() { log = openLog(e.env.Disk, state) }) {
-		e.quarantine.addReplica(key, id)
+	var tail []*wire.Entry
+	if stored := newLogStore(e.env.Disk, state); !stored.id.catchDamage(func() { tail = stored.readTail(state) }) {
+		e.quarantine.addReplica(key, stored.id)
 		return nil
 	}
-	replica := &Replica{
-		engine: e, key: key, state: state, log: log,
-		loadedIndex: len(e.loaded), lastUsedAt: e.getTime(),
-	}
+	replica := newReplica(e, key, state, tail)
+	replica.loadedIndex = len(e.loaded)
 	e.states.Remove(key)
 	e.tails.Remove(state.StorageId)
 	e.replicas[key] = replica
 	e.loaded = append(e.loaded, replica)
 	e.unloadTimer.RunWithin(unloadInterval)
-	if state.Record.Epoch == state.Term && state.Record.OwnerId != state.ReplicaId {
-		replica.election.leaderID = state.Record.OwnerId
-	}
-	replica.updateContacts()
+	// The stored commit index may be after the checkpoint.
 	replica.finishStep()
 	return replica
 }
-
-// Pin keeps the replica loaded until Unpin. A pinned group counts as open.
-func (r *Replica) Pin() { r.pinCount++ }
-
-// Unpin undoes one Pin.
-func (r *Replica) Unpin() {
-	r.pinCount--
-	r.lastUsedAt = r.engine.getTime()
-}
-
-// MarkServed notes that the replica has served a request, which delays its unloading.
-func (r *Replica) MarkServed() { r.lastUsedAt, r.hasServed = r.engine.getTime(), true }
-
-// IsOpen reports whether clients use the group.
-func (r *Replica) IsOpen() bool { return r.pinCount > 0 || r.hasServed }
 
 func (e *Engine) unloadIdleReplicas() {
 	if e.unloadCursor == 0 {
@@ -82,12 +62,12 @@ func (e *Engine) unloadIdleReplicas() {
 func (r *Replica) isIdle() bool {
 	idleDuration := r.engine.getTime() - r.lastUsedAt
 	switch {
-	case r.pinCount > 0 || idleDuration < minimumIdleTimeout || r.election.timer.IsPending():
+	case r.pinCount > 0 || idleDuration < minimumIdleTimeout || r.election.phase != electionIdle:
 		return false
 	case r.leadership != nil:
 		return !r.isMonitored && !HasOwnerDuties(r.state) && (!r.hasServed || idleDuration >= ownerIdleTimeout)
 	default:
-		return r.election.leaderID == 0 || !r.isVoter() || r.Configuration().Deleted || idleDuration >= followerIdleTimeout
+		return r.core.LeaderID() == 0 || !r.core.IsVoter() || r.Configuration().Deleted || idleDuration >= followerIdleTimeout
 	}
 }
 
@@ -101,12 +81,12 @@ func HasOwnerDuties(state *wire.ReplicaState) bool {
 // stored without a tail.
 func (r *Replica) closeIdle() {
 	if r.leadership != nil {
-		r.sendHeartbeat()
-		r.broadcastSignal(wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
+		r.sender.broadcastHeartbeat()
+		r.signaler.broadcastSignal(wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
 	}
 	r.unloadFromMemory()
 	if r.state.HasTail {
-		r.writeCheckpoint()
+		r.applier.writeCheckpoint()
 	}
 	r.engine.handler.HandleUnload(r.state)
 }
@@ -122,7 +102,7 @@ func (r *Replica) unloadFromMemory() {
 	engine.loaded[lastIndex] = nil
 	engine.loaded = engine.loaded[:lastIndex]
 	delete(engine.replicas, r.key)
-	if r.election.timer.IsPending() {
+	if r.election.phase != electionIdle {
 		// The waiters may load the key again, so they run after the caller has finished with it.
 		r.election.timer.Reset(0)
 	}

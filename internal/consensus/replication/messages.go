@@ -1,9 +1,9 @@
 package replication
 
 import (
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
@@ -41,8 +41,8 @@ func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *R
 		return nil
 	}
 	e.reportUnknownSender(key, replica.state, from, message)
-	if replica.findContact(message.GetFrom()) == nil {
-		replica.contacts = append(replica.contacts, &contact{replicaID: message.GetFrom(), peer: from})
+	if replica.endpoints.findByID(message.GetFrom()) == nil {
+		replica.endpoints = append(replica.endpoints, &endpoint{replicaID: message.GetFrom(), peer: from})
 	}
 	return replica
 }
@@ -55,7 +55,7 @@ func (e *Engine) reportUnknownSender(key string, state *wire.ReplicaState, from 
 
 // HandleRaftMessage processes a message from another replica.
 func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.RaftMessage) {
-	isResponse := raft.IsResponseMsg(raftpb.MessageType(message.Type))
+	isResponse := raft.IsResponse(raftpb.MessageType(message.Type))
 	replica := e.replicas[key]
 	if isResponse && replica == nil {
 		return
@@ -65,7 +65,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		e.handler.HandleUnrecovered()
 		return
 	}
-	if replica == nil || replica.Configuration().GroupId != message.GroupId || replica.ID() != message.To || replica.findContact(message.From) == nil {
+	if replica == nil || replica.Configuration().GroupId != message.GroupId || replica.ID() != message.To || replica.endpoints.findByID(message.From) == nil {
 		replica = e.findRecipient(from, key, message)
 		if replica == nil {
 			return
@@ -82,62 +82,11 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		return
 	}
 	if !isResponse {
-		replica.lastUsedAt = e.getTime()
+		replica.markUsed()
 	}
-	replica.handleRaftMessage(message)
-}
-
-func (r *Replica) handleRaftMessage(message *wire.RaftMessage) {
-	switch raftpb.MessageType(message.Type) {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		r.handleLeaderMessage(r.findContact(message.From), message)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		r.handleFollowerMessage(r.findContact(message.From), message)
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
-		r.handleElectionMessage(message)
-	}
-}
-
-// outgoingMessage holds a Raft message, its envelope and capacity for one entry in a single allocation.
-type outgoingMessage struct {
-	wire.RaftMessage
-	envelope   wire.Message
-	body       wire.Message_Raft
-	firstEntry [1]*wire.Entry
-}
-
-func newOutgoingMessage(messageType raftpb.MessageType, term uint64) *outgoingMessage {
-	message := &outgoingMessage{}
-	message.Type = int32(messageType)
-	message.Term = term
-	message.Entries = message.firstEntry[:0]
-	message.envelope.Body, message.body.Raft = &message.body, &message.RaftMessage
-	return message
-}
-
-// sendRaftMessage addresses and sends message. recipient is nil if it has left the group.
-func (r *Replica) sendRaftMessage(recipient *contact, message *outgoingMessage) {
-	isResponse := raft.IsResponseMsg(raftpb.MessageType(message.Type))
-	if recipient == nil || !isResponse && !recipient.isReachable() {
-		return
-	}
-	message.envelope.Key, message.GroupId = r.key, r.Configuration().GroupId
-	message.From, message.To = r.ID(), recipient.replicaID
-	message.Urgent = message.Urgent || r.isWaitingFor(recipient)
-	if r.isSpareAppend(&message.RaftMessage, recipient) {
-		r.delayAppend(recipient, &message.envelope)
-		return
-	}
-	recipient.flushSpareAppends()
-	if isResponse {
-		recipient.peer.Send(&message.envelope)
+	if raft.IsElectionMessage(raftpb.MessageType(message.Type)) {
+		replica.votes.handleMessage(message)
 	} else {
-		recipient.peer.SendAwaited(&message.envelope)
+		replica.stepMessage(message)
 	}
-}
-
-// isWaitingFor reports whether the leader has work that the other voters may be unable to finish.
-func (r *Replica) isWaitingFor(recipient *contact) bool {
-	return r.role == raft.StateLeader && (r.log.last != r.log.applied || len(r.leadership.sentReads) > 0) &&
-		!r.hasQuorum(func(voter *contact) bool { return voter != recipient && voter.canAnswer() })
 }

@@ -2,49 +2,41 @@ package replication
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// leadership is the state of one term as leader.
+// leadershipPhase is the progress of a leader toward the ownership.
+type leadershipPhase uint8
+
+const (
+	// leadershipElected lasts until the term's first commit. The leader may not have applied every committed entry.
+	leadershipElected leadershipPhase = iota
+	// leadershipConfirmed lasts while the requests run that arrived before the term's first entry was
+	// sent. A quorum has acknowledged that entry since, so their reads need no further round trip.
+	leadershipConfirmed
+	leadershipOwning
+)
+
+// leadership is what the node adds to raft.Leader in one term: the ownership, and the callbacks that wait on it.
 type leadership struct {
-	// firstIndex is that of the first entry of the term.
-	firstIndex uint64
-	// isOwner is set once the leader has committed in its term.
-	isOwner bool
-	// earlyWaiterCount is the number of election waiters that arrived before the term's first entry
-	// was sent. Its commit confirms their reads.
-	earlyWaiterCount int
-	// isConfirmed is set while those waiters run.
-	isConfirmed bool
-
-	// queuedReads are sent as one batch at the end of the turn. A heartbeat carries the number of
-	// batches sent in the term, and its answer confirms them all.
-	queuedReads        []func(isOwner bool)
-	sentReads          [][]func(isOwner bool)
-	completedReadCount uint64
-
-	// announcedIndex is the last entry whose commit followers must learn at once: the first of the
-	// term, or a configuration.
-	announcedIndex uint64
-	// configurationDone is not nil while a configuration is proposed and not applied.
+	replica    *Replica
+	leader     *raft.Leader
+	phase      leadershipPhase
+	reads      readQueue
+	lastCommit lastCommit
+	// configurationDone is not nil from the proposal of the entry at configurationIndex until it has been called.
 	configurationDone  func(isApplied bool)
 	configurationIndex uint64
 	// hasChanged is set from markChanged until the end of the turn.
 	hasChanged bool
-
-	storedAt []string
-	// storedAtMask has a bit for each member in storedAt, by its index in the configuration.
-	storedAtMask uint64
-
-	// commitDeadline is when a spare voter would have committed the last delayed append, or 0.
-	commitDeadline time.Duration
 }
 
 // IsOwner reports whether the replica leads the group and has committed in its epoch.
-func (r *Replica) IsOwner() bool { return r.leadership != nil && r.leadership.isOwner }
+func (r *Replica) IsOwner() bool {
+	return r.leadership != nil && r.leadership.phase != leadershipElected
+}
 
 // IsLeader reports whether the replica leads the group, as its owner or before its first commit.
 func (r *Replica) IsLeader() bool { return r.leadership != nil }
@@ -52,14 +44,18 @@ func (r *Replica) IsLeader() bool { return r.leadership != nil }
 // Propose appends a command to the owner's log and returns its index.
 func (r *Replica) Propose(command []byte) uint64 {
 	if r.leadership == nil {
-		panic(fmt.Sprintf("replica %q: Propose in role %s", r.key, r.role))
+		panic(fmt.Sprintf("replica %q: Propose on a replica that does not lead", r.key))
 	}
-	r.appendEntry(&wire.Entry{Data: command})
-	return r.log.last.Index
+	index := r.leadership.leader.Propose(command)
+	r.drainOutbox()
+	return index
 }
 
+// AnnounceCommit makes the followers learn at once of the commit of the last proposed entry.
+func (r *Replica) AnnounceCommit() { r.leadership.leader.AnnounceCommit() }
+
 // StoredAt returns the sites at which the owner knows every applied entry to be synced.
-func (r *Replica) StoredAt() []string { return r.leadership.storedAt }
+func (r *Replica) StoredAt() []string { return r.leadership.lastCommit.sites }
 
 // ScheduleFlush asks for StateMachine.Flush at the end of the turn.
 func (r *Replica) ScheduleFlush() {
@@ -69,127 +65,101 @@ func (r *Replica) ScheduleFlush() {
 	}
 }
 
-// markChanged asks for Handler.HandleOwnerChange at the end of the turn.
-func (r *Replica) markChanged() {
-	if r.leadership != nil {
-		r.leadership.hasChanged = true
-		r.ScheduleFlush()
-	}
+// NewRedirect returns the response to a request that the owner did not finish before its ownership ended.
+func NewRedirect() *wire.Response {
+	return wire.NewFailure(wire.ErrorCode_ERROR_CODE_REDIRECT, "the node is not the owner")
 }
 
-func (r *Replica) flushBatches() {
-	r.isFlushDue = false
-	if r.isDamaged {
+func newLeadership(r *Replica, leader *raft.Leader) *leadership {
+	return &leadership{replica: r, leader: leader, reads: readQueue{replica: r, leader: leader}}
+}
+
+// isCurrent reports whether the leadership has outlasted a callback or a timer.
+func (l *leadership) isCurrent() bool { return l.replica.leadership == l }
+
+// markChanged asks for Handler.HandleOwnerChange at the end of the turn.
+func (l *leadership) markChanged() {
+	l.hasChanged = true
+	l.replica.ScheduleFlush()
+}
+
+// flushBatches runs the work that the leader has collected in this turn.
+func (l *leadership) flushBatches() {
+	r := l.replica
+	if l.phase == leadershipElected {
+		r.engine.handler.HandleLeaderChange(r)
 		return
 	}
-	if !r.IsOwner() {
-		if r.IsLeader() {
-			r.engine.handler.HandleLeaderChange(r)
-		}
-		return
-	}
-	leadership := r.leadership
 	if !r.TryRead(r.StateMachine().Flush) {
 		return
 	}
-	if len(leadership.queuedReads) > 0 {
-		r.sendQueuedReads(leadership)
-	}
-	if !leadership.hasChanged {
+	l.reads.startBatch()
+	if !l.hasChanged {
 		return
 	}
-	leadership.hasChanged = false
-	if r.shouldAvoidOwnership() {
-		r.HandOver(r.chooseSuccessor())
+	l.hasChanged = false
+	if r.election.shouldAvoidOwnership() {
+		r.HandOver(r.endpoints.chooseSuccessor(r.Configuration().TargetOwnerId))
 	} else {
 		r.engine.handler.HandleOwnerChange(r)
 	}
 }
 
-func (r *Replica) startLeading() {
-	firstIndex := r.log.last.Index + 1
-	r.leadership = &leadership{firstIndex: firstIndex, announcedIndex: firstIndex, earlyWaiterCount: len(r.election.waiters)}
-	r.election.leaderID, r.election.deferredPreVote = r.ID(), nil
+func (l *leadership) reportStart() {
+	r := l.replica
 	r.engine.statistics.Elections++
-	for _, contact := range r.contacts {
-		if contact.isMember {
-			contact.progress = newProgress(r.log.last.Index + 1)
-		}
-	}
-	r.appendEntry(&wire.Entry{})
-	r.hasWon = true
+	r.election.earlyWaiterCount, r.votes.deferredPreVote = len(r.election.waiters), nil
+	// The packages above use a leader's state machine freely, so its load must not fail there.
+	r.TryRead(func() { r.StateMachine() })
+	r.engine.handler.HandleElected(r)
 }
 
-func (r *Replica) startOwnership(previous *wire.Record) {
-	leadership := r.leadership
-	leadership.isOwner = true
+func (l *leadership) startOwnership(previous *wire.Record) {
+	r := l.replica
+	l.phase = leadershipOwning
 	r.engine.statistics.OwnedGroups++
-	r.lastUsedAt = r.engine.getTime()
-	r.markChanged()
+	r.markUsed()
+	l.markChanged()
 	r.engine.handler.HandleOwnershipStart(r, previous)
 
-	earlyWaiters := r.election.waiters[:leadership.earlyWaiterCount]
-	r.election.waiters = r.election.waiters[leadership.earlyWaiterCount:]
-	leadership.isConfirmed = true
-	for _, done := range earlyWaiters {
+	l.phase = leadershipConfirmed
+	for _, done := range r.election.takeEarlyWaiters() {
 		done()
 	}
-	leadership.isConfirmed = false
+	l.phase = leadershipOwning
 }
 
-func (r *Replica) stopLeading() {
-	leadership := r.leadership
-	if leadership == nil {
+// notifyApplied answers the owner's applied proposals. The commands come first, so that no request
+// learns of a deletion before the edits that preceded it are acknowledged.
+func (l *leadership) notifyApplied() {
+	r := l.replica
+	if !r.TryRead(r.applier.machine.NotifyApplied) {
 		return
 	}
-	r.leadership = nil
-	r.lastUsedAt = r.engine.getTime()
-	for _, contact := range r.contacts {
-		contact.progress = nil
-		contact.isDraining = false
-		if contact.isLost() {
-			r.engine.handler.HandleUnrepairedLoss(contact.peer)
+	if done := l.configurationDone; done != nil && l.isCurrent() && r.log.Applied().Index >= l.configurationIndex {
+		l.configurationDone = nil
+		done(true)
+	}
+}
+
+// reportEnd fails everything that waits on the leadership.
+func (l *leadership) reportEnd() {
+	r := l.replica
+	r.markUsed()
+	for _, member := range r.endpoints {
+		member.isDraining, member.stall = false, stall{}
+		if member.isLost() {
+			r.engine.handler.HandleUnrepairedLoss(member.peer)
 		}
 	}
-	if !leadership.isOwner {
+	if l.phase == leadershipElected {
 		return
 	}
 	r.engine.statistics.OwnedGroups--
 	r.StateMachine().StopOwnership()
-	for _, done := range slices.Concat(append(leadership.sentReads, leadership.queuedReads)...) {
-		done(false)
-	}
-	if leadership.configurationDone != nil {
-		leadership.configurationDone(false)
+	l.reads.failPending()
+	if l.configurationDone != nil {
+		l.configurationDone(false)
 	}
 	r.engine.handler.HandleOwnershipStop(r)
-}
-
-// updateStoredAt finds the voters that have synced the log up to the committed index.
-func (r *Replica) updateStoredAt(index uint64) {
-	isLate := r.leadership.commitDeadline != 0 && r.engine.getTime() > r.leadership.commitDeadline
-	r.leadership.commitDeadline = 0
-	var mask uint64
-	for memberIndex, contact := range r.contacts {
-		isStored := contact.isVoter && contact.progress.Match >= index
-		contact.isPrompt = isStored && !isLate
-		if isStored {
-			mask |= 1 << memberIndex
-		}
-	}
-	if mask == r.leadership.storedAtMask {
-		return
-	}
-	var sites []string
-	for memberIndex, member := range r.Configuration().Members {
-		if mask&(1<<memberIndex) != 0 && !slices.Contains(sites, member.Node.Site) {
-			sites = append(sites, member.Node.Site)
-		}
-	}
-	r.leadership.storedAt, r.leadership.storedAtMask = sites, mask
-}
-
-// NewRedirect returns the response to a request that the owner did not finish before its ownership ended.
-func NewRedirect() *wire.Response {
-	return wire.NewFailure(wire.ErrorCode_ERROR_CODE_REDIRECT, "the node is not the owner")
 }

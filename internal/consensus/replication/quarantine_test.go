@@ -30,15 +30,15 @@ func (f fixture) installState(started *Import, replicaID uint64) error {
 	if replicaID != f.ID() {
 		record.Configuration.Members = append(record.Configuration.Members, f.Configuration().Members[0])
 	}
-	return started.Install(f.findContact(2).peer, &wire.TransferHeader{
+	return started.Install(f.endpoints.findByID(2).peer, &wire.TransferHeader{
 		Record: record, ReplicaId: replicaID, SenderId: 2, Term: 1, AppliedTerm: 1, AppliedIndex: 1, TruncatedTerm: 1, TruncatedIndex: 1,
 	})
 }
 
 func TestBootNeverCreatesAQuarantinedReplicaAgain(t *testing.T) {
 	f := newFixture(t)
-	f.scrubRange(f.log.id.getRange())
-	report := f.engine.AnswerQuery(f.findContact(2).peer, &wire.Query{Key: f.key, GroupId: f.Configuration().GroupId, ReplicaId: f.ID()})
+	f.scrubRange(f.getLogStore().id.getRange())
+	report := f.engine.AnswerQuery(f.endpoints.findByID(2).peer, &wire.Query{Key: f.key, GroupId: f.Configuration().GroupId, ReplicaId: f.ID()})
 	require.True(t, report.Quarantined && report.Status == wire.ReplicaStatus_REPLICA_STATUS_LOST)
 	requireRefusals := func() {
 		require.Error(t, f.engine.Prepare(&wire.KeyedRecord{Key: f.key, Record: f.Record()}))
@@ -66,18 +66,18 @@ func TestTransferThatHasLostPairsIsRefused(t *testing.T) {
 func TestDamagedTailIsReportedAsLostAndNotAsShorter(t *testing.T) {
 	f := newOwnerFixture(t)
 	f.unloadFromMemory()
-	f.getStore().InjectDamage(disk.NewPointRange(f.log.id.makeEntryKey(f.log.last.Index)))
-	report := f.engine.AnswerQuery(f.findContact(2).peer, &wire.Query{Key: f.key, GroupId: f.Configuration().GroupId, ReplicaId: f.ID()})
+	f.getStore().InjectDamage(disk.NewPointRange(f.getLogStore().id.makeEntryKey(f.log.Last().Index)))
+	report := f.engine.AnswerQuery(f.endpoints.findByID(2).peer, &wire.Query{Key: f.key, GroupId: f.Configuration().GroupId, ReplicaId: f.ID()})
 	require.Equal(t, wire.ReplicaStatus_REPLICA_STATUS_LOST, report.Status)
 }
 
 func TestTryReadConfinesOnlyTheReplicasOwnDamage(t *testing.T) {
 	f := newOwnerFixture(t)
-	for _, key := range [][]byte{disk.TableForwarding.Key(f.key), (f.log.id + 2).makeEntryKey(1)} {
+	for _, key := range [][]byte{disk.TableForwarding.Key(f.key), (f.getLogStore().id + 2).makeEntryKey(1)} {
 		f.getStore().InjectDamage(disk.NewPointRange(key))
 		require.NotNil(t, host.CatchDamage(func() { f.TryRead(func() { f.getStore().Get(key) }) }))
 	}
-	f.getStore().InjectDamage(f.log.id.getRange())
+	f.getStore().InjectDamage(f.getLogStore().id.getRange())
 	require.False(t, f.TryRead(func() { f.Values().Get("name") }))
 	require.False(t, f.TryRead(func() { t.Error("an operation ran on an inconsistent state machine") }))
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -17,33 +18,50 @@ func (r *Replica) ReplyWhenConfirmed(reply func(*wire.Response), build func() *w
 			reply(NewRedirect())
 		}
 	}
-	if !r.IsOwner() || r.leadership.isConfirmed {
+	if !r.IsOwner() || r.leadership.phase == leadershipConfirmed {
 		done(r.IsOwner())
 		return
 	}
-	r.leadership.queuedReads = append(r.leadership.queuedReads, done)
+	r.leadership.reads.queued = append(r.leadership.reads.queued, done)
 	r.ScheduleFlush()
 }
 
-// sendQueuedReads asks a quorum to confirm the reads of this turn.
-func (r *Replica) sendQueuedReads(leadership *leadership) {
-	leadership.sentReads = append(leadership.sentReads, leadership.queuedReads)
-	leadership.queuedReads = nil
-	r.sendHeartbeat()
-	r.completeReads()
+// readQueue holds the reads that wait for a quorum to confirm one term's owner.
+type readQueue struct {
+	replica *Replica
+	leader  *raft.Leader
+	// queued becomes one batch at the end of the turn.
+	queued []func(isOwner bool)
+	// batches has an element for each of leader's pending read batches.
+	batches [][]func(isOwner bool)
 }
 
-func (r *Replica) completeReads() {
-	for r.leadership != nil && len(r.leadership.sentReads) > 0 && r.hasQuorum(r.hasConfirmedNextRead) {
-		batch := r.leadership.sentReads[0]
-		r.leadership.sentReads = slices.Delete(r.leadership.sentReads, 0, 1)
-		r.leadership.completedReadCount++
+// startBatch asks a quorum to confirm the reads of this turn.
+func (q *readQueue) startBatch() {
+	if len(q.queued) == 0 {
+		return
+	}
+	q.batches, q.queued = append(q.batches, q.queued), nil
+	q.leader.StartReadBatch()
+	q.replica.drainOutbox()
+	// A sole voter is its own quorum.
+	q.completeConfirmed()
+}
+
+func (q *readQueue) completeConfirmed() {
+	for len(q.batches) > 0 && q.leader.TakeConfirmedReadBatch() {
+		batch := q.batches[0]
+		q.batches = slices.Delete(q.batches, 0, 1)
 		for _, done := range batch {
-			done(r.IsOwner())
+			done(q.replica.IsOwner())
 		}
 	}
 }
 
-func (r *Replica) hasConfirmedNextRead(voter *contact) bool {
-	return voter.replicaID == r.ID() || voter.progress.confirmedReadCount > r.leadership.completedReadCount
+func (q *readQueue) failPending() {
+	pending := slices.Concat(append(q.batches, q.queued)...)
+	q.batches, q.queued = nil, nil
+	for _, done := range pending {
+		done(false)
+	}
 }

@@ -5,24 +5,25 @@ import (
 	"log"
 	"math"
 
-	"go.etcd.io/raft/v3"
+	etcdraft "go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // newRawNode builds a follower of the Raft library from the replica's state and log. Tests compare the two.
-func newRawNode(replica *Replica) *raft.RawNode {
-	node, err := raft.NewRawNode(&raft.Config{
+func newRawNode(replica *Replica) *etcdraft.RawNode {
+	node, err := etcdraft.NewRawNode(&etcdraft.Config{
 		ID:                 replica.state.ReplicaId,
 		HeartbeatTick:      1,
 		ElectionTick:       math.MaxInt32,
 		Storage:            raftStorage{replica},
-		Applied:            replica.log.applied.Index,
+		Applied:            replica.log.Applied().Index,
 		AsyncStorageWrites: true,
-		MaxSizePerMsg:      maxMessageBytes,
-		MaxInflightMsgs:    maxInflightMessages,
+		MaxSizePerMsg:      raft.MaxMessageBytes,
+		MaxInflightMsgs:    raft.MaxInflightMessages,
 		PreVote:            true,
 		Logger:             raftLogger,
 	})
@@ -32,7 +33,7 @@ func newRawNode(replica *Replica) *raft.RawNode {
 	return node
 }
 
-// raftStorage presents a replica as a raft.Storage.
+// raftStorage presents a replica as an etcdraft.Storage.
 type raftStorage struct{ replica *Replica }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -41,11 +42,15 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 		buildConfState(state.Record.Configuration), nil
 }
 
-func (s raftStorage) Entries(start, end, maxBytes uint64) ([]*raftpb.Entry, error) {
-	if start <= s.replica.log.truncated.Index {
-		return nil, raft.ErrCompacted
+func (s raftStorage) Entries(start, end, _ uint64) ([]*raftpb.Entry, error) {
+	if start <= s.replica.log.Truncated().Index {
+		return nil, etcdraft.ErrCompacted
 	}
-	entries, _ := s.replica.log.readEntries(nil, start, end, maxBytes)
+	var entries []*wire.Entry
+	s.replica.getLogStore().scanEntries(start, end, func(entry *wire.Entry) bool {
+		entries = append(entries, entry)
+		return true
+	})
 	converted := make([]*raftpb.Entry, len(entries))
 	for index, entry := range entries {
 		converted[index] = &raftpb.Entry{Term: &entry.Term, Index: &entry.Index}
@@ -57,21 +62,24 @@ func (s raftStorage) Entries(start, end, maxBytes uint64) ([]*raftpb.Entry, erro
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
-	if index < s.replica.log.truncated.Index {
-		return 0, raft.ErrCompacted
+	if index < s.replica.log.Truncated().Index {
+		return 0, etcdraft.ErrCompacted
 	}
-	if index > s.replica.log.last.Index {
-		return 0, raft.ErrUnavailable
+	if index > s.replica.log.Last().Index {
+		return 0, etcdraft.ErrUnavailable
 	}
-	return s.replica.log.getTerm(index), nil
+	if truncated := s.replica.log.Truncated(); index == truncated.Index {
+		return truncated.Term, nil
+	}
+	return s.replica.getLogStore().readTerm(index), nil
 }
 
-func (s raftStorage) FirstIndex() (uint64, error) { return s.replica.log.truncated.Index + 1, nil }
+func (s raftStorage) FirstIndex() (uint64, error) { return s.replica.log.Truncated().Index + 1, nil }
 
-func (s raftStorage) LastIndex() (uint64, error) { return s.replica.log.last.Index, nil }
+func (s raftStorage) LastIndex() (uint64, error) { return s.replica.log.Last().Index, nil }
 
 func (raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	return nil, raft.ErrSnapshotTemporarilyUnavailable
+	return nil, etcdraft.ErrSnapshotTemporarilyUnavailable
 }
 
 func toRaftMessage(message *wire.RaftMessage) *raftpb.Message {
@@ -82,9 +90,9 @@ func toRaftMessage(message *wire.RaftMessage) *raftpb.Message {
 }
 
 // quietLogger discards Raft's messages, which come once for each group, and keeps its panics.
-type quietLogger struct{ *raft.DefaultLogger }
+type quietLogger struct{ *etcdraft.DefaultLogger }
 
-var raftLogger = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+var raftLogger = quietLogger{&etcdraft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
 
 func (quietLogger) Infof(string, ...any) {}
 

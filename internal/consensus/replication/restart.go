@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
@@ -12,7 +13,7 @@ const tailCacheSize = 32768
 
 // tailSummary describes the log of a replica that is not loaded. A recovery needs it four times.
 type tailSummary struct {
-	last    Position
+	last    raft.Position
 	pending []*wire.Configuration
 }
 
@@ -29,8 +30,8 @@ func (e *Engine) IsIntact(key string, state *wire.ReplicaState) bool {
 
 // HasReachedMinimum reports whether the log has caught up with the minimum of the replica's last recovery.
 func (e *Engine) HasReachedMinimum(key string, state *wire.ReplicaState) bool {
-	minimum := Position{state.MinimumTerm, state.MinimumIndex}
-	if checkpoint := (Position{state.CheckpointTerm, state.CheckpointIndex}); !checkpoint.IsBefore(minimum) {
+	minimum := raft.Position{Term: state.MinimumTerm, Index: state.MinimumIndex}
+	if !getCheckpoint(state).IsBefore(minimum) {
 		return true
 	}
 	last, _ := e.InspectLog(key, state)
@@ -60,21 +61,21 @@ func (r *Replica) handleDeferred() {
 
 // InspectLog returns the last position and the unapplied configurations of the replica with state. If
 // the log is damaged, it understates them, and the replica is quarantined before the turn ends.
-func (e *Engine) InspectLog(key string, state *wire.ReplicaState) (last Position, pending []*wire.Configuration) {
+func (e *Engine) InspectLog(key string, state *wire.ReplicaState) (last raft.Position, pending []*wire.Configuration) {
 	if id := storageID(state.StorageId); !id.catchDamage(func() { last, pending = e.readTail(key, state) }) {
 		e.scheduleQuarantine(key, id)
 	}
 	return last, pending
 }
 
-func (e *Engine) readTail(key string, state *wire.ReplicaState) (Position, []*wire.Configuration) {
+func (e *Engine) readTail(key string, state *wire.ReplicaState) (raft.Position, []*wire.Configuration) {
 	if replica := e.replicas[key]; replica != nil {
-		return replica.log.last, replica.log.listPendingConfigurations()
+		return replica.log.Last(), listConfigurations(replica.log.Unapplied())
 	}
 	tail, isCached := e.tails.Get(state.StorageId)
 	if !isCached {
-		log := openLog(e.env.Disk, state)
-		tail = tailSummary{log.last, log.listPendingConfigurations()}
+		log := openLog(nil, state, newLogStore(e.env.Disk, state).readTail(state))
+		tail = tailSummary{log.Last(), listConfigurations(log.Unapplied())}
 		if state.HasTail {
 			e.tails.Add(state.StorageId, tail)
 		}
@@ -111,7 +112,7 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	}
 	replica := e.replicas[query.Key]
 	if e.NeedsNewTerm(asker, query) {
-		replica.campaignWithoutPreVote()
+		replica.election.campaignWithoutPreVote()
 	}
 	last, pending := e.readTail(query.Key, state)
 	report := &wire.Report{Term: state.Term, LastTerm: last.Term, LastIndex: last.Index, Pending: pending}
@@ -121,9 +122,9 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	}
 	if replica != nil && replica.IsLeader() && asker.IsAvailable() {
 		report.Leading = true
-		replica.monitorProgress()
-		if member := replica.findContact(query.AskerId); member != nil && member.isMember {
-			member.progress.stall = stall{}
+		e.retransmitter.monitorLeader(replica)
+		if member := replica.endpoints.findByID(query.AskerId); member != nil {
+			member.stall = stall{}
 		}
 	}
 	return report
@@ -135,11 +136,12 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 // A recovering replica acknowledges nothing, so a new term starts at most once for each boot.
 func (e *Engine) NeedsNewTerm(asker *link.Peer, query *wire.Query) bool {
 	leader := e.replicas[query.Key]
-	return query.Recovering && leader != nil && leader.IsLeader() && slices.ContainsFunc(leader.contacts, func(member *contact) bool {
-		if member.peer != asker {
+	return query.Recovering && leader != nil && leader.IsLeader() && slices.ContainsFunc(leader.endpoints, func(member *endpoint) bool {
+		progress := leader.findProgress(member.replicaID)
+		if member.peer != asker || progress == nil {
 			return false
 		}
-		match := leader.getProgress(member.replicaID).Match
+		match := progress.MatchIndex()
 		return match > 0 && (member.replicaID != query.AskerId || query.LastTerm != leader.Term() || query.LastIndex < match)
 	})
 }
@@ -154,7 +156,7 @@ func (e *Engine) EndLeadership(key string) {
 // CompleteRecovery lets the replica of key take part again. Its vote in term is spent, and while its
 // log is behind minimum it supports no candidate that is too (I8). For a replica that has recovered,
 // it only replaces minimum.
-func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uint64, minimum Position) {
+func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uint64, minimum raft.Position) {
 	if e.IsRecovering(state) {
 		state.Term = max(state.Term, term)
 		state.Vote = state.ReplicaId
@@ -178,18 +180,12 @@ func (e *Engine) ResumeReplica(key string, state *wire.ReplicaState) {
 	}
 	if wasRecovering {
 		if state.Term != state.Record.Epoch {
-			replica.election.leaderID = 0
+			replica.core.ForgetLeader()
 		}
 		replica.stepDown()
 		replica.handleDeferred()
 	}
-	if wasRecovering || !replica.isBehindMinimum(replica.log.last) {
-		replica.resumeAttempt()
+	if wasRecovering || !replica.core.IsBehindMinimum(replica.log.Last()) {
+		replica.election.resumeAttempt()
 	}
-}
-
-// isBehindMinimum reports whether the replica may not support a candidate whose log ends at last.
-func (r *Replica) isBehindMinimum(last Position) bool {
-	minimum := Position{r.state.MinimumTerm, r.state.MinimumIndex}
-	return r.log.last.IsBefore(minimum) && last.IsBefore(minimum)
 }

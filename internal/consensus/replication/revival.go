@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -11,24 +12,25 @@ import (
 // reports success. Edits that only the lost replicas had are lost with them.
 func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	r := e.LoadGroup(key, request.GroupId)
-	if r == nil || r.ID() != request.ReplicaId || r.log.last != (Position{request.LastTerm, request.LastIndex}) ||
+	if r == nil || r.ID() != request.ReplicaId || r.log.Last() != (raft.Position{Term: request.LastTerm, Index: request.LastIndex}) ||
 		r.Term() >= request.Term {
 		return nil, errors.New("the replica has changed since it was inspected")
 	}
 	r.unloadFromMemory()
 	previous, next := r.Configuration(), r.Configuration().CloneVT()
-	for _, pending := range r.log.listPendingConfigurations() {
+	for _, pending := range listConfigurations(r.log.Unapplied()) {
 		next.Deleted = next.Deleted || pending.Deleted
 	}
-	r.writeEntries([]*wire.Entry{{Term: request.Term, Index: r.log.last.Index + 1}})
-	for r.log.applied != r.log.last {
-		if entry := r.log.takeNextUnapplied(); isCommand(entry) {
+	r.core.ForceCommit(request.Term)
+	r.drainOutbox()
+	for r.core.HasCommittedEntries() {
+		if entry := r.core.TakeCommitted(); isCommand(entry) {
 			r.StateMachine().Apply(entry)
 		}
 	}
 	next.Generation = request.Generation
 	next.Term = request.Term
-	next.Index = r.log.last.Index
+	next.Index = r.log.Last().Index
 	next.NextReplicaId = request.NextReplicaId
 	next.TargetOwnerId = 0
 	next.Members = []*wire.Member{{ReplicaId: r.ID(), Node: e.env.Self, BootId: e.env.BootID}}
@@ -37,11 +39,10 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 
 	state := r.state
 	state.Record = &wire.Record{Epoch: request.Term, OwnerId: r.ID(), Configuration: next}
-	state.Term, state.Vote = request.Term, r.ID()
-	state.Commit, state.PublishedIndex = next.Index, 0
-	r.recordFormerHolders(previous)
-	r.writeCheckpoint()
-	e.CompleteRecovery(key, state, request.Term, Position{})
+	state.PublishedIndex = 0
+	r.applier.recordFormerHolders(previous)
+	r.applier.writeCheckpoint()
+	e.CompleteRecovery(key, state, request.Term, raft.Position{})
 
 	revived := e.Load(key)
 	revived.AwaitOwner(func() {})

@@ -1,8 +1,7 @@
 package replication
 
 import (
-	"go.etcd.io/raft/v3"
-
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
@@ -16,15 +15,15 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 	switch signal.Kind {
 	case wire.SignalKind_SIGNAL_KIND_CHECK_LEADER, wire.SignalKind_SIGNAL_KIND_WAKE, wire.SignalKind_SIGNAL_KIND_DRAINING:
 		if replica := e.findRecipient(from, key, signal); replica != nil {
-			replica.handleDemand(replica.findContact(signal.From), signal)
+			replica.signaler.handleDemand(replica.endpoints.findByID(signal.From), signal)
 		}
 	default:
 		replica := e.replicas[key]
 		if replica == nil || replica.ID() != signal.To || replica.Configuration().GroupId != signal.GroupId {
 			return
 		}
-		if sender := replica.findContact(signal.From); sender != nil {
-			replica.handleNotice(sender, signal)
+		if sender := replica.endpoints.findByID(signal.From); sender != nil {
+			replica.signaler.handleNotice(sender, signal)
 		}
 	}
 }
@@ -40,28 +39,38 @@ func newSignal(key string, state *wire.ReplicaState, to uint64, kind wire.Signal
 	}}}
 }
 
-func (r *Replica) sendSignal(recipient *contact, kind wire.SignalKind) {
-	message := newSignal(r.key, r.state, recipient.replicaID, kind)
-	if kind == wire.SignalKind_SIGNAL_KIND_CHECK_LEADER {
-		recipient.peer.SendAwaited(message)
-	} else {
-		recipient.peer.Send(message)
-	}
+// signaler sends and handles a replica's signals, which stand in for Raft's heartbeats and timeouts in an
+// idle group. They are only hints, so a lost or late one costs time and nothing else (I1).
+type signaler struct{ replica *Replica }
+
+func (s *signaler) sendSignal(recipient *endpoint, kind wire.SignalKind) {
+	recipient.peer.Send(newSignal(s.replica.key, s.replica.state, recipient.replicaID, kind))
 }
 
-func (r *Replica) broadcastSignal(kind wire.SignalKind) {
-	for _, contact := range r.contacts {
-		if contact.replicaID != r.ID() && contact.isReachable() {
-			r.sendSignal(contact, kind)
+// checkLeader asks the known leader whether it still leads. The link suspects it if it stays silent.
+func (s *signaler) checkLeader() {
+	r := s.replica
+	leader := r.endpoints.findByID(r.core.LeaderID())
+	leader.peer.SendAwaited(newSignal(r.key, r.state, leader.replicaID, wire.SignalKind_SIGNAL_KIND_CHECK_LEADER))
+}
+
+func (s *signaler) broadcastSignal(kind wire.SignalKind) {
+	r := s.replica
+	for _, recipient := range r.endpoints {
+		if recipient.replicaID != r.ID() && recipient.isReachable() {
+			s.sendSignal(recipient, kind)
 		}
 	}
 }
 
 // handleDemand processes a signal that asks for the leader.
-func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
+func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
+	r := s.replica
 	if signal.Kind == wire.SignalKind_SIGNAL_KIND_DRAINING {
 		sender.isDraining = true
-		r.markChanged()
+		if r.leadership != nil {
+			r.leadership.markChanged()
+		}
 	}
 	if signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE && signal.From == r.state.Record.OwnerId {
 		// The old owner has already waited for the target of its handover. Its term may be behind.
@@ -70,12 +79,12 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 	switch {
 	case r.leadership != nil && signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE:
 		// The sender may have found another member lost or behind.
-		r.sendHeartbeat()
-		r.sendSignal(sender, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
+		r.sender.broadcastHeartbeat()
+		s.sendSignal(sender, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
 	case r.leadership != nil:
-		r.announceLeadership(sender)
-	case signal.Kind == wire.SignalKind_SIGNAL_KIND_CHECK_LEADER && r.role == raft.StateCandidate &&
-		r.election.timer.IsPending() && r.HasReachableQuorum():
+		s.announceLeadership(sender)
+	case signal.Kind == wire.SignalKind_SIGNAL_KIND_CHECK_LEADER && r.core.Role() == raft.RoleCandidate &&
+		r.election.phase != electionIdle && r.HasReachableQuorum():
 		// The vote request is the answer. A denial would start a rival campaign.
 	case signal.Kind == wire.SignalKind_SIGNAL_KIND_CHECK_LEADER:
 		// The asker's term dates the answer: a rolled-back replica's own term would be ignored.
@@ -84,36 +93,38 @@ func (r *Replica) handleDemand(sender *contact, signal *wire.Signal) {
 		sender.peer.Send(answer)
 	default:
 		// A replica that could campaign would not have asked.
-		r.stopAwaiting(sender.replicaID)
-		r.seekOwner()
+		r.election.stopAwaiting(sender.replicaID)
+		r.election.startAttempt()
 	}
 }
 
-func (r *Replica) announceLeadership(requester *contact) {
-	r.sendHeartbeatTo(requester)
-	r.sendSignal(requester, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
+func (s *signaler) announceLeadership(requester *endpoint) {
+	s.replica.sender.sendHeartbeat(requester)
+	s.sendSignal(requester, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
 }
 
 // handleNotice processes a signal that matters only to a loaded replica.
-func (r *Replica) handleNotice(sender *contact, signal *wire.Signal) {
-	isFromLeader := sender.replicaID == r.election.leaderID
+func (s *signaler) handleNotice(sender *endpoint, signal *wire.Signal) {
+	r := s.replica
+	isFromLeader := sender.replicaID == r.core.LeaderID()
 	switch signal.Kind {
 	case wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE:
-		r.handleLeaderAlive()
+		r.votes.handleLeaderAlive()
 	case wire.SignalKind_SIGNAL_KIND_NOT_LEADING:
 		if isFromLeader && signal.Term == r.state.Term {
-			r.forgetLeader()
+			r.votes.handleLeaderLoss()
 		}
 	case wire.SignalKind_SIGNAL_KIND_ABSENT, wire.SignalKind_SIGNAL_KIND_QUARANTINED:
-		r.handleAbsence(sender, signal.Kind)
+		s.handleAbsence(sender, signal.Kind)
 		if isFromLeader {
-			r.forgetLeader()
+			r.votes.handleLeaderLoss()
 		}
 	}
 }
 
 // handleAbsence distinguishes a lost member from a learner that its boot can still create (I7).
-func (r *Replica) handleAbsence(absent *contact, kind wire.SignalKind) {
+func (s *signaler) handleAbsence(absent *endpoint, kind wire.SignalKind) {
+	r := s.replica
 	member := location.FindMember(r.Configuration(), absent.replicaID)
 	if member == nil || r.leadership == nil {
 		return
@@ -121,8 +132,8 @@ func (r *Replica) handleAbsence(absent *contact, kind wire.SignalKind) {
 	if absent.peer.BootID() != member.BootId || kind == wire.SignalKind_SIGNAL_KIND_QUARANTINED {
 		absent.absentBootID = absent.peer.BootID()
 		r.handleHealthChange(absent)
-	} else if !absent.needsState() && r.getProgress(absent.replicaID).Match == 0 {
-		absent.progress.BecomeSnapshot(r.log.applied.Index)
-		r.markChanged()
+	} else if progress := r.findProgress(absent.replicaID); progress.Phase() != raft.PhaseAwaitingState && progress.MatchIndex() == 0 {
+		r.core.Leader().RequireState(progress)
+		r.drainOutbox()
 	}
 }

@@ -37,10 +37,10 @@ type spareAppend struct {
 	queuedAt time.Duration
 }
 
-func (r *Replica) delayAppend(recipient *contact, message *wire.Message) {
-	e := r.engine
+func (s *sender) delayAppend(recipient *endpoint, message *wire.Message) {
+	r, e := s.replica, s.replica.engine
 	rtt, _ := recipient.peer.RTT()
-	r.leadership.commitDeadline = e.getTime() + rtt + lateCommitMargin
+	r.leadership.lastCommit.nextDeadline = e.getTime() + rtt + lateCommitMargin
 	queue := e.spareQueues[recipient.peer]
 	if queue == nil {
 		queue = &spareQueue{peer: recipient.peer, clock: e.env.Clock}
@@ -49,7 +49,7 @@ func (r *Replica) delayAppend(recipient *contact, message *wire.Message) {
 	}
 	recipient.spareQueue = queue
 	queue.timer.RunWithin(maxUncommittedDelay)
-	queue.appends = append(queue.appends, spareAppend{message, r, r.log.last.Index, e.getTime()})
+	queue.appends = append(queue.appends, spareAppend{message, r, r.log.Last().Index, e.getTime()})
 	if len(queue.appends) == maxSpareAppendCount {
 		queue.sendMessages()
 	}
@@ -78,27 +78,27 @@ func (q *spareQueue) sendMessages() {
 	q.timer.Stop()
 }
 
-// flushSpareAppends keeps the group's next message to the contact behind its delayed appends.
-func (c *contact) flushSpareAppends() {
-	if c.spareQueue != nil {
-		c.spareQueue.sendMessages()
-		c.spareQueue = nil
+// flushSpareAppends keeps the group's next message to the member behind its delayed appends.
+func (e *endpoint) flushSpareAppends() {
+	if e.spareQueue != nil {
+		e.spareQueue.sendMessages()
+		e.spareQueue = nil
 	}
 }
 
 // isSpareAppend reports whether message carries one small entry that nearer voters, healthy and up
 // to date, will commit without recipient.
-func (r *Replica) isSpareAppend(message *wire.RaftMessage, recipient *contact) bool {
-	if len(message.Entries) != 1 || len(message.Entries[0].Data) > maxSpareEntryBytes || !r.IsOwner() ||
-		r.log.applied.Index < r.leadership.announcedIndex || r.isMoving() {
+func (s *sender) isSpareAppend(message *wire.RaftMessage, recipient *endpoint) bool {
+	r := s.replica
+	if len(message.Entries) != 1 || len(message.Entries[0].Data) > maxSpareEntryBytes || !r.IsOwner() || r.core.Leader().AnnouncesCommits() {
 		return false
 	}
 	recipientRTT, _ := recipient.peer.RTT()
-	return r.hasQuorum(func(voter *contact) bool {
+	return r.endpoints.hasQuorum(func(voter *endpoint) bool {
 		if voter.peer.IsSelf() {
 			return r.engine.env.Disk.SyncDuration() < recipientRTT
 		}
 		rtt, _ := voter.peer.RTT()
-		return rtt < recipientRTT && !voter.peer.IsOverdue() && voter.isPrompt
+		return rtt < recipientRTT && !voter.peer.IsOverdue() && voter.hasAckedInTime
 	})
 }

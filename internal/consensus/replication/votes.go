@@ -3,98 +3,99 @@ package replication
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-func (r *Replica) handleElectionMessage(message *wire.RaftMessage) {
-	hasAdvanced := r.advanceCommit(Position{message.CommitTerm, message.Commit})
+// votePolicy decides when Raft sees an election message, and what the message means for the replica's own
+// attempt. It keeps a group with a working leader, and lets one of several concurrent candidates win.
+type votePolicy struct {
+	replica *Replica
+	// deferredPreVote waits for the result of a check of the leader.
+	deferredPreVote *wire.RaftMessage
+}
+
+func (v *votePolicy) handleMessage(message *wire.RaftMessage) {
+	r := v.replica
+	hasAdvanced := r.core.LearnCommit(raft.Position{Term: message.CommitTerm, Index: message.Commit})
+	if hasAdvanced {
+		r.finishStep()
+	}
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.handleVoteRequest(message)
+		v.handleVoteRequest(message)
 	case raftpb.MsgTimeoutNow:
-		if message.Term != r.state.Term {
+		if message.Term != r.Term() {
 			return
 		}
-		r.election.leaderID = 0
-		if r.isVoter() && !r.isBehindMinimum(r.log.last) {
-			r.campaignWithoutPreVote()
+		r.core.ForgetLeader()
+		if r.core.IsVoter() && !r.core.IsBehindMinimum(r.log.Last()) {
+			r.election.campaignWithoutPreVote()
 		}
 	default:
-		term := r.state.Term
-		r.handleVoteResponse(message)
-		r.finishStep()
-		hasAdvanced = hasAdvanced || r.state.Term > term
+		term := r.Term()
+		r.stepMessage(message)
+		hasAdvanced = hasAdvanced || r.Term() > term
 	}
 	if hasAdvanced {
-		r.resumeAttempt()
+		r.election.resumeAttempt()
 	}
 }
 
-// advanceCommit commits up to a position that another replica knows to be committed. Without it,
-// new voters that missed the end of a joint configuration would wait for the old ones for ever.
-//
-// Unlike in Raft, the commit may be of a term above the replica's own (journal/library-assumptions.md).
-func (r *Replica) advanceCommit(committed Position) bool {
-	if r.leadership != nil || !r.log.hasUnapplied(committed) {
-		return false
-	}
-	r.state.Commit = committed.Index
-	r.stepDown()
-	return true
+func getLastPosition(request *wire.RaftMessage) raft.Position {
+	return raft.Position{Term: request.LogTerm, Index: request.Index}
 }
 
-func (r *Replica) handleVoteRequest(request *wire.RaftMessage) {
-	candidate := r.findContact(request.From)
-	candidateLast := Position{request.LogTerm, request.Index}
+func (v *votePolicy) handleVoteRequest(request *wire.RaftMessage) {
+	r := v.replica
+	candidate := r.endpoints.findByID(request.From)
 	if candidate == nil {
 		return
 	}
-	if r.isBehindMinimum(candidateLast) {
+	if r.core.IsBehindMinimum(getLastPosition(request)) {
 		r.engine.handler.HandleRecoveryDemand(r.key)
 		return
 	}
-	isNewTerm := request.Term > r.state.Term
-	if raftpb.MessageType(request.Type) == raftpb.MsgPreVote && !r.admitPreVote(candidate, request) {
+	isNewTerm := request.Term > r.Term()
+	if raftpb.MessageType(request.Type) == raftpb.MsgPreVote && !v.admitPreVote(candidate, request) {
 		return
 	}
-	wasLeading := r.leadership != nil
-	r.answerVoteRequest(request)
-	r.finishStep()
-	if !isNewTerm || !r.isLoaded() {
+	wasLeading := r.IsLeader()
+	r.stepMessage(request)
+	if !isNewTerm || r.isUnloaded {
 		return
 	}
 	// A candidate that lacks only a new leader's first entry can still win. If that leader campaigned
-	// at once, the two could depose each other for ever.
-	if candidateLast.IsBefore(r.log.last) && !wasLeading {
-		r.stopAwaiting(request.From)
-		r.seekOwner()
+	// at once, the two could depose each other indefinitely.
+	if getLastPosition(request).IsBefore(r.log.Last()) && !wasLeading {
+		r.election.stopAwaiting(request.From)
+		r.election.startAttempt()
 	} else {
-		r.deferCampaign(request.From)
+		r.election.deferCampaign(request.From)
 	}
 }
 
 // admitPreVote reports whether request is answered now. A live leader or this replica's own campaign
 // may take precedence.
-func (r *Replica) admitPreVote(candidate *contact, request *wire.RaftMessage) bool {
-	candidateLast := Position{request.LogTerm, request.Index}
+func (v *votePolicy) admitPreVote(candidate *endpoint, request *wire.RaftMessage) bool {
+	r, candidateLast := v.replica, getLastPosition(request)
 	switch {
-	case r.HasLiveLeader() && request.LogTerm > r.state.Term:
+	case r.HasLiveLeader() && request.LogTerm > r.Term():
 		// A later leader wrote that entry, so this one is deposed, even if none of its members can tell it.
-	case r.leadership != nil:
-		r.announceLeadership(candidate)
+	case r.IsLeader():
+		r.signaler.announceLeadership(candidate)
 		return false
-	case r.HasLiveLeader() && r.election.leaderID != request.From:
-		r.election.deferredPreVote = request
-		r.sendSignal(r.findContact(r.election.leaderID), wire.SignalKind_SIGNAL_KIND_CHECK_LEADER)
+	case r.HasLiveLeader() && r.core.LeaderID() != request.From:
+		v.deferredPreVote = request
+		r.signaler.checkLeader()
 		return false
-	case request.Term > r.state.Term && r.role == raft.StatePreCandidate && !candidateLast.IsBefore(r.log.last):
-		if candidateLast == r.log.last && r.election.timer.IsPending() && r.outranksRival(request.From) {
-			// The rival may have missed this replica's request, for example while it recovered.
-			r.startPreVote()
+	case request.Term > r.Term() && r.core.Role() == raft.RolePreCandidate && !candidateLast.IsBefore(r.log.Last()):
+		if candidateLast == r.log.Last() && r.election.phase != electionIdle && v.hasHigherRank(request.From) {
+			// The other candidate may have missed this replica's request, for example while it recovered.
+			r.election.startPreVote()
 			return false
 		}
 		r.stepDown()
@@ -102,10 +103,35 @@ func (r *Replica) admitPreVote(candidate *contact, request *wire.RaftMessage) bo
 	return true
 }
 
-func (r *Replica) outranksRival(rivalID uint64) bool {
-	ranked := location.RankMembers(r.state.Record)
+// hasHigherRank reports whether this replica comes before otherID in the election order.
+func (v *votePolicy) hasHigherRank(otherID uint64) bool {
+	ranked, ownID := location.RankMembers(v.replica.Record()), v.replica.ID()
 	first := slices.IndexFunc(ranked, func(member *wire.Member) bool {
-		return member.ReplicaId == rivalID || member.ReplicaId == r.ID()
+		return member.ReplicaId == otherID || member.ReplicaId == ownID
 	})
-	return first >= 0 && ranked[first].ReplicaId == r.ID()
+	return first >= 0 && ranked[first].ReplicaId == ownID
+}
+
+// handleLeaderLoss answers the pre-vote that waited for the check of the leader.
+func (v *votePolicy) handleLeaderLoss() {
+	v.replica.core.ForgetLeader()
+	if preVote := v.deferredPreVote; preVote != nil {
+		v.deferredPreVote = nil
+		v.handleVoteRequest(preVote)
+	}
+	v.replica.election.resumeAttempt()
+}
+
+// handleLeaderAlive passes the result of a check of the leader to the candidate that caused it.
+func (v *votePolicy) handleLeaderAlive() {
+	r := v.replica
+	if preVote := v.deferredPreVote; preVote != nil {
+		v.deferredPreVote = nil
+		if candidate := r.endpoints.findByID(preVote.From); candidate != nil {
+			r.signaler.sendSignal(candidate, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
+		}
+	}
+	if r.Record().Epoch == r.Term() {
+		r.election.endAttempt()
+	}
 }

@@ -14,7 +14,7 @@ func TestLeaderGrantsOnlyAPreVoteThatProvesALaterLeader(t *testing.T) {
 	for logTermOffset, expectedCount := range []int{0, 1} {
 		f := newOwnerFixture(t)
 		logTerm := f.Term() + uint64(logTermOffset)
-		f.receiveMessage(raftpb.MsgPreVote, &wire.RaftMessage{From: 3, Term: logTerm + 1, LogTerm: logTerm, Index: f.log.last.Index})
+		f.receiveMessage(raftpb.MsgPreVote, &wire.RaftMessage{From: 3, Term: logTerm + 1, LogTerm: logTerm, Index: f.log.Last().Index})
 		grantCount := 0
 		for _, sent := range f.syncDisk() {
 			if raftpb.MessageType(sent.Type) == raftpb.MsgPreVoteResp && !sent.Reject {
@@ -29,7 +29,7 @@ func TestStateTransferKeepsTheVoteOfItsTerm(t *testing.T) {
 	f := newFixture(t)
 	f.receiveMessage(raftpb.MsgVote, &wire.RaftMessage{From: 2, Term: 2, LogTerm: 1, Index: 1})
 	f.syncDisk()
-	require.NoError(t, f.engine.NewImport(f.key).Install(f.findContact(2).peer, &wire.TransferHeader{
+	require.NoError(t, f.engine.NewImport(f.key).Install(f.endpoints.findByID(2).peer, &wire.TransferHeader{
 		Record: f.Record(), SenderId: 2, ReplicaId: f.ID(), Term: 2, AppliedTerm: 2, AppliedIndex: 9, TruncatedTerm: 2, TruncatedIndex: 9,
 	}))
 	installed := f.engine.FindState(f.key)

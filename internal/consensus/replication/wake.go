@@ -21,7 +21,7 @@ func (e *Engine) Wake(key string, state *wire.ReplicaState, record *wire.Record,
 		if member.ReplicaId != state.ReplicaId {
 			e.SendSignal(key, state, member, wire.SignalKind_SIGNAL_KIND_WAKE)
 		} else if replica := e.Load(key); replica != nil && !replica.IsOwner() {
-			replica.seekOwner()
+			replica.election.startAttempt()
 		}
 		break
 	}

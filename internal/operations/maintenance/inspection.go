@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -33,8 +33,8 @@ func (a *answer) isPresent() bool {
 	return a.report != nil && a.report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT
 }
 
-func (a *answer) getLastPosition() replication.Position {
-	return replication.Position{Term: a.report.LastTerm, Index: a.report.LastIndex}
+func (a *answer) getLastPosition() raft.Position {
+	return raft.Position{Term: a.report.LastTerm, Index: a.report.LastIndex}
 }
 
 func newUndecided(format string, arguments ...any) *wire.Diagnosis {

@@ -3,7 +3,7 @@ package invariant
 import (
 	"slices"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -40,9 +40,9 @@ type replicaHistory struct {
 	// configurationCount is the number of configurations that were committed before the boot.
 	configurationCount int
 	// committed is the last entry that was committed before the boot.
-	committed replication.Position
+	committed raft.Position
 	// candidates holds the best log with which each replica has asked for a vote.
-	candidates map[uint64]replication.Position
+	candidates map[uint64]raft.Position
 	campaign   campaign
 	// reporters holds the names of the nodes that have answered a query of this boot.
 	reporters []string
@@ -63,7 +63,7 @@ func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *
 			group := monitor.GetGroup(key)
 			b.replicas[getReplicaName(state)] = &replicaHistory{
 				isRecovering: true, configurationCount: len(group.configurations),
-				committed: group.LastCommitted(), candidates: map[uint64]replication.Position{},
+				committed: group.LastCommitted(), candidates: map[uint64]raft.Position{},
 			}
 			return true
 		})

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -12,7 +13,7 @@ import (
 
 // notePromise takes a granted vote or an ack.
 func (g *Group) notePromise(response *wire.RaftMessage) {
-	promise := replication.Position{Term: response.Term}
+	promise := raft.Position{Term: response.Term}
 	if raftpb.MessageType(response.Type) == raftpb.MsgAppResp {
 		promise.Index = response.Index
 	}
@@ -27,7 +28,7 @@ func (b *bootHistory) hasKeptPromises(key string) bool {
 	state := ReadState(b.written, key)
 	promise := b.monitor.GetGroup(key).promises[state.ReplicaId]
 	return state.Term > promise.Term || b.mayLackSyncedKeys(key) ||
-		state.Term == promise.Term && replication.HasStoredEntry(b.written, state, replication.Position{Index: promise.Index})
+		state.Term == promise.Term && replication.HasStoredEntry(b.written, state, raft.Position{Index: promise.Index})
 }
 
 // noteStopToken applies the last clause of the fault bound at the start of a boot: no copy of a cleanly

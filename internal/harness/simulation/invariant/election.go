@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -13,7 +13,7 @@ import (
 type campaign struct {
 	term uint64
 	// last is the end of the candidate's log, and committed the group's last commit, at the first request.
-	last, committed replication.Position
+	last, committed raft.Position
 }
 
 func (b *bootHistory) noteCampaign(key string, message *wire.RaftMessage) {

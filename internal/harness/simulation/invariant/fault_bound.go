@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
@@ -85,7 +86,7 @@ func (n *nodeHistory) hasIntactReplica(group *Group, member *wire.Member) bool {
 	}
 	machine := n.machines[0]
 	synced, state := machine.Disk.Synced(), ReadState(machine.Disk.Written(), group.key)
-	minimum := replication.Position{Term: state.GetMinimumTerm(), Index: state.GetMinimumIndex()}
+	minimum := raft.Position{Term: state.GetMinimumTerm(), Index: state.GetMinimumIndex()}
 	return state.GetRecoveredBootId() == n.getHealthyBootID() && group.IsStoredBy(synced, member) &&
 		(!group.LastCommitted().IsBefore(minimum) || replication.HasStoredEntry(synced, state, minimum))
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
@@ -35,7 +36,7 @@ type Group struct {
 	// repairedLossCounts holds, by replica ID, the number of its node's disk losses that do not damage the replica.
 	repairedLossCounts map[uint64]int
 	// promises holds, by replica ID, the highest term of a vote or an ack, and the highest index acknowledged in it.
-	promises map[uint64]replication.Position
+	promises map[uint64]raft.Position
 	registration
 }
 
@@ -55,11 +56,11 @@ func (g *Group) Configuration() *wire.Configuration {
 func (g *Group) Configurations() []*wire.Configuration { return g.configurations }
 
 // LastCommitted returns the position of the last committed entry.
-func (g *Group) LastCommitted() replication.Position {
+func (g *Group) LastCommitted() raft.Position {
 	if len(g.entries) == 0 {
-		return replication.Position{}
+		return raft.Position{}
 	}
-	return replication.Position{Term: g.entries[len(g.entries)-1].term, Index: uint64(len(g.entries)) + firstEntryIndex - 1}
+	return raft.Position{Term: g.entries[len(g.entries)-1].term, Index: uint64(len(g.entries)) + firstEntryIndex - 1}
 }
 
 // Seq returns the seq of the last committed edit.

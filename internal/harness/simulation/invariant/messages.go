@@ -3,6 +3,7 @@ package invariant
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -71,7 +72,7 @@ func (b *bootHistory) checkReports(answered call, reports []*wire.Report) {
 	for index, query := range b.receivedQueries[answered].GetQueries() {
 		report, state := reports[index], ReadState(synced, query.Key)
 		if state.GetReplicaId() == query.ReplicaId && (state.Term < report.Term ||
-			state.Term == report.LastTerm && !replication.HasStoredEntry(synced, state, replication.Position{Index: report.LastIndex})) &&
+			state.Term == report.LastTerm && !replication.HasStoredEntry(synced, state, raft.Position{Index: report.LastIndex})) &&
 			!b.mayLackSyncedKeys(query.Key) {
 			b.monitor.reportf("I8 report before sync", "%s reported term %d and index %d of %s",
 				b.node, report.Term, report.LastIndex, query.Key)
@@ -84,8 +85,8 @@ func isVoteRequest(message *wire.RaftMessage) bool {
 	return messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote
 }
 
-func getLastPosition(request *wire.RaftMessage) replication.Position {
-	return replication.Position{Term: request.LogTerm, Index: request.Index}
+func getLastPosition(request *wire.RaftMessage) raft.Position {
+	return raft.Position{Term: request.LogTerm, Index: request.Index}
 }
 
 // checkRaftMessage checks that a replica is silent until it has recovered and then supports no log
@@ -116,7 +117,7 @@ func (b *bootHistory) checkRaftMessage(key string, message *wire.RaftMessage) {
 		if messageType == raftpb.MsgVoteResp {
 			isDurable = state.Vote == message.To || state.Record.Epoch == state.Term
 		} else {
-			isDurable = replication.HasStoredEntry(synced, state, replication.Position{Index: message.Index})
+			isDurable = replication.HasStoredEntry(synced, state, raft.Position{Index: message.Index})
 		}
 	}
 	if !isDurable && !b.mayLackSyncedKeys(key) {

@@ -3,7 +3,7 @@ package invariant
 import (
 	"slices"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -40,7 +40,7 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 	}
 	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
 	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.written, key).Record.Configuration, hasAccepted) && b.hasKeptPromises(key) {
-		replica.committed = replication.Position{}
+		replica.committed = raft.Position{}
 		return
 	}
 	candidates := b.monitor.GetGroup(key).configurations[max(0, replica.configurationCount-1):]

@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// endpoint is the address of another replica, or of this one, with what the node knows of its health. That
+// replica is a member of the group, or a sender that a newer configuration must have added.
+type endpoint struct {
+	replicaID uint64
+	peer      *link.Peer
+	role      wire.Role
+	isVoter   bool
+	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
+	absentBootID uint64
+	// isDraining is set if the member has asked the leader for its replacement.
+	isDraining bool
+	// hasAckedInTime is set if the member took part in the last commit and that was not late.
+	hasAckedInTime bool
+	queuedEvent    linkEvent
+	stall          stall
+	// spareQueue is set if it may hold an append for the member.
+	spareQueue *spareQueue
+}
+
+// isLost holds for one boot only, because the next may have the old disk again.
+func (e *endpoint) isLost() bool { return e.absentBootID != 0 && e.absentBootID == e.peer.BootID() }
+
+func (e *endpoint) isReachable() bool { return !e.isLost() && !e.peer.IsSuspected() }
+
+// canAnswer reports whether the member is this replica, or is reachable on a node that has recovered
+// and whose disk works.
+func (e *endpoint) canAnswer() bool {
+	return e.peer.IsSelf() || e.isReachable() && e.peer.IsAvailable() && !e.peer.IsRecovering()
+}
+
+// canTakeOwnership reports whether the member could take the ownership from this replica.
+func (e *endpoint) canTakeOwnership() bool {
+	return !e.peer.IsSelf() && !e.isLost() && e.peer.IsAvailable()
+}
+
+// endpointList starts with the members, in the order of the applied configuration.
+type endpointList []*endpoint
+
+func (l endpointList) findByID(replicaID uint64) *endpoint {
+	for _, candidate := range l {
+		if candidate.replicaID == replicaID {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// updateMembers matches the list to configuration, and keeps the senders that are newer than that.
+func (l *endpointList) updateMembers(links *link.Manager, configuration *wire.Configuration) {
+	updated := make(endpointList, 0, len(configuration.Members))
+	for _, member := range configuration.Members {
+		known := l.findByID(member.ReplicaId)
+		if known == nil {
+			known = &endpoint{replicaID: member.ReplicaId, peer: links.GetPeer(member.Node)}
+		}
+		// A node repeats its request while it drains, so one that is no longer draining is kept.
+		known.isDraining = known.isDraining && location.IsMoving(configuration)
+		known.role, known.isVoter = member.Role, location.IsVoter(member)
+		updated = append(updated, known)
+	}
+	for _, known := range *l {
+		if known.replicaID >= configuration.NextReplicaId {
+			updated = append(updated, known)
+		}
+	}
+	*l = updated
+}
+
+// countOldVoters counts the voters that are not incoming.
+func (l endpointList) countOldVoters() (count int) {
+	for _, member := range l {
+		if member.isVoter && member.role != wire.Role_ROLE_INCOMING {
+			count++
+		}
+	}
+	return count
+}
+
+// hasQuorum predicts whether a quorum can form. No commit or election relies on it (I1).
+func (l endpointList) hasQuorum(counts func(*endpoint) bool) bool {
+	var tally location.Tally
+	for _, member := range l {
+		if member.isVoter {
+			tally.AddVoter(member.role, counts(member))
+		}
+	}
+	return tally.HasQuorum()
+}
+
+// chooseSuccessor returns targetID if that voter can take the ownership, or else the first that can, or 0.
+func (l endpointList) chooseSuccessor(targetID uint64) (successorID uint64) {
+	for _, member := range l {
+		if member.isVoter && member.canTakeOwnership() && (successorID == 0 || member.replicaID == targetID) {
+			successorID = member.replicaID
+		}
+	}
+	return successorID
+}
+
+// getMaxRTT returns the longest RTT to a reachable member, with any queueing delay of links.
+func (l endpointList) getMaxRTT(links *link.Manager) time.Duration {
+	const unmeasuredRTT = 300 * time.Millisecond
+	var longest time.Duration
+	for _, member := range l {
+		if member.peer.IsSelf() || !member.isReachable() {
+			continue
+		}
+		rtt, isMeasured := member.peer.RTT()
+		if !isMeasured {
+			rtt = unmeasuredRTT
+		}
+		longest = max(longest, rtt)
+	}
+	return longest + links.QueueingDelay()
+}
+
+// MemberStatus is the owner's view of one member.
+type MemberStatus struct {
+	Peer *link.Peer
+	// IsLost is set if the member's node has restarted without it.
+	IsLost     bool
+	IsDraining bool
+	// NeedsState is set if only a state transfer can bring the member up to date.
+	NeedsState bool
+	// IsCurrent is set if the member has state and every entry has been sent to it.
+	IsCurrent bool
+}
+
+// MemberStatus returns the owner's view of the member replicaID.
+func (r *Replica) MemberStatus(replicaID uint64) MemberStatus {
+	member := r.endpoints.findByID(replicaID)
+	status := MemberStatus{Peer: member.peer, IsLost: member.isLost(), IsDraining: member.isDraining}
+	if progress := r.findProgress(replicaID); progress != nil {
+		status.NeedsState = progress.Phase() == raft.PhaseAwaitingState
+		status.IsCurrent = progress.Phase() == raft.PhasePipelining && progress.NextIndex() > r.log.Last().Index
+	}
+	return status
+}
+
+// findProgress returns nil unless the replica leads and replicaID is a member.
+func (r *Replica) findProgress(replicaID uint64) *raft.Progress {
+	if leader := r.core.Leader(); leader != nil {
+		return leader.FindProgress(replicaID)
+	}
+	return nil
+}

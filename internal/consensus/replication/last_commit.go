@@ -1,0 +1,39 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+// lastCommit describes the voters that took part in a leader's last commit. Acks name their sites, and
+// the next append relies on them (spare_appends.go).
+type lastCommit struct {
+	sites []string
+	// memberMask has a bit for each of those voters, by its index in the configuration. It saves building sites again.
+	memberMask uint64
+	// nextDeadline is when a spare voter would have committed the last delayed append, or 0.
+	nextDeadline time.Duration
+}
+
+// updateVoters finds the voters that have synced the log of the leader r up to its commit index.
+func (c *lastCommit) updateVoters(r *Replica) {
+	isLate := c.nextDeadline != 0 && r.engine.getTime() > c.nextDeadline
+	c.nextDeadline = 0
+	var mask uint64
+	for memberIndex, member := range r.endpoints {
+		isStored := member.isVoter && r.core.Leader().FindProgress(member.replicaID).MatchIndex() >= r.state.Commit
+		member.hasAckedInTime = isStored && !isLate
+		if isStored {
+			mask |= 1 << memberIndex
+		}
+	}
+	if mask == c.memberMask {
+		return
+	}
+	c.sites, c.memberMask = nil, mask
+	for memberIndex, member := range r.Configuration().Members {
+		if mask&(1<<memberIndex) != 0 && !slices.Contains(c.sites, member.Node.Site) {
+			c.sites = append(c.sites, member.Node.Site)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// sender puts a replica's Raft messages on the links. It implements raft.Transport.
+type sender struct{ replica *Replica }
+
+// outgoingMessage holds a Raft message, its envelope and capacity for one entry in a single allocation.
+type outgoingMessage struct {
+	wire.RaftMessage
+	envelope   wire.Message
+	body       wire.Message_Raft
+	firstEntry [1]*wire.Entry
+}
+
+func newOutgoingMessage(messageType raftpb.MessageType, recipientID, term uint64) *outgoingMessage {
+	message := &outgoingMessage{}
+	message.Type, message.To, message.Term = int32(messageType), recipientID, term
+	message.envelope.Body, message.body.Raft = &message.body, &message.RaftMessage
+	return message
+}
+
+func (s *sender) IsLarge(sizeBytes int) bool { return link.IsLarge(sizeBytes) }
+
+func (s *sender) IsSaturated(replicaID uint64, sizeBytes int) bool {
+	return s.replica.endpoints.findByID(replicaID).peer.IsSaturated(sizeBytes)
+}
+
+// sendOutbox sends or queues the messages of a step.
+func (s *sender) sendOutbox(outbox *raft.Outbox) {
+	r := s.replica
+	for index := range outbox.Responses {
+		r.engine.responses.addResponse(r, &outbox.Responses[index])
+	}
+	if outbox.AwaitsResponses {
+		r.engine.retransmitter.monitorLeader(r)
+	}
+	for index := range outbox.Messages {
+		s.sendMessage(&outbox.Messages[index])
+	}
+	for _, throttled := range outbox.Throttled {
+		s.awaitCapacity(throttled)
+	}
+}
+
+func (s *sender) sendMessage(source *raft.Message) {
+	message := newOutgoingMessage(source.Type, source.To, source.Term)
+	message.LogTerm, message.Index, message.Commit = source.LogTerm, source.Index, source.Commit
+	message.Entries = append(message.firstEntry[:0], source.Entries...)
+	s.transmitMessage(message)
+}
+
+func (s *sender) sendResponse(source *raft.Response) {
+	message := newOutgoingMessage(source.Type, source.To, source.Term)
+	message.Index, message.Reject = source.Index, source.IsRejection
+	message.LogTerm, message.RejectHint = source.Hint.Term, source.Hint.Index
+	s.transmitMessage(message)
+}
+
+// transmitMessage drops a message for a replica that has left the group, and a request for an unreachable one.
+func (s *sender) transmitMessage(message *outgoingMessage) {
+	r, messageType := s.replica, raftpb.MessageType(message.Type)
+	recipient, isResponse := r.endpoints.findByID(message.To), raft.IsResponse(messageType)
+	if recipient == nil || !isResponse && !recipient.isReachable() {
+		return
+	}
+	configuration := r.Configuration()
+	message.envelope.Key, message.GroupId, message.From = r.key, configuration.GroupId, r.ID()
+	if raft.IsElectionMessage(messageType) {
+		// The recipient passes this position to raft.Core.LearnCommit.
+		message.CommitTerm, message.Commit = configuration.Term, configuration.Index
+		message.Urgent = true
+	} else {
+		message.Urgent = s.isWaitingFor(recipient)
+	}
+	if s.isSpareAppend(&message.RaftMessage, recipient) {
+		s.delayAppend(recipient, &message.envelope)
+		return
+	}
+	recipient.flushSpareAppends()
+	if isResponse {
+		recipient.peer.Send(&message.envelope)
+	} else {
+		recipient.peer.SendAwaited(&message.envelope)
+	}
+}
+
+// isWaitingFor reports whether the replica leads and has work that the other voters may be unable to finish.
+func (s *sender) isWaitingFor(recipient *endpoint) bool {
+	leader := s.replica.core.Leader()
+	return leader != nil && leader.HasPendingWork() &&
+		!s.replica.endpoints.hasQuorum(func(voter *endpoint) bool { return voter != recipient && voter.canAnswer() })
+}
+
+func (s *sender) awaitCapacity(throttled raft.ThrottledAppend) {
+	r := s.replica
+	progress := r.findProgress(throttled.To)
+	r.endpoints.findByID(throttled.To).peer.AwaitCapacity(throttled.SizeBytes, func() {
+		// The term or the membership may have ended meanwhile.
+		if r.findProgress(throttled.To) == progress {
+			r.core.Leader().EndThrottle(progress)
+			r.drainOutbox()
+		}
+	})
+}
+
+// sendHeartbeat does nothing unless the replica leads and recipient is a member.
+func (s *sender) sendHeartbeat(recipient *endpoint) {
+	r := s.replica
+	if progress := r.findProgress(recipient.replicaID); progress != nil {
+		r.core.Leader().SendHeartbeat(progress)
+		r.drainOutbox()
+	}
+}
+
+// broadcastHeartbeat is for a leader only.
+func (s *sender) broadcastHeartbeat() {
+	s.replica.core.Leader().BroadcastHeartbeat()
+	s.replica.drainOutbox()
+}

@@ -1,0 +1,35 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/host"
+)
+
+// usage records how a replica is used, which decides when it is unloaded.
+type usage struct {
+	clock      *host.Clock
+	pinCount   int
+	lastUsedAt time.Duration
+	hasServed  bool
+}
+
+// Pin keeps the replica loaded until Unpin. A pinned group counts as open.
+func (u *usage) Pin() { u.pinCount++ }
+
+// Unpin undoes one Pin.
+func (u *usage) Unpin() {
+	u.pinCount--
+	u.markUsed()
+}
+
+// MarkServed notes that the replica has served a request, which delays its unloading.
+func (u *usage) MarkServed() {
+	u.hasServed = true
+	u.markUsed()
+}
+
+// IsOpen reports whether clients use the group.
+func (u *usage) IsOpen() bool { return u.pinCount > 0 || u.hasServed }
+
+func (u *usage) markUsed() { u.lastUsedAt = u.clock.Now() }
