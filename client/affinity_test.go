@@ -16,10 +16,15 @@ func TestEditorMovesFromSeedToNodeOfItsDocument(t *testing.T) {
 	service := servicetest.New(t)
 	nodeNames := []string{"paris-1", "paris-2"}
 	urls := make([]string, 2)
-	listSites := func() []gateway.SiteInfo { return []gateway.SiteInfo{{Name: "paris", URLs: urls}} }
+	started := make(chan struct{})
+	listSites := func() []gateway.SiteInfo {
+		<-started
+		return []gateway.SiteInfo{{Name: "paris", URLs: urls}}
+	}
 	for index, name := range nodeNames {
 		urls[index] = gatewaytest.Start(t, gateway.Config{Service: service, Site: "paris", Node: name, ListSites: listSites}).URL
 	}
+	close(started)
 	index, connects := protocol.SelectNodeIndex("notes", len(urls)), make(chan string, 100)
 	c, err := client.New(client.Config{
 		URLs: []string{urls[1-index]}, ReturnInterval: testTimeout / 100, OnConnect: func(_, node string) { connects <- node },

@@ -44,6 +44,8 @@ type testNode struct {
 
 func startCluster(t testing.TB, config gateway.Config, siteNames ...string) *testCluster {
 	cluster := &testCluster{Service: servicetest.New(t), t: t, nodes: map[string]*testNode{}}
+	started := make(chan struct{})
+	defer close(started)
 	for index, name := range siteNames {
 		node := &testNode{}
 		config.Service = cluster.Service
@@ -53,6 +55,7 @@ func startCluster(t testing.TB, config gateway.Config, siteNames ...string) *tes
 		node.healthChanges = make(chan struct{}, 1)
 		config.HealthChanges = node.healthChanges
 		config.ListSites = func() (sites []gateway.SiteInfo) {
+			<-started
 			for offset := range cluster.sites {
 				site := cluster.sites[(index+offset)%len(cluster.sites)]
 				sites = append(sites, gateway.SiteInfo{Name: site.Name, FailureDomain: site.FailureDomain, URLs: site.URLs})
