@@ -97,6 +97,7 @@ func (n *Node) writeConfig() error {
 	}
 	if c.token != "" {
 		values["token_key_files"] = []string{c.getCertificatePath(tokenKeyFileName)}
+		values["allow_plain_http"] = true
 	}
 	data, err := toml.Marshal(values)
 	if err != nil {

@@ -35,11 +35,19 @@ func checkDialAddress(address string) error {
 	return fmt.Errorf("%q has no host that another node can dial", address)
 }
 
-func (c *Config) checkHTTPListenAddress(address string) error {
-	if err := checkListenAddress(address); err != nil || IsLoopback(getHost(address)) || len(c.TokenKeyFiles) > 0 {
+// checkHTTPListenAddress takes an advertisedURL with HTTPS to mean that a proxy terminates TLS.
+func (c *Config) checkHTTPListenAddress(address, advertisedURL string) error {
+	switch err := checkListenAddress(address); {
+	case err != nil || IsLoopback(getHost(address)):
 		return err
+	case len(c.TokenKeyFiles) == 0:
+		return fmt.Errorf("%q is not a loopback address, so it needs authentication: set token_key_files", address)
+	case !c.HasClientTLS() && !strings.HasPrefix(advertisedURL, "https://") && !c.AllowPlainHTTP:
+		return fmt.Errorf("%q is not a loopback address, so its tokens need encryption: set tls_cert_file, "+
+			"or set allow_plain_http if a proxy or the network encrypts them", address)
+	default:
+		return nil
 	}
-	return fmt.Errorf("%q is not a loopback address, so it needs authentication: set token_key_files", address)
 }
 
 func checkURL(text string) error {

@@ -28,6 +28,7 @@ type Config struct {
 	AdminListen, AdminAdvertise   string
 
 	TLSCertFile, TLSKeyFile    string
+	AllowPlainHTTP             bool
 	TokenKeyFiles              []string
 	TokenIssuer, TokenAudience string
 	AllowedOrigins             []string
@@ -63,6 +64,7 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 	keys.StringVar(&c.TLSCertFile, "tls-cert-file", "",
 		"certificate for HTTPS on the client port, and on an admin port that is not on loopback")
 	keys.StringVar(&c.TLSKeyFile, "tls-key-file", "", "private key of tls-cert-file")
+	keys.BoolVar(&c.AllowPlainHTTP, "allow-plain-http", false, "serve HTTP off loopback, because a proxy or the network encrypts it")
 	keys.StringSliceVar(&c.TokenKeyFiles, "token-key-files", nil,
 		"public keys that verify tokens (required unless both HTTP ports are on loopback)")
 	keys.StringVar(&c.TokenIssuer, "token-issuer", "", "required iss claim of tokens")

@@ -22,6 +22,7 @@ const EnvironmentPrefix = "BIVANE_"
 var expectedValues = map[string]string{
 	"string":      "a string",
 	"stringSlice": "an array of strings",
+	"bool":        "true or false",
 	"int":         "an integer",
 	"duration":    `a duration such as "20s"`,
 }
@@ -90,6 +91,8 @@ func applyFileValue(key *pflag.Flag, value any) bool {
 	switch value := value.(type) {
 	case string:
 		return !isList && key.Value.Set(value) == nil
+	case bool:
+		return key.Value.Type() == "bool" && key.Value.Set(fmt.Sprint(value)) == nil
 	case int64:
 		return key.Value.Type() == "int" && key.Value.Set(fmt.Sprint(value)) == nil
 	case []any:

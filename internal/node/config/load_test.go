@@ -95,6 +95,18 @@ func TestErrorsNameKeyAndCause(t *testing.T) {
 	require.ErrorContains(t, err, "data_dir: a value is required\nca_file: a value is required")
 }
 
+func TestTokensNeedEncryptionOffLoopback(t *testing.T) {
+	for _, port := range []string{"client", "admin"} {
+		text := minimalFile + "token_key_files = ['token.pub']\n" + port + "_listen = ':9000'\n"
+		_, err := loadText(t, text)
+		require.ErrorContains(t, err, port+`_listen: ":9000" is not a loopback address, so its tokens need encryption`)
+		for _, line := range []string{"tls_cert_file = 'a'\ntls_key_file = 'b'", port + "_advertise = 'https://proxy'", "allow_plain_http = true"} {
+			_, err = loadText(t, text+line)
+			require.NoError(t, err, line)
+		}
+	}
+}
+
 func TestEveryKeyIsDocumented(t *testing.T) {
 	page, err := os.ReadFile("../../../docs/configuration.md")
 	require.NoError(t, err)

@@ -29,8 +29,8 @@ func (c *Config) validateKeys() (err error) {
 		check("seeds", checkDialAddress(seed))
 	}
 	check("peer_listen", checkListenAddress(c.PeerListen))
-	check("client_listen", c.checkHTTPListenAddress(c.ClientListen))
-	check("admin_listen", c.checkHTTPListenAddress(c.AdminListen))
+	check("client_listen", c.checkHTTPListenAddress(c.ClientListen, c.ClientAdvertise))
+	check("admin_listen", c.checkHTTPListenAddress(c.AdminListen, c.AdminAdvertise))
 	if c.PeerAdvertise != "" {
 		check("peer_advertise", checkDialAddress(c.PeerAdvertise))
 	}
