@@ -49,7 +49,7 @@ func (n *node) listenHTTP(key, address string, hasTLS bool, maxConnections int) 
 	}
 	return &httpServer{listener: listener, Server: http.Server{
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn), ConnContext: socket.AttachConn,
 	}}, nil
 }
 

@@ -25,6 +25,7 @@ func Start(t testing.TB, config gateway.Config) *Server {
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(handler)
 	server.Listener = socket.NewListener(server.Listener, socket.DefaultMaxConnections, func() {})
+	server.Config.ConnContext = socket.AttachConn
 	server.Start()
 	t.Cleanup(func() {
 		require.ErrorIs(t, handler.Shutdown(t.Context()), context.Canceled)
