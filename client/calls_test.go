@@ -115,3 +115,26 @@ func TestRefusalAfterUnansweredAttemptHasUnknownOutcome(t *testing.T) {
 	require.Len(t, session.Checkpoint().Edits, 1)
 	require.ErrorIs(t, c.Delete(newContext(t), "missing"), client.ErrOutcomeUnknown)
 }
+
+func TestRepeatedMoveFencesItsFirstAttempt(t *testing.T) {
+	t.Parallel()
+	cluster, c := startClient(t)
+	appendEdit(t, openSession(t, c, "notes", client.SessionOptions{}), "edit")
+	attempts, fenceCount := make(chan *wire.Request, 10), uint64(0)
+	cluster.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		response := execute()
+		if request.GetMove() == nil {
+			fenceCount++
+			response.Location.FenceCount = fenceCount
+		} else if attempts <- request; fenceCount == 1 {
+			response = wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no owner answered in time")
+		}
+		done(response)
+	})
+	_, err := c.Move(newContext(t), "notes", "london")
+	require.NoError(t, err)
+	for index := range uint64(2) {
+		attempt := receiveValue(t, attempts)
+		require.Equal(t, []any{true, index + 1, index > 0}, []any{attempt.IsFencedByClient, attempt.FenceCount, attempt.HasAbandonedAttempt})
+	}
+}

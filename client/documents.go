@@ -70,8 +70,7 @@ func (c *Client) Create(ctx context.Context, documentID string) (created bool, e
 
 // Locate returns the location of a document, confirmed by its owner.
 func (c *Client) Locate(ctx context.Context, documentID string) (*Location, error) {
-	locate := &protocol.Request_Locate{Locate: &protocol.Locate{}}
-	response, _, err := c.sendRequest(ctx, &protocol.Request{DocumentId: documentID, Operation: locate})
+	response, _, err := c.sendRequest(ctx, newLocateRequest(documentID))
 	return response.GetLocation(), err
 }
 
@@ -80,8 +79,17 @@ func (c *Client) Move(ctx context.Context, documentID, site string) (*Location, 
 	if failure := protocol.ValidateSiteName(site); failure != nil {
 		return nil, failure
 	}
-	move := &protocol.Request_Move{Move: &protocol.Move{Site: site}}
-	response, _, err := c.sendRequest(ctx, &protocol.Request{DocumentId: documentID, Operation: move})
+	var response *protocol.Response
+	attempts := fencer{documentID: documentID}
+	err := c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
+		fence, err := attempts.fetchFence(ctx, conn, token)
+		if err != nil {
+			return err
+		}
+		move := &protocol.Request_Move{Move: &protocol.Move{Site: site, Fence: fence}}
+		response, err = conn.exchangeRequest(ctx, &protocol.Request{DocumentId: documentID, Token: token, Operation: move})
+		return err
+	})
 	return response.GetLocation(), err
 }
 

@@ -82,6 +82,30 @@ func (c *Client) sendRequest(ctx context.Context, request *protocol.Request) (re
 	return response, entrySite, err
 }
 
+// fencer keeps the attempts of one snapshot or move from taking effect after its result.
+type fencer struct {
+	documentID string
+	hasAttempt bool
+}
+
+// fetchFence returns the fence for the next attempt.
+func (f *fencer) fetchFence(ctx context.Context, conn *connection, token string) (*protocol.Fence, error) {
+	request := newLocateRequest(f.documentID)
+	request.Token = token
+	response, err := conn.exchangeRequest(ctx, request)
+	// The attempt itself finds out whether a missing document is a lost history.
+	if err != nil && GetErrorCode(err) != protocol.CodeNotFound {
+		return nil, err
+	}
+	fence := &protocol.Fence{Count: response.GetLocation().GetFenceCount(), IsRetry: f.hasAttempt}
+	f.hasAttempt = true
+	return fence, nil
+}
+
+func newLocateRequest(documentID string) *protocol.Request {
+	return &protocol.Request{DocumentId: documentID, Operation: &protocol.Request_Locate{Locate: &protocol.Locate{}}}
+}
+
 // exchangeRequest sends request once and waits for its Response. It runs without Client.mutex.
 func (c *connection) exchangeRequest(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
 	responses := make(chan *protocol.Response, 1)

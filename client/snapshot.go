@@ -31,36 +31,45 @@ func (c *Client) WriteSnapshotIf(ctx context.Context, documentID string, history
 	if historyID != 0 {
 		path += fmt.Sprint("&history_id=", historyID)
 	}
-	return c.sendHTTPRequest(ctx, documentID, http.MethodPut, path, data)
+	attempts := fencer{documentID: documentID}
+	return c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
+		fence, err := attempts.fetchFence(ctx, conn, token)
+		if err != nil {
+			return err
+		}
+		return conn.sendHTTPRequest(ctx, token, http.MethodPut, fmt.Sprintf("%s&fence_count=%d&is_retry=%t", path, fence.Count, fence.IsRetry), data)
+	})
 }
 
 // CompactYjsDocument has a node replace the edits of a Yjs document with a snapshot. With keepsDeleted,
 // this and every later compaction keep deleted content, as gc: false does in Yjs.
 func (c *Client) CompactYjsDocument(ctx context.Context, documentID string, keepsDeleted bool) error {
-	return c.sendHTTPRequest(ctx, documentID, http.MethodPost, fmt.Sprintf("/yjs/%s?gc=%t", url.PathEscape(documentID), !keepsDeleted), nil)
+	path := fmt.Sprintf("/yjs/%s?gc=%t", url.PathEscape(documentID), !keepsDeleted)
+	return c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
+		return conn.sendHTTPRequest(ctx, token, http.MethodPost, path, nil)
+	})
 }
 
-func (c *Client) sendHTTPRequest(ctx context.Context, documentID, method, path string, data []byte) error {
-	transport := &http.Transport{DialContext: c.config.Dial, TLSClientConfig: c.config.TLSConfig, DisableKeepAlives: true}
-	return c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer conn.superviseUpload(len(data), cancel)()
+// sendHTTPRequest sends one request to the connection's node. It runs without Client.mutex.
+func (c *connection) sendHTTPRequest(ctx context.Context, token, method, path string, data []byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer c.superviseUpload(len(data), cancel)()
 
-		request, err := http.NewRequestWithContext(ctx, method, conn.baseURL+path, bytes.NewReader(data))
-		if err != nil {
-			return err
-		}
-		if token != "" {
-			request.Header.Set("Authorization", "Bearer "+token)
-		}
-		response, err := transport.RoundTrip(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		return parseProblem(response)
-	})
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	transport := &http.Transport{DialContext: c.client.config.Dial, TLSClientConfig: c.client.config.TLSConfig, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return parseProblem(response)
 }
 
 // superviseUpload checks the node's liveness until stop is called, and calls cancel if it fails.

@@ -66,6 +66,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/DocumentID"
         - $ref: "#/components/parameters/HistoryID"
+        - $ref: "#/components/parameters/FenceCount"
+        - $ref: "#/components/parameters/IsRetry"
         - { name: seq, in: query, required: true, schema: { type: integer, minimum: 1 } }
       requestBody:
         description: The snapshot, of up to 128 MiB.
@@ -92,6 +94,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/DocumentID"
         - $ref: "#/components/parameters/HistoryID"
+        - $ref: "#/components/parameters/FenceCount"
+        - $ref: "#/components/parameters/IsRetry"
         - { name: site, in: query, required: true, schema: { type: string } }
       responses:
         "200": { $ref: "#/components/responses/Location" }
@@ -145,6 +149,16 @@ components:
       required: true
       description: 1 to 256 bytes of UTF-8 other than "." and "..", percent-encoded.
       schema: { type: string, minLength: 1, maxLength: 256 }
+    FenceCount:
+      name: fence_count
+      in: query
+      description: The request fails with unavailable unless the document's location still has this count.
+      schema: { $ref: "#/components/schemas/Number" }
+    IsRetry:
+      name: is_retry
+      in: query
+      description: Raises the fence count, so that no earlier attempt can take effect. It requires fence_count.
+      schema: { type: boolean }
     HistoryID:
       name: history_id
       in: query
@@ -219,6 +233,7 @@ components:
             properties: { site: { type: string }, node: { type: string }, failure_domain: { type: string }, id: { type: integer } }
         path: { $ref: "#/components/schemas/Strings" }
         reason: { type: string }
+        fence_count: { $ref: "#/components/schemas/Number" }
         size_bytes: { $ref: "#/components/schemas/Number" }
     Sites:
       type: object

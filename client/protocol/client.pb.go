@@ -2169,6 +2169,7 @@ func (*Locate) Descriptor() ([]byte, []int) {
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,2,opt,name=fence,proto3,oneof" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2210,6 +2211,68 @@ func (x *Move) GetSite() string {
 	return ""
 }
 
+func (x *Move) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+// Fence lets a client repeat a move or a snapshot, so that no earlier attempt takes effect after the last.
+type Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Location.fence_count, read before this attempt. With any other count, the attempt gets "unavailable".
+	Count uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// An earlier attempt got no final answer. The document then raises its count.
+	IsRetry       bool `protobuf:"varint,2,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Fence) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Fence) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
+}
+
 // Delete erases the document. Its ID can never be used again.
 type Delete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2219,7 +2282,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2294,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2307,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
 }
 
 // Response answers a Request.
@@ -2264,7 +2327,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2339,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2352,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Response) GetError() *Error {
@@ -2336,15 +2399,17 @@ type Location struct {
 	// Sites that the request visited, from the entry site to the owner.
 	Path []string `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
 	// Why the document is at its owner site.
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Reason    string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	SizeBytes uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// See Fence.
+	FenceCount    uint64 `protobuf:"varint,7,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2421,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2434,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Location) GetOwner() string {
@@ -2414,6 +2479,13 @@ func (x *Location) GetSizeBytes() uint64 {
 	return 0
 }
 
+func (x *Location) GetFenceCount() uint64 {
+	if x != nil {
+		return x.FenceCount
+	}
+	return 0
+}
+
 // Replica is one voting copy of a document.
 type Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2428,7 +2500,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2512,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2525,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Replica) GetSite() string {
@@ -2497,7 +2569,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2581,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2594,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -2544,7 +2616,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2628,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2641,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -2598,7 +2670,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2682,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2695,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Error) GetCode() string {
@@ -2778,7 +2850,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\v2\x1a.bivane.client.v1.SnapshotR\bsnapshot\x12,\n" +
 	"\x05edits\x18\x05 \x03(\v2\x16.bivane.client.v1.EditR\x05edits\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x06 \x01(\x04R\thistoryIdJ\x04\b\r\x10\x10\"0\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryIdJ\x04\b\f\x10\x10\"0\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x01\n" +
@@ -2820,16 +2892,21 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"history_id\x18\x04 \x01(\x04R\thistoryIdB\b\n" +
 	"\x06_limit\"\b\n" +
 	"\x06Create\"\b\n" +
-	"\x06Locate\"\x1a\n" +
+	"\x06Locate\"X\n" +
 	"\x04Move\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\b\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x122\n" +
+	"\x05fence\x18\x02 \x01(\v2\x17.bivane.client.v1.FenceH\x00R\x05fence\x88\x01\x01B\b\n" +
+	"\x06_fence\"8\n" +
+	"\x05Fence\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x19\n" +
+	"\bis_retry\x18\x02 \x01(\bR\aisRetry\"\b\n" +
 	"\x06Delete\"\xe6\x01\n" +
 	"\bResponse\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.bivane.client.v1.ErrorR\x05error\x12-\n" +
 	"\x05route\x18\x02 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12*\n" +
 	"\x04page\x18\x03 \x01(\v2\x16.bivane.client.v1.PageR\x04page\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\bR\acreated\x126\n" +
-	"\blocation\x18\x05 \x01(\v2\x1a.bivane.client.v1.LocationR\blocation\"\xb8\x01\n" +
+	"\blocation\x18\x05 \x01(\v2\x1a.bivane.client.v1.LocationR\blocation\"\xd9\x01\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -2837,7 +2914,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x03(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\"h\n" +
+	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1f\n" +
+	"\vfence_count\x18\a \x01(\x04R\n" +
+	"fenceCount\"h\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12%\n" +
@@ -2867,7 +2946,7 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 	return file_bivane_client_v1_client_proto_rawDescData
 }
 
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*ClientFrame)(nil),     // 0: bivane.client.v1.ClientFrame
 	(*ServerFrame)(nil),     // 1: bivane.client.v1.ServerFrame
@@ -2897,13 +2976,14 @@ var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*Create)(nil),          // 25: bivane.client.v1.Create
 	(*Locate)(nil),          // 26: bivane.client.v1.Locate
 	(*Move)(nil),            // 27: bivane.client.v1.Move
-	(*Delete)(nil),          // 28: bivane.client.v1.Delete
-	(*Response)(nil),        // 29: bivane.client.v1.Response
-	(*Location)(nil),        // 30: bivane.client.v1.Location
-	(*Replica)(nil),         // 31: bivane.client.v1.Replica
-	(*Ping)(nil),            // 32: bivane.client.v1.Ping
-	(*Pong)(nil),            // 33: bivane.client.v1.Pong
-	(*Error)(nil),           // 34: bivane.client.v1.Error
+	(*Fence)(nil),           // 28: bivane.client.v1.Fence
+	(*Delete)(nil),          // 29: bivane.client.v1.Delete
+	(*Response)(nil),        // 30: bivane.client.v1.Response
+	(*Location)(nil),        // 31: bivane.client.v1.Location
+	(*Replica)(nil),         // 32: bivane.client.v1.Replica
+	(*Ping)(nil),            // 33: bivane.client.v1.Ping
+	(*Pong)(nil),            // 34: bivane.client.v1.Pong
+	(*Error)(nil),           // 35: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	2,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
@@ -2914,24 +2994,24 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	21, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
 	22, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
 	23, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	32, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	33, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
 	4,  // 9: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
 	8,  // 10: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
 	11, // 11: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
 	14, // 12: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
 	18, // 13: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	34, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	34, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	35, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	35, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
 	20, // 16: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	29, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	33, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	34, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	34, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	30, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	34, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	35, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	35, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
 	5,  // 21: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
 	6,  // 22: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
 	9,  // 23: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
 	12, // 24: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	34, // 25: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	35, // 25: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
 	9,  // 26: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
 	13, // 27: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
 	15, // 28: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
@@ -2941,17 +3021,18 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	25, // 32: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
 	26, // 33: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
 	27, // 34: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	28, // 35: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	34, // 36: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	9,  // 37: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	14, // 38: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	30, // 39: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	31, // 40: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	29, // 35: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	28, // 36: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	35, // 37: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	9,  // 38: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	14, // 39: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	31, // 40: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	32, // 41: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -2993,13 +3074,14 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_Delete)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[24].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,9 @@ func (s *Split) WriteSnapshot(snapshot *wire.Snapshot, reply func(*wire.Response
 	})
 }
 
+// SnapshotFenceCount returns the applied fence count for snapshots and moves.
+func (s *Split) SnapshotFenceCount() uint64 { return s.state.FenceCounts.GetOthers() }
+
 func (s *Split) acceptSnapshot(snapshot *wire.Snapshot, partIndexes []uint64, next *wire.DocumentState) {
 	command := s.reserveBatch(min(len(snapshot.Data), partBytes) + editOverheadBytes)
 	setSnapshot(command, snapshot, partIndexes)

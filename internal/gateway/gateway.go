@@ -90,6 +90,7 @@ func New(config Config) (*Gateway, error) {
 	config.Turn = cmp.Or(config.Turn, &socket.Turn{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	g := &Gateway{config: config, hub: socket.NewHub(config.Limits, config.Turn)}
+	policy.DelayRefusal = g.delayOriginRefusal
 	g.Handler = policy.Wrap(http.HandlerFunc(g.routeRequest))
 	countError := registerMetrics(config.Registerer, g.hub)
 	g.yjs = yjsocket.New(yjsocket.Config{
@@ -98,10 +99,10 @@ func New(config Config) (*Gateway, error) {
 		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections),
 	})
 	g.documents = httpapi.New(httpapi.Config{
-		Yjs: g.yjs, Service: config.Service, Verifier: config.Verifier, Turn: config.Turn, CountError: countError,
+		Yjs: g.yjs, Service: g.yjs.ClientService(), Verifier: config.Verifier, Turn: config.Turn, CountError: countError,
 	})
 	g.native = native.New(native.Config{
-		Service: config.Service, Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
+		Service: g.yjs.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Turn: config.Turn, ListSites: g.listSites, CheckHealth: g.checkHealth, CountError: countError,
 		OpenYjsSession: g.yjs.OpenSession,
 	})
@@ -156,8 +157,18 @@ func (g *Gateway) serveSites(w http.ResponseWriter, r *http.Request) {
 	httpapi.WriteSites(w, g.config.Site, g.config.Node, g.listSites())
 }
 
+func isYjsHandshake(r *http.Request) bool {
+	return r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, yjsPrefix) && strings.EqualFold(r.Header.Get("Upgrade"), "websocket")
+}
+
+func (g *Gateway) delayOriginRefusal(r *http.Request) {
+	if isYjsHandshake(r) {
+		g.yjs.DelayHandshakeRefusal(r)
+	}
+}
+
 func (g *Gateway) serveYjsDocument(w http.ResponseWriter, r *http.Request, escapedID string) {
-	if r.Method == http.MethodGet && strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+	if isYjsHandshake(r) {
 		g.yjs.ServeSocket(w, r, escapedID)
 	} else {
 		g.documents.ServeYjsDocument(w, r, escapedID)

@@ -12,6 +12,7 @@ export class FaultProxy {
   mode: "forward" | "drop-replies" | "drop-all" | "refuse" = "forward";
   /** When each connection was accepted, by performance.now(). */
   readonly connectionTimes: number[] = [];
+  private interception?: { method: string; resolve: (path: string) => void };
   private readonly sockets = new Set<Socket>();
   private readonly server = createServer({ noDelay: true }, (socket) =>
     this.handleConnection(socket),
@@ -35,6 +36,11 @@ export class FaultProxy {
     for (const socket of this.sockets) socket.destroy();
   }
 
+  /** Resets the connection of the next HTTP request with `method`, and resolves with its path. */
+  interceptRequest(method: string): Promise<string> {
+    return new Promise((resolve) => (this.interception = { method, resolve }));
+  }
+
   close(): void {
     this.server.close();
     this.resetConnections();
@@ -45,6 +51,14 @@ export class FaultProxy {
     if (this.mode === "refuse") return void client.resetAndDestroy();
     const port = Number(new URL(this.targetUrl).port);
     const node = connect({ host: "127.0.0.1", port, noDelay: true });
+    client.on("data", (data: Buffer) => {
+      if (!this.interception) return;
+      const [method, path] = data.toString("latin1").split(" ");
+      if (method !== this.interception.method) return;
+      this.interception.resolve(path!);
+      this.interception = undefined;
+      for (const socket of [node, client]) socket.destroy();
+    });
     this.forwardBytes(client, node, () => this.mode === "drop-all");
     this.forwardBytes(node, client, () => this.mode.startsWith("drop"));
   }

@@ -19,6 +19,14 @@ func NewLookupMessage(key string, searchNeighbours bool) *Message {
 // NewLocateRequest returns the request for a group's confirmed location.
 func NewLocateRequest() *Request { return &Request{Operation: &Request_Locate{Locate: &Locate{}}} }
 
+// CreatesDocument reports whether the request's operation creates a missing document.
+func (r *Request) CreatesDocument() bool {
+	if edits := r.GetAppend(); edits != nil {
+		return !edits.RequiresDocument
+	}
+	return r.GetCreate() != nil || r.GetRestore() != nil || r.GetRead().GetCreate()
+}
+
 // CopyHeader returns a page of the same document state that holds only edits.
 func (p *Page) CopyHeader(edits []*Edit) *Page {
 	return &Page{Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, Generation: p.Generation, Flags: p.Flags, Edits: edits}

@@ -263,6 +263,8 @@ type Request struct {
 	FenceCount uint64 `protobuf:"varint,18,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	// An earlier attempt of this request got no answer, and may still arrive.
 	HasAbandonedAttempt bool `protobuf:"varint,19,opt,name=has_abandoned_attempt,json=hasAbandonedAttempt,proto3" json:"has_abandoned_attempt,omitempty"`
+	// The client has set fence_count and repeats the request itself, so the gateway must not change the count.
+	IsFencedByClient bool `protobuf:"varint,32,opt,name=is_fenced_by_client,json=isFencedByClient,proto3" json:"is_fenced_by_client,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -401,6 +403,13 @@ func (x *Request) GetFenceCount() uint64 {
 func (x *Request) GetHasAbandonedAttempt() bool {
 	if x != nil {
 		return x.HasAbandonedAttempt
+	}
+	return false
+}
+
+func (x *Request) GetIsFencedByClient() bool {
+	if x != nil {
+		return x.IsFencedByClient
 	}
 	return false
 }
@@ -643,8 +652,10 @@ type Append struct {
 	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
 	// If set, this size is compared with the document limit instead of the stored one.
 	CompactedSize *CompactedSize `protobuf:"bytes,21,opt,name=compacted_size,json=compactedSize,proto3" json:"compacted_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A missing document is not created.
+	RequiresDocument bool `protobuf:"varint,22,opt,name=requires_document,json=requiresDocument,proto3" json:"requires_document,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
@@ -731,6 +742,13 @@ func (x *Append) GetCompactedSize() *CompactedSize {
 		return x.CompactedSize
 	}
 	return nil
+}
+
+func (x *Append) GetRequiresDocument() bool {
+	if x != nil {
+		return x.RequiresDocument
+	}
+	return false
 }
 
 // CompactedSize is the size of a snapshot of the edits up to seq and the appended one.
@@ -2187,6 +2205,8 @@ type Page struct {
 	Flags uint32 `protobuf:"varint,13,opt,name=flags,proto3" json:"flags,omitempty"`
 	// Log index of the current snapshot. It is set in the answer to a read, and not in a push.
 	SnapshotIndex uint64 `protobuf:"varint,14,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	// No editor was connected. It is set only in the answer to a read of a Yjs document, and clients do not know it.
+	HasNoEditor   bool `protobuf:"varint,12,opt,name=has_no_editor,json=hasNoEditor,proto3" json:"has_no_editor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2284,6 +2304,13 @@ func (x *Page) GetSnapshotIndex() uint64 {
 	return 0
 }
 
+func (x *Page) GetHasNoEditor() bool {
+	if x != nil {
+		return x.HasNoEditor
+	}
+	return false
+}
+
 // Location answers Locate.
 type Location struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2291,8 +2318,10 @@ type Location struct {
 	// Sites that the request visited, from the entry site to the owner.
 	Path []string `protobuf:"bytes,2,rep,name=path,proto3" json:"path,omitempty"`
 	// Why the document is at its owner site.
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Reason    string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	SizeBytes uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The document's fence count for snapshots and moves.
+	FenceCount    uint64 `protobuf:"varint,5,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2351,6 +2380,13 @@ func (x *Location) GetReason() string {
 func (x *Location) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Location) GetFenceCount() uint64 {
+	if x != nil {
+		return x.FenceCount
 	}
 	return 0
 }
@@ -2582,7 +2618,8 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xd2\t\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x81\n" +
+	"\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -2602,7 +2639,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"history_id\x18\x1f \x01(\x04R\thistoryId\x12\x1f\n" +
 	"\vfence_count\x18\x12 \x01(\x04R\n" +
 	"fenceCount\x122\n" +
-	"\x15has_abandoned_attempt\x18\x13 \x01(\bR\x13hasAbandonedAttempt\x120\n" +
+	"\x15has_abandoned_attempt\x18\x13 \x01(\bR\x13hasAbandonedAttempt\x12-\n" +
+	"\x13is_fenced_by_client\x18  \x01(\bR\x10isFencedByClient\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +
@@ -2620,7 +2658,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06backup\x183 \x01(\v2\x16.bivane.wire.v1.BackupH\x00R\x06backup\x123\n" +
 	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestore\x126\n" +
 	"\brelocate\x185 \x01(\v2\x18.bivane.wire.v1.RelocateH\x00R\brelocateB\v\n" +
-	"\toperation\"\xb7\x02\n" +
+	"\toperation\"\xe4\x02\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -2629,7 +2667,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\asubject\x18\x05 \x01(\tR\asubject\x12!\n" +
 	"\fallows_alias\x18\x06 \x01(\bR\vallowsAlias\x12\x14\n" +
 	"\x05flags\x18\x14 \x01(\rR\x05flags\x12D\n" +
-	"\x0ecompacted_size\x18\x15 \x01(\v2\x1d.bivane.wire.v1.CompactedSizeR\rcompactedSizeB\x0f\n" +
+	"\x0ecompacted_size\x18\x15 \x01(\v2\x1d.bivane.wire.v1.CompactedSizeR\rcompactedSize\x12+\n" +
+	"\x11requires_document\x18\x16 \x01(\bR\x10requiresDocumentB\x0f\n" +
 	"\r_expected_seq\"@\n" +
 	"\rCompactedSize\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
@@ -2745,7 +2784,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"client_seq\x18\x03 \x01(\x04R\tclientSeq\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\tR\asubject\"\xa2\x02\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"\xc6\x02\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2758,13 +2797,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"generation\x18\x0f \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05flags\x18\r \x01(\rR\x05flags\x12%\n" +
-	"\x0esnapshot_index\x18\x0e \x01(\x04R\rsnapshotIndex\"\x85\x01\n" +
+	"\x0esnapshot_index\x18\x0e \x01(\x04R\rsnapshotIndex\x12\"\n" +
+	"\rhas_no_editor\x18\f \x01(\bR\vhasNoEditor\"\xa6\x01\n" +
 	"\bLocation\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\xb4\x01\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1f\n" +
+	"\vfence_count\x18\x05 \x01(\x04R\n" +
+	"fenceCount\"\xb4\x01\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +

@@ -38,6 +38,7 @@ func (m *Request) CloneVT() *Request {
 	r.HistoryId = m.HistoryId
 	r.FenceCount = m.FenceCount
 	r.HasAbandonedAttempt = m.HasAbandonedAttempt
+	r.IsFencedByClient = m.IsFencedByClient
 	if rhs := m.RouteToken; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -194,6 +195,7 @@ func (m *Append) CloneVT() *Append {
 	r.AllowsAlias = m.AllowsAlias
 	r.Flags = m.Flags
 	r.CompactedSize = m.CompactedSize.CloneVT()
+	r.RequiresDocument = m.RequiresDocument
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -724,6 +726,7 @@ func (m *Page) CloneVT() *Page {
 	r.Generation = m.Generation
 	r.Flags = m.Flags
 	r.SnapshotIndex = m.SnapshotIndex
+	r.HasNoEditor = m.HasNoEditor
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([]*Edit, len(rhs))
 		for k, v := range rhs {
@@ -750,6 +753,7 @@ func (m *Location) CloneVT() *Location {
 	r.Record = m.Record.CloneVT()
 	r.Reason = m.Reason
 	r.SizeBytes = m.SizeBytes
+	r.FenceCount = m.FenceCount
 	if rhs := m.Path; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -873,6 +877,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc1
+	}
+	if m.IsFencedByClient {
+		i--
+		if m.IsFencedByClient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
@@ -1274,6 +1290,18 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresDocument {
+		i--
+		if m.RequiresDocument {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.CompactedSize != nil {
 		size, err := m.CompactedSize.MarshalToSizedBufferVT(dAtA[:i])
@@ -2713,6 +2741,16 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
+	if m.HasNoEditor {
+		i--
+		if m.HasNoEditor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.HistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
 		i--
@@ -2789,6 +2827,11 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FenceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.SizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
@@ -3076,6 +3119,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.HistoryId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
 	}
+	if m.IsFencedByClient {
+		n += 3
+	}
 	if m.ReadBatchId != 0 {
 		n += 10
 	}
@@ -3286,6 +3332,9 @@ func (m *Append) SizeVT() (n int) {
 	if m.CompactedSize != nil {
 		l = m.CompactedSize.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequiresDocument {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3813,6 +3862,9 @@ func (m *Page) SizeVT() (n int) {
 	if m.HistoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
 	}
+	if m.HasNoEditor {
+		n += 2
+	}
 	if m.Flags != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Flags))
 	}
@@ -3848,6 +3900,9 @@ func (m *Location) SizeVT() (n int) {
 	}
 	if m.SizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
+	}
+	if m.FenceCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4573,6 +4628,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFencedByClient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFencedByClient = bool(v != 0)
 		case 40:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadBatchId", wireType)
@@ -5049,6 +5124,26 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresDocument", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresDocument = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8377,6 +8472,26 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoEditor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoEditor = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Flags", wireType)
@@ -8600,6 +8715,25 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceCount", wireType)
+			}
+			m.FenceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -149,6 +149,11 @@ func (u *Update) HasInsertions() bool {
 	return len(u.insertions) > 0
 }
 
+// HasDeletions reports whether the update deletes at least one element.
+func (u *Update) HasDeletions() bool {
+	return len(u.deletions) > 0
+}
+
 // MemoryBytes estimates the heap memory that a parsed update retains.
 func (u *Update) MemoryBytes() int {
 	sizeBytes := len(u.encoded)

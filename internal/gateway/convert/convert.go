@@ -36,6 +36,7 @@ func Location(found *wire.Location) *protocol.Location {
 	record := found.Record
 	converted := &protocol.Location{
 		Owner: location.Owner(record).GetSite(), Epoch: record.Epoch, Path: found.Path, Reason: found.Reason, SizeBytes: found.SizeBytes,
+		FenceCount: found.FenceCount,
 	}
 	otherHalf := wire.Role_ROLE_INCOMING
 	if location.FindMember(record.Configuration, record.OwnerId).GetRole() == wire.Role_ROLE_INCOMING {
@@ -57,4 +58,10 @@ func Route(forwardCount, lookupHops, redirectCount uint32) *protocol.Route {
 		return nil
 	}
 	return &protocol.Route{ForwardCount: forwardCount, LookupHops: lookupHops, RedirectCount: redirectCount}
+}
+
+// ApplyFence gives request the fence of its client, which may be nil, and returns request.
+func ApplyFence(request *wire.Request, fence *protocol.Fence) *wire.Request {
+	request.IsFencedByClient, request.FenceCount, request.HasAbandonedAttempt = fence != nil, fence.GetCount(), fence.GetIsRetry()
+	return request
 }

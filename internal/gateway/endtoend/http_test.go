@@ -36,7 +36,7 @@ func TestHTTPContract(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *launcher.Cluster){
 		"life cycle": testLifeCycle, "retries": testRetries, "snapshots": testSnapshots, "document IDs": testDocumentIDs,
 		"size limits": testSizeLimits, "racing creators": testRacingCreators, "location and sites": testLocationAndSites,
-		"admin parameters": testAdminParameters,
+		"admin parameters": testAdminParameters, "client fences": testClientFences,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster) })
 	}
@@ -45,6 +45,8 @@ func TestHTTPContract(t *testing.T) {
 func testLifeCycle(t *testing.T, cluster *launcher.Cluster) {
 	const notFound, deleted = `{"code": "not_found"}`, `{"code": "deleted"}`
 	runExchanges(t, cluster, []exchange{
+		{"POST /v1/docs/life/edits?client_id=c&client_seq=2", "x", 409, `{"code": "client_seq_gap", "next_client_seq": 1}`},
+		{"POST /v1/docs/life/edits?expected_seq=7", "x", 409, `{"code": "expected_seq_mismatch", "seq": 0}`},
 		{"GET /v1/docs/life", "", 404, notFound},
 		{"GET /v1/docs/life/location", "", 404, notFound},
 		{"PUT /v1/docs/life/snapshot?seq=1", "", 404, notFound},
@@ -102,6 +104,20 @@ func testSnapshots(t *testing.T, cluster *launcher.Cluster) {
 		{post + "1", "a", 200, `{"seq": 1}`},
 		{"PUT /v1/docs/snapshots/snapshot?seq=3", "", 200, `{}`},
 		{"GET /v1/docs/snapshots", "", 200, `{"snapshot": {"seq": 3, "data": ""}, "edits": [], "more": false}`},
+	})
+}
+
+func testClientFences(t *testing.T, cluster *launcher.Cluster) {
+	const snapshot, move, fenced = "PUT /v1/docs/fences/snapshot?seq=1", "POST /v1/docs/fences/move?site=", `{"code": "unavailable"}`
+	firstSite, secondSite := cluster.Nodes()[0].Site, cluster.Nodes()[1].Site
+	runExchanges(t, cluster, []exchange{
+		{"POST /v1/docs/fences/edits", "a", 200, `{}`},
+		{snapshot + "&is_retry=true", "a", 400, `{"code": "invalid_request"}`},
+		{snapshot + "&fence_count=0&is_retry=true", "a", 200, `{}`},
+		{snapshot + "&fence_count=0", "late", 503, fenced},
+		{move + firstSite + "&fence_count=1&is_retry=true", "", 200, `{"fence_count": 2}`},
+		{move + secondSite + "&fence_count=1", "", 503, fenced},
+		{"GET /v1/docs/fences", "", 200, `{"snapshot": {"seq": 1, "data": "YQ=="}, "owner": "` + firstSite + `"}`},
 	})
 }
 

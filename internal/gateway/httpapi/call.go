@@ -11,8 +11,8 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/upload"
-	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -29,11 +29,8 @@ type call struct {
 	response   http.ResponseWriter
 	request    *http.Request
 	controller *http.ResponseController
-	documentID string
+	target     Target
 	query      *query
-	grant      *auth.Grant
-	// historyID is the history that the request names, or 0.
-	historyID uint64
 	// bodyConsumed is set once the whole body has been read.
 	bodyConsumed bool
 	// deadline, unless it is nil, ends the wait for the owner before the fabric's own timeout.
@@ -70,8 +67,12 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 	if failure := c.checkEventLoop(); failure != nil {
 		return nil, failure
 	}
-	request.HistoryId = c.historyID
-	c.config.Service.Submit(c.documentID, request, func(response *wire.Response) { responses <- response })
+	// The client may have repeated the request at another node, and taken a refusal there as final.
+	if c.request.Method != http.MethodGet && socket.IsAbandoned(c.request) {
+		return nil, protocol.NewError(protocol.CodeUnavailable, "the client closed the connection before the request could start")
+	}
+	request.HistoryId = c.target.HistoryID
+	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) { responses <- response })
 	timeouts := time.NewTicker(service.RequestTimeout)
 	defer timeouts.Stop()
 	for {

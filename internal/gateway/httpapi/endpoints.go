@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"crypto/rand"
 	"math"
 	"net/http"
@@ -33,7 +34,7 @@ func (c *call) createDocument() *protocol.Error {
 	if response.Created {
 		status = http.StatusCreated
 	}
-	writeJSON(c.response, status, createBody{ID: c.documentID, Created: response.Created})
+	writeJSON(c.response, status, createBody{ID: c.target.DocumentID, Created: response.Created})
 	return nil
 }
 
@@ -62,6 +63,20 @@ func parseAppend(query *query) (*wire.Append, *protocol.Error) {
 	return &wire.Append{ClientId: clientID, FirstClientSeq: *clientSeq, ExpectedSeq: expectedSeq}, protocol.ValidateClientID(clientID)
 }
 
+// checkFirstEdit returns why edits cannot start a document, which they then must not create.
+func checkFirstEdit(edits *wire.Append) (conflict *protocol.Error) {
+	switch {
+	case edits.FirstClientSeq > 1:
+		conflict = protocol.NewError(protocol.CodeClientSeqGap, "client_seq is %d, and the document does not exist", edits.FirstClientSeq)
+	case edits.GetExpectedSeq() > 0:
+		conflict = protocol.NewError(protocol.CodeExpectedSeqMismatch, "expected_seq is %d, and the document does not exist", *edits.ExpectedSeq)
+	default:
+		return nil
+	}
+	conflict.NextClientSeq = 1
+	return conflict
+}
+
 func (c *call) appendEdit() *protocol.Error {
 	edits, failure := parseAppend(c.query)
 	if failure != nil {
@@ -72,8 +87,13 @@ func (c *call) appendEdit() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	edits.Edits, edits.Subject = [][]byte{data}, c.grant.Subject()
+	edits.Edits, edits.Subject = [][]byte{data}, c.target.Subject
+	conflict := checkFirstEdit(edits)
+	edits.RequiresDocument = conflict != nil
 	response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Append{Append: edits}})
+	if failure.GetCode() == protocol.CodeNotFound {
+		failure = cmp.Or(conflict, failure)
+	}
 	if failure != nil {
 		return failure
 	}
@@ -114,7 +134,7 @@ func (c *call) readDocument() *protocol.Error {
 
 func (c *call) writeSnapshot() *protocol.Error {
 	query := c.query
-	seq := query.getNumber("seq", 1)
+	seq, fence := query.getNumber("seq", 1), query.getFence()
 	if seq == nil {
 		query.recordError("the parameter seq is required")
 	}
@@ -128,12 +148,12 @@ func (c *call) writeSnapshot() *protocol.Error {
 	}
 	snapshot := &wire.Snapshot{Seq: *seq, Data: data}
 	checkStartedAt := time.Now()
-	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), c.getTarget(), snapshot); failure != nil {
+	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), c.target, snapshot); failure != nil {
 		return failure
 	}
 	// The check and the write share one timeout, but a long check leaves the write a second.
 	c.deadline = time.After(routing.GetTimeout(len(data)) - min(time.Since(checkStartedAt), service.RequestTimeout-time.Second) + replyMargin)
-	_, failure = c.submitRequest(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}})
+	_, failure = c.submitRequest(convert.ApplyFence(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, fence))
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: snapshot.Seq})
 	}
@@ -146,10 +166,11 @@ func (c *call) locateDocument() *protocol.Error {
 
 func (c *call) moveDocument() *protocol.Error {
 	site, _ := c.query.getString("site")
-	if failure := protocol.ValidateSiteName(site); failure != nil {
+	fence := c.query.getFence()
+	if failure := cmp.Or(c.query.failure, protocol.ValidateSiteName(site)); failure != nil {
 		return failure
 	}
-	return c.serveLocation(&wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}})
+	return c.serveLocation(convert.ApplyFence(&wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}}, fence))
 }
 
 func (c *call) serveLocation(request *wire.Request) *protocol.Error {

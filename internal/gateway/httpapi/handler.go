@@ -59,6 +59,12 @@ var (
 	appendEndpoint = endpoint{
 		permission: auth.Write, serve: (*call).appendEdit, parameters: []string{"client_id", "client_seq", "expected_seq"}, hasBody: true,
 	}
+	snapshotEndpoint = endpoint{
+		permission: auth.Snapshot, serve: (*call).writeSnapshot, parameters: []string{"seq", "fence_count", "is_retry"}, hasBody: true,
+	}
+	moveEndpoint = endpoint{
+		permission: auth.Admin, serve: (*call).moveDocument, parameters: []string{"site", "fence_count", "is_retry"},
+	}
 )
 
 // endpoints is indexed by the path after the document ID, and then by method.
@@ -70,9 +76,9 @@ var endpoints = map[string]map[string]endpoint{
 		http.MethodDelete: {permission: auth.Admin, serve: (*call).deleteDocument},
 	},
 	"/edits":    {http.MethodPost: appendEndpoint},
-	"/snapshot": {http.MethodPut: {permission: auth.Snapshot, serve: (*call).writeSnapshot, parameters: []string{"seq"}, hasBody: true}},
+	"/snapshot": {http.MethodPut: snapshotEndpoint},
 	"/location": {http.MethodGet: {permission: auth.Read, serve: (*call).locateDocument}},
-	"/move":     {http.MethodPost: {permission: auth.Admin, serve: (*call).moveDocument, parameters: []string{"site"}}},
+	"/move":     {http.MethodPost: moveEndpoint},
 }
 
 // New returns a Handler.
@@ -112,12 +118,14 @@ func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (fa
 	if !found {
 		return problem.RefuseMethod(c.response, c.request, slices.Sorted(maps.Keys(methods))...)
 	}
-	if c.documentID, failure = ParseDocumentID(escapedID); failure != nil {
+	if c.target.DocumentID, failure = ParseDocumentID(escapedID); failure != nil {
 		return failure
 	}
-	if c.grant, failure = c.config.Verifier.Authorize(auth.GetBearerToken(c.request), c.documentID, selected.permission); failure != nil {
+	grant, failure := c.config.Verifier.Authorize(auth.GetBearerToken(c.request), c.target.DocumentID, selected.permission)
+	if failure != nil {
 		return failure
 	}
+	c.target.Subject = grant.Subject()
 	if failure = c.parseInput(selected); failure != nil {
 		return failure
 	}
@@ -128,8 +136,9 @@ func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (fa
 func (c *call) parseInput(selected endpoint) *protocol.Error {
 	c.query = parseQuery(c.request.URL.RawQuery, append([]string{"history_id"}, selected.parameters...))
 	if historyID := c.query.getNumber("history_id", 1); historyID != nil {
-		c.historyID = *historyID
+		c.target.HistoryID = *historyID
 	}
+	c.target.KeepsDeleted = !c.query.getBoolean("gc", true)
 	if failure := cmp.Or(c.query.failure, checkHeaders(c.request)); failure != nil || selected.hasBody {
 		return failure
 	}

@@ -55,3 +55,26 @@ func (q *query) getNumber(name string, minimum uint64) *uint64 {
 	}
 	return &number
 }
+
+func (q *query) getBoolean(name string, defaultValue bool) bool {
+	text, found := q.getString(name)
+	if !found {
+		return defaultValue
+	}
+	if text != "true" && text != "false" {
+		q.recordError("the parameter %s is %.32q; it must be true or false", name, text)
+	}
+	return text == "true"
+}
+
+// getFence returns nil if the request has no fence.
+func (q *query) getFence() *protocol.Fence {
+	count, isRetry := q.getNumber("fence_count", 0), q.getBoolean("is_retry", false)
+	if count != nil {
+		return &protocol.Fence{Count: *count, IsRetry: isRetry}
+	}
+	if isRetry {
+		q.recordError("the parameter is_retry requires fence_count")
+	}
+	return nil
+}

@@ -58,44 +58,30 @@ func (h *Handler) ServeYjsDocument(w http.ResponseWriter, r *http.Request, escap
 
 // ParseKeepsDeleted reads the parameter gc.
 func ParseKeepsDeleted(values url.Values) (bool, *protocol.Error) {
-	value := values.Get("gc")
-	if values.Has("gc") && value != "true" && value != "false" {
-		return false, protocol.NewError(protocol.CodeInvalidRequest, "the parameter gc is %.32q; it must be true or false", value)
-	}
-	return value == "false", nil
-}
-
-func (c *call) getTarget() Target {
-	return Target{DocumentID: c.documentID, HistoryID: c.historyID, Subject: c.grant.Subject()}
+	parameters := &query{values: values}
+	keepsDeleted := !parameters.getBoolean("gc", true)
+	return keepsDeleted, parameters.failure
 }
 
 func (c *call) refusePlainGet() *protocol.Error {
 	return protocol.NewError(protocol.CodeInvalidRequest, "this endpoint requires a WebSocket handshake")
 }
 
-func (c *call) compactYjsDocument() (failure *protocol.Error) {
-	target := c.getTarget()
-	if target.KeepsDeleted, failure = ParseKeepsDeleted(c.query.values); failure != nil {
-		return failure
-	}
-	result, failure := c.config.Yjs.CompactDocument(c.request.Context(), target)
+func (c *call) compactYjsDocument() *protocol.Error {
+	result, failure := c.config.Yjs.CompactDocument(c.request.Context(), c.target)
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, result)
 	}
 	return failure
 }
 
-func (c *call) storeYjsUpdate() (failure *protocol.Error) {
-	target := c.getTarget()
-	if target.KeepsDeleted, failure = ParseKeepsDeleted(c.query.values); failure != nil {
-		return failure
-	}
+func (c *call) storeYjsUpdate() *protocol.Error {
 	data, reserved, failure := c.readBody(c.snapshotBudget, MaxYjsUpdateBytes, ErrYjsUpdateTooLarge)
 	defer c.snapshotBudget.Release(reserved)
 	if failure != nil {
 		return failure
 	}
-	seq, failure := c.config.Yjs.StoreUpdate(c.request.Context(), target, data)
+	seq, failure := c.config.Yjs.StoreUpdate(c.request.Context(), c.target, data)
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: seq})
 	}

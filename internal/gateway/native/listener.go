@@ -17,7 +17,7 @@ const (
 )
 
 // The methods of service.Listener run on the event loop, without connection.mutex.
-var _ service.Listener = (*session)(nil)
+var _ service.PresenceRefusalListener = (*session)(nil)
 
 func (s *session) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 	opened := &protocol.Opened{
@@ -55,6 +55,11 @@ func (s *session) HandlePresence(changes []*wire.Presence) {
 		presence.Changes[index] = &protocol.Presence{ClientId: change.ClientId, Data: change.Data, Removed: change.Removed, Subject: change.Subject}
 	}
 	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Presence{Presence: presence}})
+}
+
+func (s *session) HandlePresenceRefusal(failure *protocol.Error) {
+	s.connection.config.CountError(failure)
+	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_PresenceRefused{PresenceRefused: failure}})
 }
 
 func (s *session) HandleError(cause *wire.Error) {

@@ -53,8 +53,9 @@ func convertRequest(request *protocol.Request) (*wire.Request, auth.Permission, 
 	case *protocol.Request_Locate:
 		return wire.NewLocateRequest(), auth.Read, nil
 	case *protocol.Request_Move:
-		move := &wire.Move{Site: operation.Move.Site}
-		return &wire.Request{Operation: &wire.Request_Move{Move: move}}, auth.Admin, protocol.ValidateSiteName(move.Site)
+		site, fence := operation.Move.Site, operation.Move.Fence
+		move := &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}}
+		return convert.ApplyFence(move, fence), auth.Admin, cmp.Or(protocol.ValidateSiteName(site), checkFields(fence))
 	case *protocol.Request_Delete:
 		return &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, auth.Admin, nil
 	default:

@@ -107,8 +107,7 @@ func (s *session) refreshToken(refresh *protocol.RefreshToken) {
 func (s *session) setPresence(presence *protocol.SetPresence) {
 	data := presence.Data
 	if failure := cmp.Or(protocol.ValidatePresence(data), checkFields(presence)); failure != nil {
-		s.connection.config.CountError(failure)
-		s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_PresenceRefused{PresenceRefused: failure}})
+		s.HandlePresenceRefusal(failure)
 	} else if len(data) == 0 {
 		s.handle.SetPresence(nil)
 	} else {

@@ -16,6 +16,9 @@ var defaultPorts = map[string]string{"http": ":80", "https": ":443"}
 
 // Policy is a set of allowed origins.
 type Policy struct {
+	// DelayRefusal, unless it is nil, runs before a request is refused.
+	DelayRefusal func(*http.Request)
+
 	origins         map[string]bool
 	hostnames       map[string]bool
 	unauthenticated bool
@@ -53,6 +56,9 @@ func (p *Policy) Wrap(next http.Handler) http.Handler {
 		header.Set("Vary", "Origin")
 		header.Set("X-Content-Type-Options", "nosniff")
 		if failure := p.checkRequest(origin, r.Host); failure != nil {
+			if p.DelayRefusal != nil {
+				p.DelayRefusal(r)
+			}
 			problem.Write(w, failure)
 			return
 		}

@@ -77,6 +77,7 @@ type Handler struct {
 	historyReads chan struct{}
 	memoryBytes  atomic.Int64
 	compactor    *compactor
+	eraser       *eraser
 	refusals     *refusals
 
 	mutex       sync.Mutex
@@ -106,7 +107,7 @@ func New(config Config) *Handler {
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.compactor = newCompactor(h)
+	h.compactor, h.eraser = newCompactor(h), newEraser(h)
 	h.metrics = registerMetrics(h)
 	return h
 }

@@ -3,6 +3,7 @@ package yjsocket
 import (
 	"sync"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -105,6 +106,8 @@ func (l *connectionListener) HandleError(failure *wire.Error) {
 		l.closeWithError(problem.FromWire(failure))
 	}
 }
+
+func (l *connectionListener) HandlePresenceRefusal(failure *protocol.Error) { l.sendWarning(failure) }
 
 func (l *connectionListener) HandlePage(*wire.Page) bool      { return false }
 func (l *connectionListener) HandlePresence([]*wire.Presence) {}

@@ -1,7 +1,9 @@
 package yjsocket
 
 import (
+	"context"
 	"hash/maphash"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -81,28 +83,38 @@ func (c *connection) closeWithError(failure *protocol.Error) {
 }
 
 func (c *connection) refuseClient(failure *protocol.Error) {
-	r := c.handler.refusals
 	key := refusalKey{requestHash: c.identity.requestHash, reason: failure.Code}
 	select {
 	case <-c.identity.isKnown:
 		key.yjsClient = c.identity.yjsClient
 	case <-time.After(identityTimeout):
 	}
-	hash := maphash.Comparable(r.seed, key)
-	if closedAt, _ := r.closedAt.Get(hash); c.openedAt.After(closedAt) && c.openedAt.Sub(closedAt) < reconnectWindow {
-		c.delayRefusal()
-	}
-	r.closedAt.Add(hash, time.Now())
+	c.handler.delayRepeatedRefusal(c.socket.Context(), key, c.openedAt)
 	c.closeWithCode(terminalCloseBase+problem.GetStatus(failure), failure)
 }
 
-func (c *connection) delayRefusal() {
-	h := c.handler
-	defer h.refusals.delayedCount.Add(-1)
-	if h.refusals.delayedCount.Add(1) <= int64(h.config.MaxConnections/delayedShare) {
+// DelayHandshakeRefusal precedes the HTTP refusal of a handshake, after which every version of y-websocket
+// reconnects. No message identifies such a client, so its address, origin and URL do.
+func (h *Handler) DelayHandshakeRefusal(r *http.Request) {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	requestHash := maphash.Comparable(h.refusals.seed, [...]string{host, r.Header.Get("Origin"), r.Host, r.RequestURI})
+	h.delayRepeatedRefusal(r.Context(), refusalKey{requestHash: requestHash}, time.Now())
+}
+
+// delayRepeatedRefusal waits if the connection that opened at openedAt directly follows a refusal with key.
+func (h *Handler) delayRepeatedRefusal(ctx context.Context, key refusalKey, openedAt time.Time) {
+	r := h.refusals
+	hash := maphash.Comparable(r.seed, key)
+	defer func() { r.closedAt.Add(hash, time.Now()) }()
+	if closedAt, _ := r.closedAt.Get(hash); !openedAt.After(closedAt) || openedAt.Sub(closedAt) >= reconnectWindow {
+		return
+	}
+	defer r.delayedCount.Add(-1)
+	if r.delayedCount.Add(1) <= int64(h.config.MaxConnections/delayedShare) {
 		select {
 		case <-time.After(h.config.Limits.RefusalDelay):
-		case <-c.socket.Context().Done():
+		case <-ctx.Done():
+		case <-h.ctx.Done():
 		}
 	}
 }

@@ -151,3 +151,15 @@ func TestOnlyAClientThatReturnsAtOnceWaitsForItsRefusal(t *testing.T) {
 	delayed.closeSocket()
 	waitForDelayed(0)
 }
+
+func TestRepeatedHandshakeFromAForbiddenOriginWaitsForItsRefusal(t *testing.T) {
+	const refusalDelay = 300 * time.Millisecond
+	f := startFixture(t, gateway.Config{YjsLimits: yjsocket.Limits{RefusalDelay: refusalDelay}})
+	options, startedAt := &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://other.example"}}}, time.Now()
+	for range 3 {
+		_, response, err := websocket.Dial(t.Context(), f.URL+"/yjs/notes", options)
+		require.Error(t, err)
+		require.Equal(t, http.StatusForbidden, response.StatusCode)
+	}
+	require.GreaterOrEqual(t, time.Since(startedAt), 2*refusalDelay)
+}

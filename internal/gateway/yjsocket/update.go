@@ -28,7 +28,7 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	if err != nil {
 		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
 	}
-	if update.CountDeletions(1) > 0 {
+	if update.HasDeletions() {
 		h.compactor.addWriter(target.DocumentID)
 		defer h.compactor.removeWriter(target.DocumentID)
 	}

@@ -6,9 +6,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unique"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -16,9 +18,11 @@ import (
 
 // presenceRecorder keeps the presence that a session has received.
 type presenceRecorder struct {
-	states                    map[string]string
-	changeCount, removalCount int
+	states                                  map[string]string
+	changeCount, removalCount, refusalCount int
 }
+
+func (r *presenceRecorder) HandlePresenceRefusal(*protocol.Error) { r.refusalCount++ }
 
 func (r *presenceRecorder) HandlePresence(changes []*wire.Presence) {
 	if r.states == nil {
@@ -26,7 +30,7 @@ func (r *presenceRecorder) HandlePresence(changes []*wire.Presence) {
 	}
 	for _, change := range changes {
 		r.changeCount++
-		r.states[change.ClientId] = string(change.Data)
+		r.states[change.ClientId] = unique.Make(string(change.Data)).Value()
 		if change.Removed {
 			r.removalCount++
 			delete(r.states, change.ClientId)
@@ -124,11 +128,25 @@ func TestPresenceIsRateLimitedAndBounded(t *testing.T) {
 	require.Equal(t, "999", observer.states["sender"])
 	require.LessOrEqual(t, observer.changeCount, 52)
 
-	for index := range 100 {
-		c.openWithPresence(index%4, fmt.Sprint(index), strings.Repeat("x", service.MaxPresenceBytes))
+	var announcers []*recorder
+	for index := range 300 {
+		announcers = append(announcers, c.openSession(index%4, service.OpenOptions{ClientID: fmt.Sprint(index)}))
 	}
+	// The second batch crosses the limit at four gateways at once, and the third finds the document full.
+	for _, batch := range [][]*recorder{announcers[:240], announcers[240:280], announcers[280:]} {
+		for _, announcer := range batch {
+			announcer.setPresence(strings.Repeat("x", service.MaxPresenceBytes))
+		}
+		c.RunFor(30 * time.Second)
+	}
+	for index, announcer := range announcers {
+		_, isVisible := observer.states[fmt.Sprint(index)]
+		require.Equal(t, index < 280, isVisible, index)
+		require.Equal(t, isVisible, announcer.refusalCount == 0, index)
+	}
+	sender.setPresence("new")
 	c.RunFor(time.Second)
-	require.InDelta(t, 64, len(observer.states), 1, "1 MiB of 16 KiB states")
+	require.Equal(t, "new", observer.states["sender"])
 }
 
 func TestPresenceConvergesAfterMessageFaults(t *testing.T) {

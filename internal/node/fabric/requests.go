@@ -47,7 +47,7 @@ func (w wiring) serveDocument(
 		if interest := operation.Read.Subscribe; interest != nil && request.ForwardCount == 0 {
 			reply = w.sessions.SubscribeSite(replica, from, interest, reply)
 		}
-		split.Read(operation.Read, reply)
+		split.Read(operation.Read, w.sessions.ReportEditorAbsence(replica.Key(), reply))
 	case *wire.Request_Snapshot:
 		split.WriteSnapshot(operation.Snapshot, reply)
 	case *wire.Request_Backup:
@@ -61,7 +61,8 @@ func (w wiring) serveDocument(
 			// A redirect during another move would make the router resend every pending request of the document.
 			w.migrator.AwaitMoveEnd(replica, func() { w.moveDocument(replica, move.Site, reply) })
 		} else {
-			w.locateGroup(replica, w.placer.DescribeReason(replica), split.ContentBytes(), reply)
+			found := &wire.Location{Reason: w.placer.DescribeReason(replica), SizeBytes: split.ContentBytes(), FenceCount: split.SnapshotFenceCount()}
+			w.locateGroup(replica, found, reply)
 		}
 	case *wire.Request_Relocate:
 		w.repairer.RelocateReplica(replica, operation.Relocate, reply)
@@ -83,7 +84,7 @@ func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard,
 	case *wire.Request_ShardBatchRead:
 		shard.ReadBatch(operation.ShardBatchRead.Items, reply)
 	case *wire.Request_Locate:
-		w.locateGroup(replica, "", shard.SizeBytes(), reply)
+		w.locateGroup(replica, &wire.Location{SizeBytes: shard.SizeBytes()}, reply)
 	default:
 		reply(newUnknownOperation())
 	}
@@ -93,11 +94,10 @@ func newUnknownOperation() *wire.Response {
 	return wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the owner does not know the operation")
 }
 
-func (w wiring) locateGroup(replica *replication.Replica, reason string, sizeBytes uint64, reply func(*wire.Response)) {
+func (w wiring) locateGroup(replica *replication.Replica, found *wire.Location, reply func(*wire.Response)) {
 	replica.ReplyWhenConfirmed(reply, func() *wire.Response {
-		return &wire.Response{
-			Location: &wire.Location{Record: replica.Record(), Path: []string{w.env.Self.Site}, Reason: reason, SizeBytes: sizeBytes},
-		}
+		found.Record, found.Path = replica.Record(), []string{w.env.Self.Site}
+		return &wire.Response{Location: found}
 	})
 }
 

@@ -120,10 +120,7 @@ func (t *route) removeRequest(pending *pendingRequest) bool {
 func (t *route) isClosed() bool { return len(t.requests) == 0 }
 
 func (p *pendingRequest) isCreating() bool {
-	if p.request.HistoryId != 0 {
-		return false
-	}
-	return p.request.GetCreate() != nil || p.request.GetRestore() != nil || p.request.GetAppend() != nil || p.request.GetRead().GetCreate()
+	return p.request.HistoryId == 0 && p.request.CreatesDocument()
 }
 
 func newTimeoutError() *wire.Error {

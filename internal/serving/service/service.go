@@ -87,6 +87,19 @@ type Listener interface {
 	HandleError(failure *wire.Error)
 }
 
+// PresenceRefusalListener is a Listener that can tell its client when SetPresence has had no effect.
+type PresenceRefusalListener interface {
+	Listener
+	HandlePresenceRefusal(failure *protocol.Error)
+}
+
+// ReportPresenceRefusal passes failure to listener if that is a PresenceRefusalListener.
+func ReportPresenceRefusal(listener Listener, failure *protocol.Error) {
+	if recipient, isSupported := listener.(PresenceRefusalListener); isSupported {
+		recipient.HandlePresenceRefusal(failure)
+	}
+}
+
 // RouteStatistics describes how a request reached the owner.
 type RouteStatistics struct {
 	ForwardCount, LookupHops, RedirectCount uint32

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxPresenceTableBytes bounds the presence of one document. States that do not fit are dropped.
-	maxPresenceTableBytes = 1 << 20
+	// maxAdmittedPresenceBytes is the size of a document's presence beyond which a gateway refuses growth.
+	maxAdmittedPresenceBytes = 4 << 20
+	// maxPresenceTableBytes has a margin for the states that several gateways admit at the same time.
+	maxPresenceTableBytes = 4 * maxAdmittedPresenceBytes
 	presenceOverheadBytes = 128
 )
 
@@ -40,6 +42,15 @@ type presenceEntry struct {
 
 func getPresenceBytes(state *wire.Presence) int {
 	return presenceOverheadBytes + len(state.ClientId) + len(state.Subject) + len(state.Data)
+}
+
+// canAdmit reports whether a session may make change. It may always keep or reduce the size of its state.
+func (t *presenceTable) canAdmit(source *presenceEdge, change *wire.Presence) bool {
+	growthBytes, entries := getPresenceBytes(change), t.entries[change.ClientId]
+	if index := findEntry(entries, source); index >= 0 {
+		growthBytes -= getPresenceBytes(entries[index].state)
+	}
+	return change.Removed || growthBytes <= 0 || t.sizeBytes+growthBytes <= maxAdmittedPresenceBytes
 }
 
 // applyChange sets or removes the state of one client from source.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -28,6 +29,9 @@ const (
 	// phaseClosed reports nothing to its listener, but its appends still finish.
 	phaseClosed
 )
+
+var errPresenceFull = protocol.NewError(protocol.CodePresenceTooLarge,
+	"the presence of all the document's sessions would exceed %d bytes", maxAdmittedPresenceBytes)
 
 // session is one client's open document.
 type session struct {
@@ -190,9 +194,12 @@ func (s *session) SetPresence(data []byte) {
 		return
 	}
 	presence := s.feed.getPresence()
-	presence.table.applyChange(&s.presence, &wire.Presence{
-		ClientId: s.options.ClientID, Subject: s.options.Subject, Data: data, Removed: data == nil,
-	})
+	change := &wire.Presence{ClientId: s.options.ClientID, Subject: s.options.Subject, Data: data, Removed: data == nil}
+	if !presence.table.canAdmit(&s.presence, change) {
+		service.ReportPresenceRefusal(s.listener, errPresenceFull)
+		return
+	}
+	presence.table.applyChange(&s.presence, change)
 	presence.scheduleFlush()
 }
 

@@ -40,7 +40,7 @@ func (m *Manager) submitUntil(deadline time.Duration, key string, request *wire.
 			m.learnFenceCount(fence, response.FenceCount)
 		}
 		switch {
-		case !isFenced:
+		case !isFenced || request.IsFencedByClient:
 			done(response, responder)
 		case m.env.Clock.Now() >= deadline:
 			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", response.Error.Message), nil)
@@ -48,7 +48,9 @@ func (m *Manager) submitUntil(deadline time.Duration, key string, request *wire.
 			m.submitUntil(deadline, key, routing.CopyRequest(request), resolveRetry(request, done))
 		}
 	}
-	request.FenceCount = m.fenceCounts[fence]
+	if !request.IsFencedByClient {
+		request.FenceCount = m.fenceCounts[fence]
+	}
 	if request.GetAppend() != nil && m.findRouterPeer(key).IsSelf() {
 		m.router.Submit(key, request, handleResponse)
 	} else {

@@ -5,7 +5,13 @@ import type { EditStore } from "./edit-store.ts";
 import { Emitter } from "./emitter.ts";
 import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
 import type * as protocol from "./protocol.ts";
-import { retryRequest, sendHttpRequest, sendRequest, type RequestOptions } from "./requests.ts";
+import {
+  Fencer,
+  retryRequest,
+  sendHttpRequest,
+  sendRequest,
+  type RequestOptions,
+} from "./requests.ts";
 import type { UploadOptions } from "./resend.ts";
 import type { SessionContext, SessionOptions } from "./session-types.ts";
 import { Session } from "./session.ts";
@@ -166,7 +172,16 @@ export class Client extends Emitter<ClientEvents> {
     options: RequestOptions = {},
   ): Promise<protocol.Location> {
     validation.validateSiteName(site);
-    return (await this.runOperation(documentId, { move: { site } }, options)).location!;
+    const fencer = new Fencer(documentId);
+    const response = await this.runRequest(
+      documentId,
+      options,
+      async (connection, { token }, signal) => {
+        const fence = await fencer.fetchFence(connection, token, signal);
+        return sendRequest(connection, { documentId, token, move: { site, fence } }, signal);
+      },
+    );
+    return response.location!;
   }
 
   /** Erases the document. Its ID can never be used again. Needs the "admin" permission. */
@@ -187,8 +202,11 @@ export class Client extends Emitter<ClientEvents> {
     validation.validateInteger("seq", seq);
     validation.validateBytes(data, validation.MAX_DOCUMENT_BYTES, "document_too_large");
     const body = new Uint8Array(data);
-    await this.runRequest(documentId, options, (connection, { token }, signal) => {
-      const path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?${formatQuery({ seq }, options)}`;
+    const fencer = new Fencer(documentId);
+    await this.runRequest(documentId, options, async (connection, { token }, signal) => {
+      const { count, isRetry } = await fencer.fetchFence(connection, token, signal);
+      const query = formatQuery({ seq, fence_count: count, is_retry: isRetry }, options);
+      const path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?${query}`;
       return sendHttpRequest(connection, { method: "PUT", path, token, body }, signal);
     });
   }

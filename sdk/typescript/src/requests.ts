@@ -6,6 +6,7 @@ import {
   BivaneError,
   createRetryableError,
   decodeError,
+  hasErrorCode,
   isTransientError,
   markOutcomeUnknown,
 } from "./errors.ts";
@@ -104,6 +105,29 @@ export async function sendRequest(
   );
   result.promise.catch((error: unknown) => disputeExpiry(connection, request.token, error));
   return raceAbort(result.promise, signal).finally(() => stream.release());
+}
+
+/** Keeps the attempts of one snapshot or move from taking effect after its result. */
+export class Fencer {
+  private hasAttempt = false;
+
+  constructor(private readonly documentId: string) {}
+
+  /** Returns the fence for the next attempt. */
+  async fetchFence(
+    connection: Connection,
+    token: string,
+    signal: AbortSignal,
+  ): Promise<protocol.Fence> {
+    const request = { documentId: this.documentId, token, locate: {} };
+    const response = await sendRequest(connection, request, signal).catch((error: unknown) => {
+      // The attempt itself finds out whether a missing document is a lost history.
+      if (!hasErrorCode(error, "not_found")) throw error;
+    });
+    const fence = { count: response?.location?.fenceCount ?? 0, isRetry: this.hasAttempt };
+    this.hasAttempt = true;
+    return fence;
+  }
 }
 
 /** A request to the HTTP API. */

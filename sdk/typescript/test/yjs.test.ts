@@ -148,7 +148,7 @@ test("a viewer gets no deleted text after the last writer has left", async () =>
     const { snapshot, edits } = await client.readAll(getDocumentId());
     return [snapshot, ...edits].map((part) => Buffer.from(part?.data ?? []).toString()).join();
   };
-  await expect.poll(readBytes).not.toContain("secret");
+  expect(await readBytes()).not.toContain("secret");
   expect(await readStoredText()).toBe("public");
 });
 

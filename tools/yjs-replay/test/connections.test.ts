@@ -2,24 +2,21 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, onTestFinished, test, vi } from "vitest";
 import WebSocket from "ws";
-import { WebsocketProvider } from "y-websocket";
-import { WebsocketProvider as Provider15 } from "y-websocket-1.5";
-import { WebsocketProvider as Provider21 } from "y-websocket-2.1";
-import { WebsocketProvider as Provider30 } from "y-websocket-3.0";
+import type { WebsocketProvider } from "y-websocket";
 import { requestToken, requireTokens, TokenServer } from "../../../web/testing/token-server.ts";
 import type { Editor } from "../editor.ts";
 import {
+  ALL_PROVIDERS,
   cluster,
   createEditor,
   expectStored,
   getUrl,
+  OLD_PROVIDERS,
   openEditor,
   sendRequest,
   startProxy,
   useCluster,
 } from "./fixtures.ts";
-
-const OLD_PROVIDERS = [Provider15, Provider21, Provider30] as (typeof WebsocketProvider)[];
 
 // The timer of resyncInterval reads the global class, which Node 20 lacks.
 vi.stubGlobal("WebSocket", WebSocket);
@@ -42,7 +39,7 @@ test("a slow download arrives in parts, and changes the document once", async ()
     expect(reader.largestMessageBytes).toBeLessThan(6 * proxy.bytesPerSecond);
     expect(reader.receivedBytes).toBeLessThan(1.1 * Buffer.byteLength(author.text.toJSON()));
   };
-  await Promise.all([...OLD_PROVIDERS, WebsocketProvider].map(syncReader));
+  await Promise.all(ALL_PROVIDERS.map(syncReader));
   expect(proxy.connectionTimes).toHaveLength(4);
 });
 

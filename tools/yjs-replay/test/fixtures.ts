@@ -1,7 +1,15 @@
 import { afterAll, beforeAll, expect, onTestFinished } from "vitest";
+import { WebsocketProvider } from "y-websocket";
+import { WebsocketProvider as Provider15 } from "y-websocket-1.5";
+import { WebsocketProvider as Provider21 } from "y-websocket-2.1";
+import { WebsocketProvider as Provider30 } from "y-websocket-3.0";
 import { DevCluster } from "../../../web/testing/cluster.ts";
 import { FaultProxy } from "../../../web/testing/proxy.ts";
 import { Editor, type EditorOptions } from "../editor.ts";
+
+/** The releases that ignore terminal close codes. */
+export const OLD_PROVIDERS = [Provider15, Provider21, Provider30] as (typeof WebsocketProvider)[];
+export const ALL_PROVIDERS = [...OLD_PROVIDERS, WebsocketProvider];
 
 export let cluster: DevCluster;
 

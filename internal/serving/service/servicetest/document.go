@@ -109,6 +109,7 @@ func (d *document) assignSeq(edit *wire.Edit, request *wire.Append) *wire.Error 
 
 func (d *document) readPage(after uint64, limit *uint32) *wire.Page {
 	page, maxEdits := d.newPage(), maxPageEdits
+	page.HasNoEditor = d.flags&wire.FlagYjs != 0 && !slices.ContainsFunc(d.sessions, func(s *session) bool { return s.options.Editor })
 	if limit != nil {
 		maxEdits = min(maxEdits, int(*limit))
 	}

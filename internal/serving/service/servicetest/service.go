@@ -107,6 +107,11 @@ func (s *Service) ReplaceHistory(documentID string, seq uint64) {
 	})
 }
 
+// AddFlags sets wire.DocumentFlag bits of a document.
+func (s *Service) AddFlags(documentID string, flags uint32) {
+	s.Run(func() { s.documents[documentID].flags |= flags })
+}
+
 // CountSessions returns the number of open sessions of all documents.
 func (s *Service) CountSessions() (sessionCount int) {
 	s.Run(func() {
@@ -156,8 +161,7 @@ func (s *Service) findDocument(documentID string, create bool) (found *document,
 }
 
 func (s *Service) executeRequest(documentID string, request *wire.Request) *wire.Response {
-	create := request.GetAppend() != nil || request.GetCreate() != nil || request.GetRead().GetCreate()
-	document, created, failure := s.findDocument(documentID, create)
+	document, created, failure := s.findDocument(documentID, request.CreatesDocument())
 	response := &wire.Response{Created: created, Error: failure}
 	if failure != nil {
 		return response

@@ -63,7 +63,7 @@ func (s *session) startSubscription() {
 	if s.options.SkipHistory {
 		s.deliveredSeq = document.seq
 	}
-	s.listener.HandleOpened(document.newPage(), service.RouteStatistics{})
+	s.listener.HandleOpened(document.readPage(s.deliveredSeq, nil), service.RouteStatistics{})
 	s.listener.HandleRouteToken([]byte(document.owner))
 	s.catchUp()
 	if len(states) > 0 {

@@ -382,6 +382,15 @@ export interface Locate {
 /** Move moves the document to a site. */
 export interface Move {
   site: string;
+  fence?: Fence | undefined;
+}
+
+/** Fence lets a client repeat a move or a snapshot, so that no earlier attempt takes effect after the last. */
+export interface Fence {
+  /** Location.fence_count, read before this attempt. With any other count, the attempt gets "unavailable". */
+  count: number;
+  /** An earlier attempt got no final answer. The document then raises its count. */
+  isRetry: boolean;
 }
 
 /** Delete erases the document. Its ID can never be used again. */
@@ -414,6 +423,8 @@ export interface Location {
   /** Why the document is at its owner site. */
   reason: string;
   sizeBytes: number;
+  /** See Fence. */
+  fenceCount: number;
 }
 
 /** Replica is one voting copy of a document. */
@@ -2572,13 +2583,16 @@ export const Locate: MessageFns<Locate> = {
 };
 
 function createBaseMove(): Move {
-  return { site: "" };
+  return { site: "", fence: undefined };
 }
 
 export const Move: MessageFns<Move> = {
   encode(message: Move, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.site !== "") {
       writer.uint32(10).string(message.site);
+    }
+    if (message.fence !== undefined) {
+      Fence.encode(message.fence, writer.uint32(18).fork()).join();
     }
     return writer;
   },
@@ -2602,6 +2616,71 @@ export const Move: MessageFns<Move> = {
             }
 
             message.site = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.fence = Fence.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseFence(): Fence {
+  return { count: 0, isRetry: false };
+}
+
+export const Fence: MessageFns<Fence> = {
+  encode(message: Fence, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.count !== 0) {
+      writer.uint32(8).uint64(message.count);
+    }
+    if (message.isRetry !== false) {
+      writer.uint32(16).bool(message.isRetry);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Fence {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseFence();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.count = longToNumber(reader.uint64());
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.isRetry = reader.bool();
             continue;
           }
         }
@@ -2743,7 +2822,7 @@ export const Response: MessageFns<Response> = {
 };
 
 function createBaseLocation(): Location {
-  return { owner: "", epoch: 0, replicas: [], path: [], reason: "", sizeBytes: 0 };
+  return { owner: "", epoch: 0, replicas: [], path: [], reason: "", sizeBytes: 0, fenceCount: 0 };
 }
 
 export const Location: MessageFns<Location> = {
@@ -2765,6 +2844,9 @@ export const Location: MessageFns<Location> = {
     }
     if (message.sizeBytes !== 0) {
       writer.uint32(48).uint64(message.sizeBytes);
+    }
+    if (message.fenceCount !== 0) {
+      writer.uint32(56).uint64(message.fenceCount);
     }
     return writer;
   },
@@ -2828,6 +2910,14 @@ export const Location: MessageFns<Location> = {
             }
 
             message.sizeBytes = longToNumber(reader.uint64());
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.fenceCount = longToNumber(reader.uint64());
             continue;
           }
         }

@@ -1,0 +1,54 @@
+package endtoend
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+)
+
+func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
+	cluster := startCluster(t, 3)
+	writerNode, reader := cluster.Nodes()[0], newClient(t, cluster.Nodes()[1])
+	// The padding moves the deletion to another page than the text.
+	paddingBytes := map[string]int{"read": 1, "read-pages": 2 << 20, "open": 1, "open-pages": 2 << 20}
+	for documentID, byteCount := range paddingBytes {
+		writer, _, err := websocket.Dial(newContext(t), writerNode.ClientURL+"/yjs/"+documentID, nil)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = writer.CloseNow() })
+		for _, update := range [][]byte{
+			yjstest.EncodeInsertion(1, 0, "public secret"), yjstest.EncodeInsertion(2, 0, strings.Repeat("x", byteCount)), yjstest.EncodeDeletion(1, 6, 7),
+		} {
+			message := slices.Concat(yjs.EncodeMessageHeader(yjs.MessageUpdate, len(update)), update)
+			require.NoError(t, writer.Write(newContext(t), websocket.MessageBinary, message))
+		}
+		require.Eventually(t, func() bool {
+			page, _ := reader.Read(newContext(t), documentID, client.ReadOptions{})
+			return page.GetSeq() == 3 && page.Snapshot == nil
+		}, testTimeout, 10*time.Millisecond, "a read compacts nothing while a writer is connected")
+	}
+	require.NoError(t, writerNode.Kill())
+
+	for documentID := range paddingBytes {
+		var page *client.Page
+		if strings.HasPrefix(documentID, "read") {
+			result, err := reader.Read(newContext(t), documentID, client.ReadOptions{})
+			require.NoError(t, err)
+			page = result.Page
+		} else {
+			pages := make(chan *client.Page, 3)
+			openSession(t, reader, documentID, client.SessionOptions{ReadOnly: true, OnPage: func(page *client.Page) { pages <- page }})
+			page = <-pages
+		}
+		require.Zero(t, len(page.Edits), documentID)
+		text := string(page.Snapshot.Data)
+		require.True(t, strings.Contains(text, "public") && !strings.Contains(text, "secret"), documentID)
+	}
+}

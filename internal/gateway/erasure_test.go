@@ -1,0 +1,57 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/gateway"
+)
+
+// storeYjsEdits leaves a Yjs document as a writer does whose node has crashed.
+func (f *fixture) storeYjsEdits(edits ...[]byte) {
+	request := &wire.Append{ClientId: "writer", FirstClientSeq: 1, Edits: edits}
+	f.service.Submit("notes", &wire.Request{Operation: &wire.Request_Append{Append: request}}, func(*wire.Response) {})
+	f.service.AddFlags("notes", wire.FlagYjs)
+}
+
+func TestReadersWaitWhileDeletedTextCannotBeErased(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetSnapshot() == nil {
+			done(execute())
+		} else {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the queue is full"))
+		}
+	})
+	outcome, _ := f.sendRaw("GET /v1/docs/notes?limit=1", "")
+	require.Equal(t, "503 unavailable", outcome)
+	viewer, observer := f.dialSocket(), f.dialSocket()
+	viewer.sendMessages(`id: 1 open {document_id: "notes" client_id: "viewer"}`, `id: 1 set_presence {data: "state"}`)
+	require.Equal(t, protocol.CodeUnavailable, readUntil(viewer, (*protocol.ServerMessage).GetStalled).Code)
+
+	f.service.SetInterceptor(nil)
+	page := readUntil(viewer, (*protocol.ServerMessage).GetPage)
+	require.EqualValues(t, 2, page.Snapshot.Seq)
+	require.NotContains(t, page.String(), "secret")
+	observer.sendMessages(`id: 1 open {document_id: "notes" client_id: "observer"}`)
+	require.Equal(t, "state", string(readUntil(observer, (*protocol.ServerMessage).GetPresence).Changes[0].Data))
+}
+
+func TestDocumentWithoutDeletedTextIsCheckedOnceAndKeepsItsEdits(t *testing.T) {
+	f, requestCount := startGateway(t, gateway.Config{}), 0
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a"), yjstest.EncodeInsertion(1, 1, "b"))
+	f.service.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		requestCount++
+		done(execute())
+	})
+	for _, expectedCount := range []int{3, 4} {
+		f.sendRaw("GET /v1/docs/notes?limit=1", "")
+		require.Len(t, f.service.ReadAll("notes").Edits, 2)
+		require.Equal(t, expectedCount, requestCount)
+	}
+}

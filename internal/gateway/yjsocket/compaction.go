@@ -1,0 +1,108 @@
+package yjsocket
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+)
+
+// maxCompactionAttempts bounds the reads of one compaction that races with other snapshots.
+const maxCompactionAttempts = 3
+
+// compactionPolicy says when a compaction writes its snapshot.
+type compactionPolicy int
+
+const (
+	compactIfChanged compactionPolicy = iota
+	compactIfDeletedContent
+	policyCount
+)
+
+// compaction is the result of a compaction, which has read source.
+type compaction struct {
+	httpapi.Compaction
+	source documentVersion
+}
+
+// CompactDocument implements httpapi.Yjs.
+func (h *Handler) CompactDocument(ctx context.Context, target httpapi.Target) (httpapi.Compaction, *protocol.Error) {
+	result, failure := h.admitCompaction(ctx, target, compactIfChanged)
+	return result.Compaction, failure
+}
+
+// admitCompaction runs a compaction that a client waits for.
+func (h *Handler) admitCompaction(ctx context.Context, target httpapi.Target, policy compactionPolicy) (compaction, *protocol.Error) {
+	release, failure := h.admitHistoryRead()
+	if failure != nil {
+		return compaction{}, failure
+	}
+	defer release()
+	return h.compactDocument(ctx, target, policy)
+}
+
+// compactDocument needs no coordination. It builds the snapshot from what it reads, never from a room,
+// and the owner refuses it if the stored snapshot or the document's flags have changed since.
+func (h *Handler) compactDocument(ctx context.Context, target httpapi.Target, policy compactionPolicy) (compaction, *protocol.Error) {
+	for range maxCompactionAttempts {
+		if result, failure := h.attemptCompaction(ctx, target, policy); failure.GetCode() != protocol.CodeExpectedSeqMismatch {
+			return result, failure
+		}
+	}
+	return compaction{}, protocol.NewError(protocol.CodeUnavailable,
+		"another snapshot was written during each of %d attempts", maxCompactionAttempts)
+}
+
+func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, policy compactionPolicy) (result compaction, failure *protocol.Error) {
+	var invalidEntries []*wire.Edit
+	// A repeated insertion may hold content that the merged document has only as a tombstone.
+	hasRepetition := false
+	loaded, failure := h.loadHistory(ctx, historyRead{
+		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{KeepDeleted: target.KeepsDeleted},
+		visit: func(entry *wire.Edit, update, added *yjs.Update) {
+			if update == nil {
+				invalidEntries = append(invalidEntries, entry)
+			} else if added != update && update.HasInsertions() {
+				hasRepetition = true
+			}
+		},
+	})
+	if failure != nil {
+		return result, failure
+	}
+	snapshot, failure := loaded.createSnapshot(invalidEntries)
+	if failure != nil {
+		return result, failure
+	}
+	result.Seq, result.SnapshotBytes = snapshot.Seq, len(snapshot.Data)
+	result.source = documentVersion{target.DocumentID, loaded.historyID, loaded.seq, loaded.source.SnapshotIndex}
+	hasDeletedContent := loaded.document.HasDiscardedContent() || hasRepetition && !loaded.document.KeepsDeleted
+	result.Compacted = hasDeletedContent || policy == compactIfChanged && loaded.seq > loaded.snapshotSeq
+	if !result.Compacted {
+		return result, nil
+	}
+	request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Snapshot{Snapshot: snapshot}}
+	if _, failure = h.submitRequest(ctx, target.DocumentID, request); failure == nil {
+		h.metrics.compactions.Inc()
+	}
+	return result, failure
+}
+
+// createSnapshot loses nothing but deleted content.
+func (h *storedHistory) createSnapshot(invalidEntries []*wire.Edit) (*wire.Snapshot, *protocol.Error) {
+	if !h.isCompactable() {
+		return nil, protocol.NewError(protocol.CodeSnapshotIncomplete,
+			"this is not a Yjs document: the data at seq %d is not a Yjs v1 update, and none precedes it", h.firstInvalidSeq)
+	}
+	for _, entry := range invalidEntries {
+		h.document.ArchiveData(strconv.FormatUint(entry.Seq, 10), entry.Data)
+	}
+	data, err := h.document.Compact()
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeSnapshotIncomplete, "%v", err)
+	}
+	return &wire.Snapshot{Seq: h.seq, Data: data, Source: &h.source}, nil
+}

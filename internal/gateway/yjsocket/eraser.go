@@ -1,0 +1,116 @@
+package yjsocket
+
+import (
+	"fmt"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+const maxCleanVersions = 1 << 14
+
+// eraser is the service.Service of the protocols that return stored edits unchanged. Before it serves a
+// Yjs document that has no editor, it compacts the deleted content away.
+//
+// The compaction after the last writer has usually done that. But a reader may be faster, and the
+// writer's node may have crashed.
+type eraser struct {
+	handler     *Handler
+	compactions singleflight.Group
+	// cleanVersions are known to have no deleted content.
+	cleanVersions *lru.Cache[documentVersion, struct{}]
+}
+
+// documentVersion identifies everything that a document stores.
+type documentVersion struct {
+	documentID                    string
+	historyID, seq, snapshotIndex uint64
+}
+
+func newEraser(h *Handler) *eraser {
+	cleanVersions, _ := lru.New[documentVersion, struct{}](maxCleanVersions) // Only a size of 0 fails.
+	return &eraser{handler: h, cleanVersions: cleanVersions}
+}
+
+// ClientService returns the Service for the other client protocols. It gives a reader no deleted Yjs
+// content once the document's editors have left. It may report a failure on any goroutine.
+func (h *Handler) ClientService() service.Service { return h.eraser }
+
+func getVersion(documentID string, page *wire.Page) documentVersion {
+	return documentVersion{documentID, page.HistoryId, page.Seq, page.SnapshotIndex}
+}
+
+// Submit implements service.Service.
+func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	fabric := e.handler.config.Service
+	if request.GetRead() == nil {
+		fabric.Submit(documentID, request, done)
+		return
+	}
+	fabric.Submit(documentID, request.CloneVT(), func(response *wire.Response) {
+		if response.Error != nil || !e.needsErasure(documentID, response.Page) {
+			done(response)
+			return
+		}
+		version := getVersion(documentID, response.Page)
+		go func() {
+			if failure := e.eraseDeletedContent(version); failure != nil {
+				done(&wire.Response{Error: failure})
+			} else {
+				fabric.Submit(documentID, request, done)
+			}
+		}()
+	})
+}
+
+// Open implements service.Service.
+func (e *eraser) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	if options.Editor || options.SkipHistory {
+		return e.handler.config.Service.Open(options, listener)
+	}
+	viewer := &viewerSession{eraser: e, options: options, listener: listener}
+	viewer.openSubscription(phaseUnchecked)
+	return viewer
+}
+
+// needsErasure reports whether page may hold deleted content that its reader must not get. It runs on
+// the event loop, so it parses only a small page.
+func (e *eraser) needsErasure(documentID string, page *wire.Page) bool {
+	if !page.HasNoEditor || page.Flags&wire.FlagKeepDeleted != 0 || e.cleanVersions.Contains(getVersion(documentID, page)) {
+		return false
+	}
+	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
+	for _, edit := range page.Edits {
+		lastSeq, editBytes = edit.Seq, editBytes+len(edit.Data)
+	}
+	// An edit of a later page may delete the content of this one.
+	return lastSeq != 0 && (lastSeq < page.Seq || editBytes > largeInputBytes || slices.ContainsFunc(page.Edits, hasDeletions))
+}
+
+func hasDeletions(edit *wire.Edit) bool {
+	update, err := yjs.ParseUpdate(edit.Data)
+	return err == nil && update.HasDeletions()
+}
+
+// eraseDeletedContent returns only retryable errors. The next read reports a document that is missing or deleted.
+func (e *eraser) eraseDeletedContent(version documentVersion) *wire.Error {
+	result, _, _ := e.compactions.Do(fmt.Sprint(version), func() (any, error) {
+		target := httpapi.Target{DocumentID: version.documentID}
+		compaction, failure := e.handler.admitCompaction(e.handler.ctx, target, compactIfDeletedContent)
+		if failure == nil && !compaction.Compacted && compaction.source == version {
+			e.cleanVersions.Add(version, struct{}{})
+		}
+		return failure, nil
+	})
+	if failure := result.(*protocol.Error); failure.GetRetryable() {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's deleted content could not be discarded: %v", failure)
+	}
+	return nil
+}
