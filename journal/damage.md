@@ -28,10 +28,10 @@ hole, because the reservation can be delayed too. A new boot closes it (I7), and
 
 | table | what a lost key must not cause | why it does not |
 |---|---|---|
-| Node metadata | A node with another identity or forgotten fences | The node stays down |
+| Node metadata, quarantined states | A node with another identity, forgotten fences or unprotected data | The node stays down |
 | Replica state, dormant record | A second life of one replica ID | The new boot answers "lost" and cannot create it |
 | Forwarding pointer | A removed replica or a deleted document that returns | The same, and only the home shard decides that a name is free |
-| Quarantined state, unfinished transfer | Data that is never deleted | Data without a catalog entry is erased after a week |
+| Unfinished transfer | Data that is never deleted | Data without a catalog entry is erased after the repair |
 | Released storage | Nothing: it only speeds up an erasure | Ordinary compactions drop those bytes |
 | Log and values | A gap that reads as a shorter document | The read panics until every replica in the range is quarantined |
 
@@ -66,7 +66,17 @@ confined losses. Rebuilding an index from the data blocks would avoid those refu
 
 The first version reported no unavailable document while two or three of its replicas were quarantined. Health had relied on a new boot to
 suspect a replica. A quarantined replica now tells its group's members every few seconds, and the audit of the home shards gets a bounded
-list of such replicas. A document that loses all its replicas to damage in catalogs is in neither, and is not counted.
+list of such replicas.
+
+## Forgotten replicas
+
+A log does not name its group, so after damage in the catalog the first version kept such data for a week and then erased it. The independent check
+noted that this could erase the last copy of an edit. The node now lists the damaged range of keys at every home shard, and quarantines each
+registered member of its own that it lacks. It erases nothing until all shards have answered and all those replicas are replaced.
+
+A block of the catalog holds about 30 replicas, in the same order on every node. One flipped bit in such a block on each of two nodes left 28 of 108
+documents without a quorum until a revival, although their logs were intact. A second copy of each state beside its log would avoid that, at the cost of
+a second write for every vote and checkpoint. It is not built.
 
 ## The manifest
 

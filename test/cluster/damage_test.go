@@ -149,7 +149,7 @@ func TestFlippedBitInTheCatalogIsRepairedAfterANewBoot(t *testing.T) {
 	for _, stored := range documents {
 		stored.checkEdits(t, nodes[0].ClientURL)
 	}
-	require.NotEmpty(t, listDataFiles(t, nodes[0], "*.quarantined"))
+	waitUntil(t, func(c *assert.CollectT) { assert.Empty(c, listDataFiles(t, nodes[0], "*.quarantined")) })
 }
 
 func TestStartWithADamagedManifestIsRefusedAndDeletesNothing(t *testing.T) {

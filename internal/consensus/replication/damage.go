@@ -63,8 +63,8 @@ func (e *Engine) applyStoredDamage() {
 		e.env.Disk.AcknowledgeDamage(len(ranges))
 	}
 	e.quarantine = newQuarantine(e)
-	e.orphans = newOrphanCollector(e, findCatalogDamage(ranges) != nil)
-	e.discardDamagedFiles()
+	e.orphans = newOrphanCollector(e, ranges)
+	e.discardDamagedData()
 	if len(ranges) == 0 {
 		return
 	}
@@ -119,7 +119,7 @@ func (s *damageScan) VisitReplica(key string, state *wire.ReplicaState, done fun
 func (s *damageScan) EndPass() {
 	s.engine.env.Disk.AcknowledgeDamage(len(s.current))
 	s.acknowledged, s.current = append(s.acknowledged, s.current...), nil
-	s.engine.discardDamagedFiles()
+	s.engine.discardDamagedData()
 }
 
 // isDamaged reports whether the import may have lost a pair. No pass visits an import.
@@ -128,10 +128,14 @@ func (i *Import) isDamaged() bool {
 	return slices.ContainsFunc(ranges, i.id.getRange().Overlaps)
 }
 
-// discardDamagedFiles frees the store's copies of the damaged ranges once no replica can need them.
-func (e *Engine) discardDamagedFiles() {
+// discardDamagedData erases the orphans, and then the store's copies of the damaged ranges, once no replica can need them.
+func (e *Engine) discardDamagedData() {
 	e.env.Disk.AfterSync(func() {
-		if e.statistics.QuarantinedReplicas == 0 && !e.orphans.isRetaining {
+		switch {
+		case e.statistics.QuarantinedReplicas > 0:
+		case e.orphans.phase == orphansAwaitingRepair:
+			e.orphans.eraseOrphans()
+		case e.orphans.phase == orphansAbsent:
 			e.env.Disk.DiscardDamagedFiles()
 		}
 	})

@@ -57,9 +57,14 @@ func (q *quarantine) addReplica(key string, id storageID) {
 	if state.GetStorageId() != uint64(id) {
 		return
 	}
+	q.storeReplica(key, state)
+	e.deleteState(key, state)
+}
+
+func (q *quarantine) storeReplica(key string, state *wire.ReplicaState) {
+	e := q.engine
 	e.env.Logger.Warn("quarantined a damaged replica", "key", key, "replica_id", state.ReplicaId)
 	q.trackReplica(key, state)
-	e.deleteState(key, state)
 	e.env.Disk.Set(makeQuarantineKey(key, state), disk.Encode(state))
 	e.env.Clock.AfterFunc(0, func() { q.reportLoss(key, state, 0) })
 }
@@ -142,7 +147,7 @@ func (q *quarantine) releaseReplicas(key string, record *wire.Record) {
 		e.env.Disk.Delete(makeQuarantineKey(key, state))
 		e.releaseStorage(key, storageID(state.StorageId))
 		if e.statistics.QuarantinedReplicas--; e.statistics.QuarantinedReplicas == 0 {
-			e.discardDamagedFiles()
+			e.discardDamagedData()
 		}
 		return true
 	})

@@ -24,6 +24,9 @@ const (
 	TableNode Table = 'a'
 	// TableLazyEntry is TableClusterEntry for the entries that spread lazily.
 	TableLazyEntry Table = 'b'
+	// TableQuarantined maps a storage ID and a group key to the ReplicaState of a replica with damaged data.
+	// Without it, a node cannot tell which of its data it must keep.
+	TableQuarantined Table = 'Q'
 	// TableClusterEntry maps the key of a wire.ClusterEntry to that entry.
 	TableClusterEntry Table = 'c'
 	// TableDormant maps a group key and a group ID to the wire.KeyedRecord of a dormant replica.
@@ -36,8 +39,6 @@ const (
 	TableIncomplete Table = 'i'
 	// TableReplicaState maps a group key to a ReplicaState.
 	TableReplicaState Table = 'm'
-	// TableQuarantined maps a storage ID and a group key to the ReplicaState of a replica with damaged data.
-	TableQuarantined Table = 'q'
 	// TableReplicaData maps a storage ID and a suffix to a log entry or a state machine value.
 	TableReplicaData Table = 'r'
 )

@@ -103,8 +103,6 @@ func (c *cluster) checkStore(node *world.Node) (err error) {
 	if node.Disk.HasDamage() {
 		return errors.New("the node has not handled the damage of its disk")
 	}
-	// After damage to its catalog, a node keeps the data of no known replica for a week.
-	_, keepsOrphans := node.Disk.Written().Get(disk.TableNode.Key("orphan-expiry"))
 	engine := getFabric(node).Engine()
 	storageIDs := map[uint64]bool{}
 	engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
@@ -120,7 +118,7 @@ func (c *cluster) checkStore(node *world.Node) (err error) {
 	for _, table := range []disk.Table{disk.TableDormant, disk.TableIncomplete, disk.TableQuarantined, disk.TableReplicaData} {
 		start, end := table.Bounds()
 		node.Environment().Disk.Scan(start, end, func(key, _ []byte) bool {
-			if err == nil && (table != disk.TableReplicaData || !keepsOrphans && !storageIDs[binary.BigEndian.Uint64(key[1:])]) {
+			if err == nil && (table != disk.TableReplicaData || !storageIDs[binary.BigEndian.Uint64(key[1:])]) {
 				err = fmt.Errorf("key %q belongs to no started replica", key)
 			}
 			return err == nil

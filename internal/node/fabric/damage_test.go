@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -220,26 +219,45 @@ func TestDamageInTheCatalogStartsANewBootThatIsRepaired(t *testing.T) {
 	boot, bounds := node.Environment(), getDataRange(node, damagedKey)
 	c.RunFor(15 * time.Second) // The state leaves the engine's cache.
 	c.syncDisk(node)
-	keys, storedCount := listStoredKeys(node, bounds), getFabric(node).Engine().Statistics().StoredReplicas
+	otherKeyCount := len(listStoredKeys(node, disk.ReplicaData)) - len(listStoredKeys(node, bounds))
+	storedCount := getFabric(node).Engine().Statistics().StoredReplicas
 	node.Disk.InjectDamage(disk.NewPointRange(disk.TableReplicaState.Key(damagedKey)))
 	require.Equal(t, []string{"a"}, c.readEdits(3, 0))
 	require.NotSame(t, boot, node.Environment())
 	c.requireRepair(damagedKey, node, 3)
 	require.GreaterOrEqual(t, getFabric(node).Engine().Statistics().StoredReplicas, storedCount-1)
 
-	// The data of the forgotten replica is kept for a time, and then it alone is erased.
-	restartAfter := func(offset time.Duration) (liveKeyCount int) {
-		node.SetClockOffset(offset)
-		node.Crash()
-		node.Start()
-		c.RunFor(5 * time.Second)
-		c.syncDisk(node)
-		return len(listStoredKeys(node, disk.ReplicaData)) - len(listStoredKeys(node, bounds))
+	// Once the replica is replaced, its data alone is erased.
+	require.True(t, c.RunUntil(time.Minute, func() bool { return len(listStoredKeys(node, bounds)) == 0 }))
+	require.GreaterOrEqual(t, len(listStoredKeys(node, disk.ReplicaData)), otherKeyCount)
+}
+
+func TestForgottenReplicasKeepTheirDataAndAreCountedUntilTheyAreReplaced(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Minute)
+	holders, dataRanges := c.listRankedHolders(damagedKey), []disk.KeyRange{}
+	for _, node := range holders {
+		dataRanges = append(dataRanges, getDataRange(node, damagedKey))
+		node.Disk.InjectDamage(disk.NewPointRange(disk.TableReplicaState.Key(damagedKey)))
+		node.Disk.Scrub()
 	}
-	liveKeyCount := restartAfter(replication.OrphanRetention - time.Hour)
-	require.Equal(t, keys, listStoredKeys(node, bounds))
-	require.GreaterOrEqual(t, restartAfter(replication.OrphanRetention), liveKeyCount)
-	require.Empty(t, listStoredKeys(node, bounds))
+	for range 2 {
+		c.RunFor(time.Minute)
+		require.EqualValues(t, 1, c.collectStatus().UnavailableSplits)
+		for index, node := range holders {
+			require.Equal(t, 1, countQuarantined(node))
+			require.NotEmpty(t, listStoredKeys(node, dataRanges[index]))
+			node.SetClockOffset(365 * 24 * time.Hour)
+			node.Crash()
+			node.Start()
+		}
+	}
+	c.RunFor(20 * time.Second)
+	require.Nil(t, c.submitRequest(3, newRestoreRequest(1, "a")).Error)
+	for index, node := range holders {
+		require.True(t, c.RunUntil(time.Minute, func() bool { return len(listStoredKeys(node, dataRanges[index])) == 0 }))
+	}
 }
 
 func TestDamagedForwardingPointersReviveNoDeletedDocument(t *testing.T) {

@@ -140,6 +140,7 @@ func New(env *host.Environment, config Config) *Fabric {
 		Directory: f.directory, ReplicaCount: config.ReplicaCount, ShardIndexes: config.InitialShards,
 	}
 	f.initializer.Resume()
+	f.directory.FindForgottenReplicas(config.InitialShards)
 	return f
 }
 

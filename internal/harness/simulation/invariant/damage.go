@@ -62,10 +62,16 @@ func (b *bootHistory) mayLackSyncedKeys(key string) bool {
 // noteQuarantine checks that damage stays local: only a replica with a damaged key is quarantined.
 func (b *bootHistory) noteQuarantine(storeKey []byte, state *wire.ReplicaState) {
 	m, key := b.monitor, string(storeKey[len(disk.TableQuarantined.NumericKey(0)):])
-	if !slices.ContainsFunc(m.nodes[b.env.Self.Name].damagedRanges, getStorageRange(state).Overlaps) {
-		m.reportf("healthy replica quarantined", "%s quarantined replica %d of %s", b.node, state.ReplicaId, key)
+	damagedRanges, held := m.nodes[b.env.Self.Name].damagedRanges, b.replicas[getReplicaName(state)]
+	// After damage in its catalog, a node also quarantines the registered replicas that it does not hold.
+	if held == nil && slices.ContainsFunc(damagedRanges, func(damaged disk.KeyRange) bool { return !disk.ReplicaData.Contains(damaged) }) {
+		return
 	}
-	b.replicas[getReplicaName(state)].isQuarantined = true
+	if !slices.ContainsFunc(damagedRanges, getStorageRange(state).Overlaps) {
+		m.reportf("healthy replica quarantined", "%s quarantined replica %d of %s", b.node, state.ReplicaId, key)
+		return
+	}
+	held.isQuarantined = true
 	m.GetGroup(key).repairedLossCounts[state.ReplicaId] = unrepaired
 	m.OnBoundChange()
 }
