@@ -36,3 +36,9 @@ The page now defines its terms first, has a section for each flow, and names the
 | Name only packages | This was the old page. It left the reader to search packages of up to 37 files. |
 | Name files | Chosen. A file has one job, so its name is enough to find the step. |
 | Name functions | Not tried. They are renamed more often than files, and nothing checks the page against them. |
+
+## Second walk
+
+The same reader repeated the four walks after the rules of Raft had moved to `consensus/raft` (cefded3). Every step was still in the file
+that the page names. Only the paragraph on Raft's rules and the table of packages had to change. That reader knew the code by then, so
+the rewritten page has not been tested on another newcomer.
