@@ -60,8 +60,11 @@ An undo first brought back two U+FFFD, because it copies the deleted halves. The
 ## The randomized test
 
 `examples/tiptap` checks each page that says "Saved" against a new client. With the reset after a restore removed,
-both of its default seeds fail. It has found no fault in the library or the fabric, and two elsewhere:
+both of its default seeds fail. It has found these faults:
 
+- With tokens of 3 s on a slow link, an edit just below 4 MiB was sent again without end. The next token waited
+  behind it, the session expired, and the next `Open` waited behind the discarded copy. An update above 256 KiB is
+  now an upload, whose token is checked once, and a session sends a backlog of that size only after `Opened`.
 - StarterKit appends an empty paragraph after a remote change while the binding ignores transactions, so the
   editor had a paragraph that its `Y.Doc` lacked. The example turns `trailingNode` off.
 - The test itself placed the cursor between two blocks, where Tiptap throws at the next Enter.

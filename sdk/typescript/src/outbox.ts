@@ -9,6 +9,12 @@ import { MAX_DOCUMENT_BYTES } from "./validation.ts";
 const MAX_PENDING_BYTES = MAX_DOCUMENT_BYTES;
 const EDIT_OVERHEAD_BYTES = 128;
 
+/**
+ * A token that waits behind more than this on a connection may expire first. It takes 30 s at
+ * 70 kbit/s, and a node asks for a new token 30 s before the old one expires.
+ */
+export const MAX_BYTES_BEFORE_TOKEN = 256 << 10;
+
 /** Confirms that an edit is stored in two failure domains. */
 export interface Ack {
   clientSeq: number;
@@ -73,6 +79,10 @@ export class Outbox {
 
   get pendingCount(): number {
     return this.entries.size;
+  }
+
+  get hasLargeBacklog(): boolean {
+    return this.pendingBytes > MAX_BYTES_BEFORE_TOKEN;
   }
 
   get isAwaitingResult(): boolean {

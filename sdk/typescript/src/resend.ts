@@ -4,10 +4,9 @@ import { digest } from "lib0/hash/sha256";
 import { raceAbort } from "./async.ts";
 import type { ClaimedQueue, YjsSettings } from "./edit-store.ts";
 import { hasErrorCode } from "./errors.ts";
-import type { PendingEdit } from "./outbox.ts";
+import { MAX_BYTES_BEFORE_TOKEN, type PendingEdit } from "./outbox.ts";
 import type { SessionContext, SessionOptions } from "./session-types.ts";
 import type { Session } from "./session.ts";
-import { MAX_EDIT_BYTES } from "./validation.ts";
 
 /** The options of Client.uploadYjsUpdate. */
 export interface UploadOptions extends YjsSettings {
@@ -74,7 +73,7 @@ async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<void> {
   let hasOriginalIds = true;
   while (edits.length > 0) {
     let byteCount = 0;
-    const run = edits.filter(({ data }) => (byteCount += data.length) <= MAX_EDIT_BYTES);
+    const run = edits.filter(({ data }) => (byteCount += data.length) <= MAX_BYTES_BEFORE_TOKEN);
     const ids: SessionOptions = hasOriginalIds
       ? { clientId, nextClientSeq: edits[0]!.clientSeq }
       : {};

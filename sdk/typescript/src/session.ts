@@ -216,6 +216,8 @@ export class Session extends StateEmitter<SessionEvents> {
 
   private attachOutbox(): void {
     if (!this.unusedLimits || this.persistence?.isBlocking) return;
+    // If this Open is refused, the next one would wait behind the backlog, and so on without end.
+    if (this.outbox.hasLargeBacklog && !this.subscription.isOpened) return;
     const windowSize = this.unusedLimits.maxUnacknowledgedEdits;
     this.unusedLimits = undefined;
     this.outbox.attach((append) => this.stream.send({ append }), windowSize);
@@ -245,6 +247,7 @@ export class Session extends StateEmitter<SessionEvents> {
     }
     this.subscription.handleOpened(opened);
     this.persistence?.setMetadata("historyId", opened.historyId);
+    this.attachOutbox();
     this.emit("open", opened);
   }
 

@@ -23,6 +23,10 @@ export class Subscription {
     public historyId: number,
   ) {}
 
+  get isOpened(): boolean {
+    return this.openedSeq !== undefined;
+  }
+
   get isSynced(): boolean {
     return this.openedSeq !== undefined && this.lastSeq >= this.openedSeq;
   }

@@ -3,6 +3,7 @@ import { WebSocket } from "ws";
 import { Awareness, encodeAwarenessUpdate } from "y-protocols/awareness";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
+import { FaultProxy } from "../../../web/testing/proxy.ts";
 import { requireTokens, signToken } from "../../../web/testing/token-server.ts";
 import { MAX_PRESENCE_BYTES } from "../src/index.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
@@ -282,6 +283,31 @@ describe("with tokens", () => {
     onTestFinished(provider.destroy);
     provider.doc.getMap<Y.Doc>("pages").set("page", new Y.Doc()).getText().insert(0, "text");
     await expect(provider.waitSaved()).rejects.toHaveProperty("code", "permission_denied");
+  });
+
+  /** Connects over a link on which `byteCount` bytes take twice as long as a token lasts. */
+  async function connectSlowly(byteCount: number) {
+    const proxy = await FaultProxy.start(getCluster().getNode("amsterdam").client_url, 20);
+    onTestFinished(() => proxy.close());
+    proxy.bytesPerSecond = byteCount / 4;
+    const client = connectUser(() => "alice");
+    client.setSites([{ name: "amsterdam", urls: [proxy.url] }]);
+    return client;
+  }
+
+  test("saves a paste whose transfer outlasts a token", async () => {
+    const provider = new YjsProvider(await connectSlowly(2_000_000), getDocumentId(), new Y.Doc());
+    onTestFinished(provider.destroy);
+    await provider.waitSynced();
+    provider.doc.getText().insert(0, "x".repeat(2_000_000));
+    await provider.waitSaved();
+    expect(await readStoredText()).toHaveLength(2_000_000);
+  });
+
+  test("saves a session's backlog whose transfer outlasts a token", async () => {
+    const session = (await connectSlowly(2_000_000)).open(getDocumentId());
+    for (let index = 0; index < 25; index++) session.submit(new Uint8Array(100_000));
+    expect((await session.append(Uint8Array.of())).seq).toBe(26);
   });
 
   test("a session ends when getToken returns the token of another user", async () => {

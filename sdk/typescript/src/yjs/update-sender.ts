@@ -1,5 +1,6 @@
 import * as Y from "yjs";
 import { hasErrorCode, type BivaneError } from "../errors.ts";
+import { MAX_BYTES_BEFORE_TOKEN } from "../outbox.ts";
 import type { Session } from "../session.ts";
 import type { ChangeTracker } from "./change-tracker.ts";
 import { Changes } from "./id-set.ts";
@@ -107,6 +108,10 @@ export class UpdateSender {
 
   private appendUpdate({ data, changes }: Update): void {
     if (changes.isEmpty) return;
+    // The token of an upload is checked only at its start, so it can take any time.
+    if (data.length > MAX_BYTES_BEFORE_TOKEN && this.phase === "appending") {
+      return this.setPhase("upload-due");
+    }
     try {
       this.appendedUpdates.set(this.session.submit(data), { data, changes });
     } catch (error) {
