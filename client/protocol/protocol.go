@@ -67,12 +67,13 @@ const (
 	CodeOriginForbidden     = "origin_forbidden"
 )
 
-// retryAfterMs holds the suggested delay of each retryable code.
+// retryAfterMs holds the suggested delay of each retryable code. It is short where the node has already
+// held the request until its timeout.
 var retryAfterMs = map[string]uint32{
 	CodeUnavailable:     100,
 	CodeOverloaded:      250,
 	CodeSiteIsolated:    1000,
-	CodeRecoveryBlocked: 1000,
+	CodeRecoveryBlocked: 100,
 	CodeNotInitialized:  1000,
 	CodeShuttingDown:    1000,
 	CodeUploadTimeout:   100,

@@ -15,6 +15,12 @@ func (s *survey) concludeFullSurvey(required round) {
 	answered := s.collectAnswered(required)
 	switch {
 	case len(answered) < len(required):
+		if s.retryNumber != s.retryCount {
+			// The silent member may have returned since its query failed, and the pass for that skips a running survey.
+			s.retryNumber, s.round, s.firstRound, s.repeated = s.retryCount, nil, nil, nil
+			s.advanceSurvey()
+			return
+		}
 		s.recordObstacle(obstacle{cause: causeSilentMember, silent: required.listSilentPeers()})
 		s.finishSurvey(false)
 	case !s.engine.IsIntact(s.key, s.state):

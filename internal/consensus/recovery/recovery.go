@@ -8,6 +8,8 @@
 package recovery
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -76,6 +78,8 @@ type Recovery struct {
 	current, next comparisons
 	retryDelay    time.Duration
 	isRetryDue    bool
+	// retryCount is the number of events that may have unblocked a recovery.
+	retryCount int
 }
 
 // New starts the recovery of every stored replica.
@@ -155,12 +159,20 @@ func (r *Recovery) forgetRecovery(key string) {
 // HandleMembershipChange follows the removal of a node, which now counts as answering "lost".
 func (r *Recovery) HandleMembershipChange() {
 	r.fences.removalCount++
+	// A survey that waits for its home shard repeats its queries now, and not after a read that no longer counts.
+	for _, key := range slices.Sorted(maps.Keys(r.surveys)) {
+		if running := r.surveys[key]; running != nil {
+			running.advanceSurvey()
+		}
+	}
+	r.surveyHomeShards()
 	r.retryRecoveries()
 }
 
 // retryRecoveries retries the unfinished recoveries now.
 func (r *Recovery) retryRecoveries() {
 	if r.engine.Statistics().RecoveringReplicas > 0 {
+		r.retryCount++
 		r.retryDelay = minRetryDelay
 		r.sweep.RequestPass(demandRetryDelay)
 	}

@@ -27,7 +27,7 @@ type answer struct {
 	// report is nil until it arrives, and after a failed query.
 	report    *wire.Report
 	isAwaited bool
-	// version is that of peer when report arrived.
+	// version is that of peer when the query ended, or until then, when it was sent.
 	version fenceVersion
 }
 
@@ -62,9 +62,12 @@ func (r round) isAwaited() bool {
 	return slices.ContainsFunc(r, func(a *answer) bool { return a.isAwaited })
 }
 
-// isFenced reports whether a report comes from a boot that has ended since, or precedes a removal.
+// isFenced reports whether a query precedes a removal, or has ended with a boot that is no longer current.
 func (r round) isFenced(current *fences) bool {
-	return slices.ContainsFunc(r, func(a *answer) bool { return a.report != nil && a.version != current.getVersion(a.peer) })
+	return slices.ContainsFunc(r, func(a *answer) bool {
+		// A query may be what makes the peer's boot known.
+		return a.version.removalCount != current.removalCount || !a.isAwaited && a.version != current.getVersion(a.peer)
+	})
 }
 
 // hasLossSince reports whether a replica that answered in the earlier round is now lost. A node that

@@ -32,6 +32,8 @@ type survey struct {
 	// firstRound is a complete earlier round, in which all members of repeated have answered (rule 3).
 	firstRound round
 	repeated   *wire.Configuration
+	// retryNumber is Recovery.retryCount at the start.
+	retryNumber int
 	// homeReadCount identifies the last read of the home shard.
 	homeReadCount int
 }
@@ -61,6 +63,7 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 	}
 	s := &survey{
 		Recovery: r, key: key, state: state, comparedPeers: comparedPeers, done: done, newest: state.Record, isUrgent: r.demanded[key],
+		retryNumber: r.retryCount,
 	}
 	if s.isFull() {
 		r.surveys[key] = s
@@ -148,7 +151,7 @@ func (s *survey) queryMember(member *wire.Member) *answer {
 	if s.membership.IsLost(member.Node) {
 		added.report, added.version = &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}, s.fences.getVersion(added.peer)
 	} else {
-		added.isAwaited = true
+		added.isAwaited, added.version = true, s.fences.getVersion(added.peer)
 		s.sendQuery(added)
 	}
 	return added

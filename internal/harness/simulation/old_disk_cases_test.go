@@ -213,3 +213,19 @@ func TestIntactReplicaFindsItsRemovalAfterTheOtherFormerVotersAreWiped(t *testin
 	s.runUntilDiscarded("C")
 	s.healAndVerify()
 }
+
+// B's query to C has failed, and A's answer is in flight. It predates the removal, so it must not count.
+func TestRemovalStartsRunningSurveyAgain(t *testing.T) {
+	s := newScript(t)
+	s.getNode("C").Crash()
+	s.destroyNode(s.getNode("C"))
+	s.getNode("A").Disk.SetExtraDelay(100 * time.Millisecond)
+	asker := s.getNode("B")
+	s.restartNodes(asker)
+	s.runUntilStep(stepQuery, "B", "A")
+	s.runFor(30 * time.Millisecond)
+	queryCount, reportCount := s.countSteps(stepQuery, "B", "A"), s.countSteps(stepReport, "A", "B")
+	asker.Do(func() { getFabric(asker).Membership().DeclareLost("C", "", nil) })
+	s.runFor(10 * time.Millisecond)
+	require.Equal(t, []int{1, 0}, []int{*queryCount, *reportCount})
+}
