@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ type httpServer struct {
 
 // listenHTTP binds address, which is the value of the configuration key.
 func (n *node) listenHTTP(key, address string, hasTLS bool, maxConnections int) (*httpServer, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := listenWhenFree(context.Background(), net.ListenConfig{}, address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}

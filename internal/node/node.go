@@ -136,7 +136,7 @@ func (n *node) loadIdentity(context.Context) (err error) {
 
 func (n *node) bindPorts(ctx context.Context) (err error) {
 	// Links keep alive the connections that need it, so an idle one sends no packets.
-	if n.peerListener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", n.config.PeerListen); err != nil {
+	if n.peerListener, err = listenWhenFree(ctx, net.ListenConfig{KeepAlive: -1}, n.config.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen: %w", err)
 	}
 	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), n.descriptors.clientConnections)
