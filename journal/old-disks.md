@@ -65,6 +65,32 @@ were found by counting in the simulator: all nodes lose power, each document the
   its ring neighbours. Nodes now fetch the records of their replicas' home shards in the background and store them. The last column also
   has a metadata cache that covers the waiting surveys, which accounts for its last row.
 
+### On separate hosts
+
+These are the longest recoveries, in seconds, on otherwise idle 8-core VMs. Both scenarios still miss P5.
+
+| `destroy-and-restart`, where the removal comes 7 s after the heal | runs |
+|---|---|
+| First release | 8.1, 8.9, 8.1, 8.9 |
+| With the changes above | 12.8, 13.0 |
+| A running survey starts again when a member returns or is removed (a build with counters) | 11.6, 11.2, 11.1, 11.4 |
+| `recovery_blocked` suggests a retry after 100 ms, not 1 s (chosen) | 11.8, 10.5, 10.1, 10.7, 10.2, 10.6 |
+
+| `power-loss-stored` on six hosts | runs |
+|---|---|
+| First release | 8.9, 8.8 |
+| These rules | 14.3, 14.6 |
+| Without the home shard read, which is unsafe | 10.2, 9.7 |
+| With the read, and a block cache of 128 MiB in place of 16 (not adopted) | 10.2, 10.5 |
+
+That scenario writes to every document at once, so nearly every read is urgent and has about one key. The wrong guess was that their number
+was the cost. On one host, a limit of 1,000, 500 and 250 reads a second for each node gave 14.0 to 15.5, 15.4 to 17.4 and 16.8 to 18.6 s, against
+13.0 to 16.2 without one. A sweep with eight times larger slices changed nothing beyond the noise. The last row shows that most of the cost is
+block cache misses.
+
+On six sites that are continents apart, with three crashes and one wipe, the last document was writable after 7.5 to 8.0 s, against 3.1 to 3.4.
+The probable cause is the added serial round trips: the wiped node's second boot, the shard's two rounds, its election and the read.
+
 ## Replica leaks
 
 Seed 17011591 of the first release left a replica behind. It had been replaced while still dormant, and was then started by the vote
