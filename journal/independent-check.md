@@ -4,9 +4,12 @@ The simulator, the bench's checker and the client libraries share assumptions wi
 were checked again from outside, with [`test/audit`](../docs/audit.md): a recorder and checker written from the
 documentation alone, by a model that wrote none of the product and fixed none of it.
 
+The sections up to [Wrong guesses](#wrong-guesses) are about the first release. The last one is about
+[the recovery and fencing rules](#the-recovery-and-fencing-rules) that followed it.
+
 ## Result
 
-The last check ran on the code of commit `e88ff56`, on one machine and on separate ones. **It found no violation.**
+The first release's last check ran on the code of commit `e88ff56`, on one machine and on separate ones. **It found no violation.**
 Each run was made once. Earlier checks had [25 findings](#findings).
 
 ### On one machine
@@ -187,3 +190,83 @@ Each rule has a planted violation in a unit test. Three faulty builds of the pro
 - One early run with a key rotation did not end in 130 s, and its record was lost. The script sometimes restarted a node
   before its port was free, which left it down beside a wiped site. That is the likely cause. Three runs of the same
   build passed after the script waited.
+
+## The recovery and fencing rules
+
+The first release had split brains and late requests that this audit had missed. It never removed a node or ran two processes of one,
+and no request that it had refused could have succeeded later. This check therefore had two parts: a wider audit, and fault sequences
+constructed from the rules in `model/recovery` and their code. It ran on `e851609` to `aabe1ae`. Other jobs kept the load average of the
+32 cores between 40 and 200, so **every time below is noisy**.
+
+### The promises
+
+| promise | checked by |
+|---|---|
+| P1 to P5, I6, the client interfaces and backups | The audit's earlier rules. A read with `known_seq` must now be linearizable too. |
+| No attempt takes effect after a final answer | New load for `refusal_has_no_effect`, and the rule `snapshot_never_reverts`. Eight kinds of request, each behind a one-way cut, a paused router and a paused gateway. |
+| A superseded configuration never answers (I9) | Removals and disk copies from the start of the run. Old disks of all former members after a restore, a deletion and a revival. Old disks after an upgrade. |
+| One boot holds a name, whoever connects first | Clones in the audit. Seven sequences, among them two starts of one cleanly stopped disk on different sides of a partition. |
+| A planned restart blocks nothing while a site is down | Repeated, alternating, immediate, long and failed restarts, and one with a damaged block. |
+| Damage stays local, and a refused start deletes nothing | Flipped bits in the audit. Flipped, zeroed, truncated and deleted files, and damage in two and in all replicas. |
+| A deposed owner releases its subscribers | Seven sequences with idle documents. |
+| Health is true, and racing commands leave a working cluster | Concurrent removals, drains and `init`, also across a partition. Changes of `replicas` and of addresses. |
+| Logging never stops a node | A full device, a full pipe and a read-only descriptor. |
+
+### The audit
+
+On the first release, two rounds of seed 1 now find two refused edits that were applied, and four reads of a snapshot that had been replaced.
+Each run below was made once, at scale 0.5. None had a wrong answer or a lost edit.
+
+| seed | commit | cluster | rounds | sites removed | events | slowest edit after a heal | violations |
+|---|---|---|---|---|---|---|---|
+| 1 | `97018ce` | 8 sites | 3 | 1 | 130,924 | 6.0 s | 2 `no_hang` |
+| 2 | `97018ce` | 3 sites | 4 | 0 | 254,902 | 11.9 s | 1 `no_hang`, 282 of the 10 s bound |
+| 3 | `97018ce` | 4 sites of 2 nodes | 3 | 1 | 141,473 | 4.6 s | 0 |
+| 4 | `a3ae4da` | `shared-domains.csv` | 3 | 2 | 124,045 | 13.9 s | 13 `no_hang`, 74 of the 10 s bound |
+| 5 | `a3ae4da` | 6 sites, `--replicas 5` | 3 | 1 | 146,949 | 9.0 s | 5 `no_hang` |
+| 6 | `a3ae4da` | 5 sites | 4 | 2 | 234,372 | 4.5 s | 3 `no_hang` |
+| 7 | `93ead93` | 8 sites, `--revive` | 3 | 1 | 117,508 | 3.1 s | 0 |
+| 8 | `93ead93` | 4 sites | 3 | 0 | 125,089 | 3.2 s | 0 |
+
+The 24 earlier reproductions of these faults ran on `962074a`, and 23 passed. In the other, 5 of 109 conditional appends needed a fourth
+attempt while the load average was near 200. Their reservation is timed, and the case passed on `e851609` and on `aabe1ae`.
+
+### New findings
+
+| | symptom | cause | state at `aabe1ae` |
+|---|---|---|---|
+| 26 | A removed node's operator removes a healthy one. No member learns of that, but the healthy node refuses all clients, also after a restart. | It believed a refusal from a node that it knew to be removed. | Fixed, and checked again |
+| 27 | The first release repairs documents in a cut-off region, the cluster is upgraded, and one node gets an old disk. 111 of 200 documents acknowledge a seq twice. | Rule 4 trusts home records that rule 1 has never guarded. | **Open.** An upgrade step now says to wait until no site is cut off. Nothing enforces it. |
+| 28 | An HTTP client times out at a paused node, repeats the request elsewhere, and gets a terminal error. The paused node later applies the first copy. | A fence covers the attempts of one gateway. | Fixed for small requests. **Open** for an edit of 600 kB. |
+| 29 | Appends and moves get no answer in 8 s, although 5 s is promised. | Probably the resubmission after a fence, which starts a new timeout. | **Open** |
+| 30 | One flipped bit on each of two nodes, in one block of the catalog, leaves 19 to 28 of 108 documents unavailable until a revival. | Every node has the same documents in a block, and a log does not name its group. | Accepted: it exceeds the fault bound, and status counts it. The erasure of those logs after a week, repaired or not, was removed. |
+| 31 | A node returns under its name at another site, and its event loop never ends a turn. | The old site's descriptor routed it to itself. | Fixed, and checked again |
+| 32 | On six distant sites, three nodes crash and one returns empty. The last ack takes 7.2, 8.1 and 7.3 s, against 3.2, 3.1 and 3.2 s on the first release. | Not established. Documents now wait for their home shards' recovery. | **Open:** 7.3 s. Seed 4 missed P5 after such faults. |
+
+The miss of seed 2 followed a crash beside an empty disk on three sites. Without the audit's load that took 2.0 to 2.6 s, against 1.6 to 2.1 s
+on the first release. It has to be repeated on an idle machine.
+
+### Tests that changed after the first release
+
+This covers the changes up to `cefded3`, and those of `9e048b6` to the simulator's checks, outside the client libraries and Yjs. All others only
+follow renamed packages or shared fixtures, or add assertions. No scenario's bound changed, and no planted bug was removed.
+
+| change | verdict |
+|---|---|
+| A simulated run ends without a verdict when its faults exceed the bound | Looser, but right. CI limits it to 5% of the seeds. With that end turned into a failure, every scripted test still passed. |
+| The simulator's durability and I8 checks excuse damaged ranges and unrepaired replicas. I8 accepts a stop token. | Accepted. A resumed replica must still have every vote and ack. |
+| After any damage in its catalog, a node may quarantine any replica that it does not hold | Looser than it needs to be: it should require that the damage covers that key. |
+| A simulated snapshot must equal one that was sent, no longer the only one of its seq | Stricter. Snapshots now differ, so a late one is visible. |
+| The simulator's final read is repeated if its node restarts | Accepted. A superseded boot restarts by itself. |
+| `TestMinimumPositionCoversMoveThatCommitsDuringRecovery` expects 4 reports, not 2 | As strict. Rule 3 adds a round. |
+| `TestStormIsPacedAtASiteThatHoldsItsReplicas` measures the rate one second later | The first second has lost its lower bound. Accepted: the rate, the upper bound and the deadline remain. |
+| The tests of links restart a node from its own disk | As strict. `FuzzFaults` keeps its 300 seeds with empty disks, and adds 300. |
+| The two tests of drains and old disks moved to `fabric`; rings must merge in 10 s, not 60 | Stricter |
+| `TestCorruptTableStopsTheReadAndLaterStarts` became a test of damaged metadata | Right under rule 12. It also requires unchanged files. |
+| A revival ends open sessions; the gateway refuses unknown fields, and has the code `fenced` | As strict, for the new interface |
+
+### Wrong guesses about these rules
+
+- Stop tokens together with clones and disk copies looked like the weakest point. No sequence broke them.
+- The first damage to the catalog lost nothing. The running node still had the block in its cache, and copied it from there.
+- Two reproductions failed in their set-up, because a killed node still held its ports when its successor started.
