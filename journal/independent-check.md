@@ -215,7 +215,8 @@ constructed from the rules in `model/recovery` and their code. It ran on `e85160
 ### The audit
 
 On the first release, two rounds of seed 1 now find two refused edits that were applied, and four reads of a snapshot that had been replaced.
-Each run below was made once, at scale 0.5. None had a wrong answer or a lost edit.
+Each run below was made once, at scale 0.5, except that seed 1 was started again after a bug in the audit's injector had ended it.
+None had a wrong answer or a lost edit.
 
 | seed | commit | cluster | rounds | sites removed | events | slowest edit after a heal | violations |
 |---|---|---|---|---|---|---|---|
