@@ -65,6 +65,13 @@ both of its default seeds fail. It has found these faults:
 - With tokens of 3 s on a slow link, an edit just below 4 MiB was sent again without end. The next token waited
   behind it, the session expired, and the next `Open` waited behind the discarded copy. An update above 256 KiB is
   now an upload, whose token is checked once, and a session sends a backlog of that size only after `Opened`.
+- An editor and a new client had the same IDs in another order. The cause is in Yjs 13.6: in a nested text "XYZ", delete
+  "YZ", undo, insert "abc" before "Z", delete the text, and undo. The author sees "XYabcZ" and every peer "XZYabc",
+  because a restored item's right origin lies left of its origin. That happened in 130 of 20,000 random sequences
+  of 14 steps. The provider now gives such items their real neighbours as origins before anything encodes them, and
+  none diverges. Dividing the struct in the encoding was tried first, but the author's `y-indexeddb` cache would still
+  have had the other text. The node's compaction also changed the order where plain Yjs did not, by joining two
+  structs at such a right origin, and no longer does.
 - StarterKit appends an empty paragraph after a remote change while the binding ignores transactions, so the
   editor had a paragraph that its `Y.Doc` lacked. The example turns `trailingNode` off.
 - The test itself placed the cursor between two blocks, where Tiptap throws at the next Enter.

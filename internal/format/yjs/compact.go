@@ -44,7 +44,7 @@ func (d *Document) EncodeDifference(vector StateVector) []byte {
 	}
 	orphans := newOrphanFinder(d)
 	buffer := appendUints(nil, sectionCount)
-	var joiner itemJoiner
+	joiner := itemJoiner{inversions: d.listInversions()}
 	for _, client := range clients {
 		joiner.client = client
 		d.joinBlocks(&joiner, vector[client], orphans)
@@ -96,6 +96,8 @@ func (d *Document) joinBlocks(joiner *itemJoiner, clock uint64, orphans *orphanF
 type itemJoiner struct {
 	client  uint64
 	section sectionEncoder
+	// inversions is the result of listInversions.
+	inversions map[itemID]uint64
 	// pending is the run so far, or has length 0. The joiner owns its payload.
 	pending item
 }
@@ -123,6 +125,9 @@ func (j *itemJoiner) canJoin(next *item) bool {
 	}
 	if next.kind == kindGC {
 		return true
+	}
+	if origin, exists := j.inversions[itemID{j.client, next.start}]; exists && origin < next.end {
+		return false
 	}
 	// Integrating a map value deletes its predecessor, which joining them would prevent.
 	if (run.flags|next.flags)&flagMapKey != 0 && next.kind != kindDeleted {

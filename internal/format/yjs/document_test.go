@@ -50,6 +50,12 @@ func TestCompactionJoinsTypingAndDiscardsDeletedContent(t *testing.T) {
 	require.Equal(t, expected, compactDocument(t, document))
 }
 
+func TestCompactionKeepsTheStartOfAStructThatHoldsBothOriginsOfAnItem(t *testing.T) {
+	// Yjs reads this as "abcd", and as "adbc" if "a" and "bc" are one struct.
+	update := encode(1, 3, 1, 0, 4, 1, "text", "a", byte(0x84), 1, 0, "bc", byte(0xC4), 1, 2, 1, 1, "d", 0)
+	require.Equal(t, update, compactDocument(t, loadDocument(t, update)))
+}
+
 func TestCompactionDiscardsDeeplyNestedDeletedTypes(t *testing.T) {
 	const depth = 50_000
 	document := loadDocument(t, encodeRootItem(7, 0))

@@ -39,6 +39,25 @@ test.each([
   },
 );
 
+test("stores the text of a type that is restored after an undo within it", async () => {
+  const { provider, doc } = openEditor();
+  const [blocks, text] = [doc.getArray("blocks"), new Y.Text("XYZ")];
+  blocks.push([text]);
+  const undoManager = new Y.UndoManager(blocks, { captureTimeout: 0 });
+  text.delete(1, 2);
+  undoManager.undo();
+  text.insert(2, "abc");
+  blocks.delete(0);
+  undoManager.undo();
+  await provider.waitSaved();
+  const [viewer, cache] = [openEditor("london", undefined, { readOnly: true }), new Y.Doc()];
+  await viewer.provider.waitSynced();
+  Y.applyUpdate(cache, Y.encodeStateAsUpdate(doc));
+  for (const copy of [doc, viewer.doc, cache]) {
+    expect(copy.getArray("blocks").toJSON()).toEqual(["XYabcZ"]);
+  }
+});
+
 test("an observer already sees its transaction as unsaved", async () => {
   const { provider, text } = openEditor();
   await provider.waitSynced();

@@ -10,6 +10,7 @@ import { ChangeTracker } from "./change-tracker.ts";
 import { CompactionTrigger } from "./compaction.ts";
 import type { Changes } from "./id-set.ts";
 import { SurrogateRepair } from "./surrogates.ts";
+import { correctOrigins } from "./undo-origins.ts";
 import { UpdateSender } from "./update-sender.ts";
 import { getDocumentChanges, getTransactionChanges, parseUpdate, type Update } from "./updates.ts";
 
@@ -98,6 +99,7 @@ export class DocumentSync {
   private readonly recordTransaction = (transaction: Y.Transaction): void => {
     const changes = getTransactionChanges(transaction);
     if (changes.isEmpty) return;
+    if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);
     transaction.meta.set(this, changes);
     this.tracker.recordChanges(changes);
   };
