@@ -263,6 +263,8 @@ type Request struct {
 	FenceCount uint64 `protobuf:"varint,18,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	// An earlier attempt of this request got no answer, and may still arrive.
 	HasAbandonedAttempt bool `protobuf:"varint,19,opt,name=has_abandoned_attempt,json=hasAbandonedAttempt,proto3" json:"has_abandoned_attempt,omitempty"`
+	// From a gateway: the part of the timeout that earlier submissions have used.
+	ElapsedMs uint32 `protobuf:"varint,29,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// The client has set fence_count and repeats the request itself, so the gateway must not change the count.
 	IsFencedByClient bool `protobuf:"varint,32,opt,name=is_fenced_by_client,json=isFencedByClient,proto3" json:"is_fenced_by_client,omitempty"`
 	// Types that are valid to be assigned to Operation:
@@ -405,6 +407,13 @@ func (x *Request) GetHasAbandonedAttempt() bool {
 		return x.HasAbandonedAttempt
 	}
 	return false
+}
+
+func (x *Request) GetElapsedMs() uint32 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 func (x *Request) GetIsFencedByClient() bool {
@@ -2618,7 +2627,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x81\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xa0\n" +
 	"\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
@@ -2639,7 +2648,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"history_id\x18\x1f \x01(\x04R\thistoryId\x12\x1f\n" +
 	"\vfence_count\x18\x12 \x01(\x04R\n" +
 	"fenceCount\x122\n" +
-	"\x15has_abandoned_attempt\x18\x13 \x01(\bR\x13hasAbandonedAttempt\x12-\n" +
+	"\x15has_abandoned_attempt\x18\x13 \x01(\bR\x13hasAbandonedAttempt\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x1d \x01(\rR\telapsedMs\x12-\n" +
 	"\x13is_fenced_by_client\x18  \x01(\bR\x10isFencedByClient\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +

@@ -38,6 +38,7 @@ func (m *Request) CloneVT() *Request {
 	r.HistoryId = m.HistoryId
 	r.FenceCount = m.FenceCount
 	r.HasAbandonedAttempt = m.HasAbandonedAttempt
+	r.ElapsedMs = m.ElapsedMs
 	r.IsFencedByClient = m.IsFencedByClient
 	if rhs := m.RouteToken; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -905,6 +906,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.ElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.HasAbandonedAttempt {
 		i--
@@ -3112,6 +3120,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.HasAbandonedAttempt {
 		n += 3
 	}
+	if m.ElapsedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
+	}
 	l = len(m.RouteToken)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4575,6 +4586,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasAbandonedAttempt = bool(v != 0)
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RouteToken", wireType)

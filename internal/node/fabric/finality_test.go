@@ -153,3 +153,20 @@ func TestThirdConditionalAttemptSucceedsAmongManyContenders(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.GreaterOrEqual(t, slices.Min(editCounts), uint64(4))
 }
+
+func TestFencedRequestKeepsItsDeadline(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	c.submitRequest(0, &wire.Request{HasAbandonedAttempt: true, Operation: &wire.Request_Append{Append: newAppend(3, "gap")}})
+	startedAt, wasResent := c.Now(), false
+	// The first attempt that arrives is late and fenced, and no later one arrives.
+	c.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
+		return from.Self.Site == to.Self.Site || !slices.ContainsFunc(frame.Messages, func(message *wire.Message) bool {
+			wasResent = wasResent || message.GetRequest().GetFenceCount() > 0
+			return message.GetRequest().GetAppend() != nil && (wasResent || c.Now() < startedAt+2*time.Second)
+		})
+	}
+	require.True(t, c.submitAppend(lateEntrySite, newAppend(2, "second")).Error.IsRetryable())
+	require.True(t, wasResent)
+	require.Less(t, c.Now()-startedAt, service.RequestTimeout+farRTT)
+}

@@ -37,7 +37,7 @@ func newLocalAppends(router *Router) *localAppends {
 // serveIfOwned passes pending to this node's replica of key if it qualifies, and reports whether it did.
 func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 	router := l.router
-	if pending.request.GetAppend() == nil || pending.sizeBytes > maxLocalAppendBytes {
+	if pending.request.GetAppend() == nil || pending.sizeBytes > maxLocalAppendBytes || pending.request.ElapsedMs > 0 {
 		return false
 	}
 	replica, active := router.engine.Find(key), router.routes[key]

@@ -108,7 +108,8 @@ func (r *Router) Submit(key string, request *wire.Request, done func(response *w
 		})
 		return
 	}
-	pending := pendingRequest{request: request, done: done, sizeBytes: sizeBytes, deadline: r.env.Clock.Now() + GetTimeout(sizeBytes)}
+	timeout := GetTimeout(sizeBytes) - time.Duration(request.ElapsedMs)*time.Millisecond
+	pending := pendingRequest{request: request, done: done, sizeBytes: sizeBytes, deadline: r.env.Clock.Now() + timeout}
 	r.countRequest(&pending, 1)
 	if !r.local.serveIfOwned(key, &pending) {
 		r.routeRequest(key, new(pending))

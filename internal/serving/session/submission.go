@@ -45,7 +45,9 @@ func (m *Manager) submitUntil(deadline time.Duration, key string, request *wire.
 		case m.env.Clock.Now() >= deadline:
 			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", response.Error.Message), nil)
 		default:
-			m.submitUntil(deadline, key, routing.CopyRequest(request), resolveRetry(request, done))
+			next := routing.CopyRequest(request)
+			next.ElapsedMs = uint32(max(0, routing.GetTimeout(next.SizeVT())-(deadline-m.env.Clock.Now())).Milliseconds())
+			m.submitUntil(deadline, key, next, resolveRetry(request, done))
 		}
 	}
 	if !request.IsFencedByClient {
