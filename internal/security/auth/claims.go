@@ -69,6 +69,9 @@ func (c *Claims) UnmarshalJSON(data []byte) error {
 			}
 		}
 	}
+	if _, found := values["aud"]; found && c.Audience == nil {
+		c.Audience = jwt.ClaimStrings{} // An empty audience includes no node.
+	}
 	if expirySeconds > maxExpirySeconds {
 		return fmt.Errorf(`"exp" is %g; it must count seconds since 1970, not milliseconds`, expirySeconds)
 	}

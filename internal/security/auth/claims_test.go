@@ -43,6 +43,7 @@ func TestRestrictionsOfIssuerAreNotIgnored(t *testing.T) {
 	}{
 		{object{"kid": "1"}, object{"iss": "login", "email": "a@example.com"}, ""},
 		{object{"crit": []string{"region"}, "region": "eu"}, nil, protocol.CodeTokenInvalid},
+		{nil, object{"aud": []string{}}, protocol.CodeTokenInvalid},
 		{nil, object{"aud": "billing"}, protocol.CodeTokenInvalid},
 		{nil, object{"aud": []string{"billing", "search"}}, protocol.CodeTokenInvalid},
 		{nil, object{"exp": expiresAt.UnixMilli()}, protocol.CodeTokenInvalid},
