@@ -84,7 +84,7 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	}
 	edit := &wire.Edit{Seq: state.Seq, ClientId: author.id, ClientSeq: clientSeq, Data: data, Subject: request.Subject}
 	command.Edits = append(command.Edits, edit)
-	s.pipeline.addFlags(command, getAddedFlags(request, edit.Seq))
+	s.pipeline.addFlags(command, getAddedFlags(request, state))
 	if isLargeEdit(data) {
 		s.pipeline.getLastBatch().detachLargeEdit(arrival.partIndexes)
 		edit = command.Edits[0]

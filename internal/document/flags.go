@@ -11,11 +11,11 @@ func (p *pipeline) addFlags(command *wire.DocumentCommand, flags uint32) {
 	p.state.Flags |= flags
 }
 
-// getAddedFlags returns the flags that the edit at seq sets. A Yjs client that writes to another
+// getAddedFlags returns the flags that the last edit of state sets. A Yjs client that writes to another
 // application's document by mistake must not lock that application out.
-func getAddedFlags(request *wire.Append, seq uint64) uint32 {
-	if seq > 1 {
-		return request.Flags &^ wire.FlagYjs
+func getAddedFlags(request *wire.Append, state *wire.DocumentState) uint32 {
+	if state.Seq > 1 && request.Flags&^state.Flags&wire.FlagYjs != 0 {
+		return request.Flags&^wire.FlagYjs | wire.FlagYjsWriter
 	}
 	return request.Flags
 }

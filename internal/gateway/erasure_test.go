@@ -1,12 +1,15 @@
 package gateway_test
 
 import (
+	"bytes"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 )
@@ -54,4 +57,17 @@ func TestDocumentWithoutDeletedTextIsCheckedOnceAndKeepsItsEdits(t *testing.T) {
 		require.Len(t, f.service.ReadAll("notes").Edits, 2)
 		require.Equal(t, expectedCount, requestCount)
 	}
+}
+
+func TestApplicationSnapshotOfAYjsDocumentLosesItsDeletedText(t *testing.T) {
+	f, edits := startGateway(t, gateway.Config{}), [][]byte{yjstest.EncodeInsertion(1, 0, "public secret"), yjstest.EncodeDeletion(1, 6, 7)}
+	f.storeYjsEdits(edits...)
+	request, err := http.NewRequest(http.MethodPut, f.URL+"/v1/docs/notes/snapshot?seq=2", bytes.NewReader(yjs.MergeValidUpdates(edits)))
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	stored := string(f.service.ReadAll("notes").Snapshot.GetData())
+	require.Contains(t, stored, "public")
+	require.NotContains(t, stored, "secret")
 }

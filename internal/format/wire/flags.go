@@ -4,4 +4,8 @@ package wire
 const (
 	FlagYjs         = uint32(DocumentFlag_DOCUMENT_FLAG_YJS)
 	FlagKeepDeleted = uint32(DocumentFlag_DOCUMENT_FLAG_KEEP_DELETED)
+	FlagYjsWriter   = uint32(DocumentFlag_DOCUMENT_FLAG_YJS_WRITER)
 )
+
+// HasYjsContent reports whether a document with flags is known to hold Yjs updates.
+func HasYjsContent(flags uint32) bool { return flags&(FlagYjs|FlagYjsWriter) != 0 }

@@ -20,6 +20,7 @@ func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
 	// The padding moves the deletion to another page than the text.
 	paddingBytes := map[string]int{"read": 1, "read-pages": 2 << 20, "open": 1, "open-pages": 2 << 20}
 	for documentID, byteCount := range paddingBytes {
+		requireReply(t, writerNode, "POST /v1/docs/"+documentID+"/edits", string(yjstest.EncodeInsertion(3, 0, "template")), 200, `{}`)
 		writer, _, err := websocket.Dial(newContext(t), writerNode.ClientURL+"/yjs/"+documentID, nil)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = writer.CloseNow() })
@@ -31,7 +32,7 @@ func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
 		}
 		require.Eventually(t, func() bool {
 			page, _ := reader.Read(newContext(t), documentID, client.ReadOptions{})
-			return page.GetSeq() == 3 && page.Snapshot == nil
+			return page.GetSeq() == 4 && page.Snapshot == nil
 		}, testTimeout, 10*time.Millisecond, "a read compacts nothing while a writer is connected")
 	}
 	require.NoError(t, writerNode.Kill())

@@ -57,6 +57,12 @@ func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, sn
 	case loaded.invalidCount > 0 && loaded.source.Flags&wire.FlagYjs == 0, !update.HasInsertions():
 		return nil // The application may encode its edits differently from its snapshots.
 	}
+	// Y.mergeUpdates keeps deleted content, which later readers would receive with the snapshot.
+	if wire.HasYjsContent(loaded.source.Flags) && !loaded.document.KeepsDeleted {
+		if compacted, err := candidate.Compact(); err == nil && candidate.HasDiscardedContent() {
+			snapshot.Data = compacted
+		}
+	}
 	return h.appendAddedContent(ctx, target, loaded, snapshot, update)
 }
 

@@ -48,7 +48,7 @@ func (m *Manager) VisitEditors(key string, visit func(entry *link.Peer, editorCo
 // ReportEditorAbsence wraps the reply to a read at the owner, so that it sets wire.Page.HasNoEditor.
 func (m *Manager) ReportEditorAbsence(key string, reply func(*wire.Response)) func(*wire.Response) {
 	return func(response *wire.Response) {
-		if ownerFeed := m.feeds[feedID{key, wire.Tier_TIER_OWNER}]; response.Page.GetFlags()&wire.FlagYjs != 0 {
+		if ownerFeed := m.feeds[feedID{key, wire.Tier_TIER_OWNER}]; wire.HasYjsContent(response.Page.GetFlags()) {
 			response.Page.HasNoEditor = ownerFeed == nil || ownerFeed.editorCount == 0
 		}
 		reply(response)
