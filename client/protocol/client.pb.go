@@ -134,6 +134,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Close
 	//	*ClientMessage_Request
 	//	*ClientMessage_Ping
+	//	*ClientMessage_YjsUpdate
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -246,6 +247,15 @@ func (x *ClientMessage) GetPing() *Ping {
 	return nil
 }
 
+func (x *ClientMessage) GetYjsUpdate() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_YjsUpdate); ok {
+			return x.YjsUpdate
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -278,6 +288,11 @@ type ClientMessage_Ping struct {
 	Ping *Ping `protobuf:"bytes,8,opt,name=ping,proto3,oneof"`
 }
 
+type ClientMessage_YjsUpdate struct {
+	// See StoreYjsUpdate. It may have 192 MiB.
+	YjsUpdate []byte `protobuf:"bytes,9,opt,name=yjs_update,json=yjsUpdate,proto3,oneof"`
+}
+
 func (*ClientMessage_Open) isClientMessage_Body() {}
 
 func (*ClientMessage_Append) isClientMessage_Body() {}
@@ -291,6 +306,8 @@ func (*ClientMessage_Close) isClientMessage_Body() {}
 func (*ClientMessage_Request) isClientMessage_Body() {}
 
 func (*ClientMessage_Ping) isClientMessage_Body() {}
+
+func (*ClientMessage_YjsUpdate) isClientMessage_Body() {}
 
 // ServerMessage is one event.
 type ServerMessage struct {
@@ -1878,6 +1895,8 @@ type Request struct {
 	//	*Request_Locate
 	//	*Request_Move
 	//	*Request_Delete
+	//	*Request_StoreYjsUpdate
+	//	*Request_CompactYjsDocument
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1979,6 +1998,24 @@ func (x *Request) GetDelete() *Delete {
 	return nil
 }
 
+func (x *Request) GetStoreYjsUpdate() *StoreYjsUpdate {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_StoreYjsUpdate); ok {
+			return x.StoreYjsUpdate
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCompactYjsDocument() *CompactYjsDocument {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_CompactYjsDocument); ok {
+			return x.CompactYjsDocument
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -2008,6 +2045,16 @@ type Request_Delete struct {
 	Delete *Delete `protobuf:"bytes,7,opt,name=delete,proto3,oneof"`
 }
 
+type Request_StoreYjsUpdate struct {
+	// Needs "write".
+	StoreYjsUpdate *StoreYjsUpdate `protobuf:"bytes,8,opt,name=store_yjs_update,json=storeYjsUpdate,proto3,oneof"`
+}
+
+type Request_CompactYjsDocument struct {
+	// Needs "write".
+	CompactYjsDocument *CompactYjsDocument `protobuf:"bytes,9,opt,name=compact_yjs_document,json=compactYjsDocument,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Operation() {}
 
 func (*Request_Create) isRequest_Operation() {}
@@ -2017,6 +2064,112 @@ func (*Request_Locate) isRequest_Operation() {}
 func (*Request_Move) isRequest_Operation() {}
 
 func (*Request_Delete) isRequest_Operation() {}
+
+func (*Request_StoreYjsUpdate) isRequest_Operation() {}
+
+func (*Request_CompactYjsDocument) isRequest_Operation() {}
+
+// StoreYjsUpdate stores the new part of a Yjs update of any size as one edit. The connection's next
+// message has the same ID, and the update as its yjs_update.
+type StoreYjsUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the history that the document must have.
+	HistoryId uint64 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// See Open.keep_deleted.
+	KeepDeleted bool `protobuf:"varint,2,opt,name=keep_deleted,json=keepDeleted,proto3" json:"keep_deleted,omitempty"`
+	// A Yjs session of this connection that has the update, and so may receive the edit without its data.
+	ClientId      string `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreYjsUpdate) Reset() {
+	*x = StoreYjsUpdate{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreYjsUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreYjsUpdate) ProtoMessage() {}
+
+func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreYjsUpdate.ProtoReflect.Descriptor instead.
+func (*StoreYjsUpdate) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StoreYjsUpdate) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *StoreYjsUpdate) GetKeepDeleted() bool {
+	if x != nil {
+		return x.KeepDeleted
+	}
+	return false
+}
+
+func (x *StoreYjsUpdate) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+// CompactYjsDocument replaces the edits of a Yjs document with a snapshot.
+type CompactYjsDocument struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactYjsDocument) Reset() {
+	*x = CompactYjsDocument{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactYjsDocument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactYjsDocument) ProtoMessage() {}
+
+func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactYjsDocument.ProtoReflect.Descriptor instead.
+func (*CompactYjsDocument) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
+}
 
 // Read is a linearizable read of one page.
 type Read struct {
@@ -2035,7 +2188,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2200,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2213,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -2100,7 +2253,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2265,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2278,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
 }
 
 // Locate returns the document's location, confirmed by its owner.
@@ -2137,7 +2290,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2302,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2315,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
 }
 
 // Move moves the document to a site.
@@ -2176,7 +2329,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2341,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2354,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Move) GetSite() string {
@@ -2231,7 +2384,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2396,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2409,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Fence) GetCount() uint64 {
@@ -2282,7 +2435,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2447,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2460,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
 }
 
 // Response answers a Request.
@@ -2320,14 +2473,16 @@ type Response struct {
 	// For Create: this request created the document.
 	Created bool `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
 	// For Locate and Move.
-	Location      *Location `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
+	Location *Location `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
+	// For CompactYjsDocument.
+	SnapshotBytes uint64 `protobuf:"varint,6,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2494,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2507,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Response) GetError() *Error {
@@ -2390,6 +2545,13 @@ func (x *Response) GetLocation() *Location {
 	return nil
 }
 
+func (x *Response) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
 // Location says where a document is.
 type Location struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2409,7 +2571,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2583,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2596,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Location) GetOwner() string {
@@ -2500,7 +2662,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2674,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2687,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Replica) GetSite() string {
@@ -2569,7 +2731,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2743,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2756,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -2616,7 +2778,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2790,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2803,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -2670,7 +2832,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2844,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2857,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Error) GetCode() string {
@@ -2748,7 +2910,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\vClientFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ClientMessageR\bmessages\"J\n" +
 	"\vServerFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xaa\x03\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xcb\x03\n" +
 	"\rClientMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x04open\x18\x02 \x01(\v2\x16.bivane.client.v1.OpenH\x00R\x04open\x122\n" +
@@ -2757,7 +2919,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rrefresh_token\x18\x05 \x01(\v2\x1e.bivane.client.v1.RefreshTokenH\x00R\frefreshToken\x12/\n" +
 	"\x05close\x18\x06 \x01(\v2\x17.bivane.client.v1.CloseH\x00R\x05close\x125\n" +
 	"\arequest\x18\a \x01(\v2\x19.bivane.client.v1.RequestH\x00R\arequest\x12,\n" +
-	"\x04ping\x18\b \x01(\v2\x16.bivane.client.v1.PingH\x00R\x04pingB\x06\n" +
+	"\x04ping\x18\b \x01(\v2\x16.bivane.client.v1.PingH\x00R\x04ping\x12\x1f\n" +
+	"\n" +
+	"yjs_update\x18\t \x01(\fH\x00R\tyjsUpdateB\x06\n" +
 	"\x04body\"\xf9\x05\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
@@ -2873,7 +3037,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rTokenExpiring\"$\n" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\a\n" +
-	"\x05Close\"\xc5\x02\n" +
+	"\x05Close\"\xed\x03\n" +
 	"\aRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x14\n" +
@@ -2882,8 +3046,16 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x06create\x18\x04 \x01(\v2\x18.bivane.client.v1.CreateH\x00R\x06create\x122\n" +
 	"\x06locate\x18\x05 \x01(\v2\x18.bivane.client.v1.LocateH\x00R\x06locate\x12,\n" +
 	"\x04move\x18\x06 \x01(\v2\x16.bivane.client.v1.MoveH\x00R\x04move\x122\n" +
-	"\x06delete\x18\a \x01(\v2\x18.bivane.client.v1.DeleteH\x00R\x06deleteB\v\n" +
-	"\toperation\"}\n" +
+	"\x06delete\x18\a \x01(\v2\x18.bivane.client.v1.DeleteH\x00R\x06delete\x12L\n" +
+	"\x10store_yjs_update\x18\b \x01(\v2 .bivane.client.v1.StoreYjsUpdateH\x00R\x0estoreYjsUpdate\x12X\n" +
+	"\x14compact_yjs_document\x18\t \x01(\v2$.bivane.client.v1.CompactYjsDocumentH\x00R\x12compactYjsDocumentB\v\n" +
+	"\toperation\"o\n" +
+	"\x0eStoreYjsUpdate\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x04R\thistoryId\x12!\n" +
+	"\fkeep_deleted\x18\x02 \x01(\bR\vkeepDeleted\x12\x1b\n" +
+	"\tclient_id\x18\x03 \x01(\tR\bclientId\"\x14\n" +
+	"\x12CompactYjsDocument\"}\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1b\n" +
@@ -2900,13 +3072,14 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05Fence\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x19\n" +
 	"\bis_retry\x18\x02 \x01(\bR\aisRetry\"\b\n" +
-	"\x06Delete\"\xe6\x01\n" +
+	"\x06Delete\"\x8d\x02\n" +
 	"\bResponse\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.bivane.client.v1.ErrorR\x05error\x12-\n" +
 	"\x05route\x18\x02 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12*\n" +
 	"\x04page\x18\x03 \x01(\v2\x16.bivane.client.v1.PageR\x04page\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\bR\acreated\x126\n" +
-	"\blocation\x18\x05 \x01(\v2\x1a.bivane.client.v1.LocationR\blocation\"\xd9\x01\n" +
+	"\blocation\x18\x05 \x01(\v2\x1a.bivane.client.v1.LocationR\blocation\x12%\n" +
+	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\"\xd9\x01\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -2946,44 +3119,46 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 	return file_bivane_client_v1_client_proto_rawDescData
 }
 
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_bivane_client_v1_client_proto_goTypes = []any{
-	(*ClientFrame)(nil),     // 0: bivane.client.v1.ClientFrame
-	(*ServerFrame)(nil),     // 1: bivane.client.v1.ServerFrame
-	(*ClientMessage)(nil),   // 2: bivane.client.v1.ClientMessage
-	(*ServerMessage)(nil),   // 3: bivane.client.v1.ServerMessage
-	(*Hello)(nil),           // 4: bivane.client.v1.Hello
-	(*Site)(nil),            // 5: bivane.client.v1.Site
-	(*Limits)(nil),          // 6: bivane.client.v1.Limits
-	(*Open)(nil),            // 7: bivane.client.v1.Open
-	(*Opened)(nil),          // 8: bivane.client.v1.Opened
-	(*Route)(nil),           // 9: bivane.client.v1.Route
-	(*Append)(nil),          // 10: bivane.client.v1.Append
-	(*AppendResult)(nil),    // 11: bivane.client.v1.AppendResult
-	(*Ack)(nil),             // 12: bivane.client.v1.Ack
-	(*Placement)(nil),       // 13: bivane.client.v1.Placement
-	(*Page)(nil),            // 14: bivane.client.v1.Page
-	(*Snapshot)(nil),        // 15: bivane.client.v1.Snapshot
-	(*Edit)(nil),            // 16: bivane.client.v1.Edit
-	(*SetPresence)(nil),     // 17: bivane.client.v1.SetPresence
-	(*PresenceChanges)(nil), // 18: bivane.client.v1.PresenceChanges
-	(*Presence)(nil),        // 19: bivane.client.v1.Presence
-	(*TokenExpiring)(nil),   // 20: bivane.client.v1.TokenExpiring
-	(*RefreshToken)(nil),    // 21: bivane.client.v1.RefreshToken
-	(*Close)(nil),           // 22: bivane.client.v1.Close
-	(*Request)(nil),         // 23: bivane.client.v1.Request
-	(*Read)(nil),            // 24: bivane.client.v1.Read
-	(*Create)(nil),          // 25: bivane.client.v1.Create
-	(*Locate)(nil),          // 26: bivane.client.v1.Locate
-	(*Move)(nil),            // 27: bivane.client.v1.Move
-	(*Fence)(nil),           // 28: bivane.client.v1.Fence
-	(*Delete)(nil),          // 29: bivane.client.v1.Delete
-	(*Response)(nil),        // 30: bivane.client.v1.Response
-	(*Location)(nil),        // 31: bivane.client.v1.Location
-	(*Replica)(nil),         // 32: bivane.client.v1.Replica
-	(*Ping)(nil),            // 33: bivane.client.v1.Ping
-	(*Pong)(nil),            // 34: bivane.client.v1.Pong
-	(*Error)(nil),           // 35: bivane.client.v1.Error
+	(*ClientFrame)(nil),        // 0: bivane.client.v1.ClientFrame
+	(*ServerFrame)(nil),        // 1: bivane.client.v1.ServerFrame
+	(*ClientMessage)(nil),      // 2: bivane.client.v1.ClientMessage
+	(*ServerMessage)(nil),      // 3: bivane.client.v1.ServerMessage
+	(*Hello)(nil),              // 4: bivane.client.v1.Hello
+	(*Site)(nil),               // 5: bivane.client.v1.Site
+	(*Limits)(nil),             // 6: bivane.client.v1.Limits
+	(*Open)(nil),               // 7: bivane.client.v1.Open
+	(*Opened)(nil),             // 8: bivane.client.v1.Opened
+	(*Route)(nil),              // 9: bivane.client.v1.Route
+	(*Append)(nil),             // 10: bivane.client.v1.Append
+	(*AppendResult)(nil),       // 11: bivane.client.v1.AppendResult
+	(*Ack)(nil),                // 12: bivane.client.v1.Ack
+	(*Placement)(nil),          // 13: bivane.client.v1.Placement
+	(*Page)(nil),               // 14: bivane.client.v1.Page
+	(*Snapshot)(nil),           // 15: bivane.client.v1.Snapshot
+	(*Edit)(nil),               // 16: bivane.client.v1.Edit
+	(*SetPresence)(nil),        // 17: bivane.client.v1.SetPresence
+	(*PresenceChanges)(nil),    // 18: bivane.client.v1.PresenceChanges
+	(*Presence)(nil),           // 19: bivane.client.v1.Presence
+	(*TokenExpiring)(nil),      // 20: bivane.client.v1.TokenExpiring
+	(*RefreshToken)(nil),       // 21: bivane.client.v1.RefreshToken
+	(*Close)(nil),              // 22: bivane.client.v1.Close
+	(*Request)(nil),            // 23: bivane.client.v1.Request
+	(*StoreYjsUpdate)(nil),     // 24: bivane.client.v1.StoreYjsUpdate
+	(*CompactYjsDocument)(nil), // 25: bivane.client.v1.CompactYjsDocument
+	(*Read)(nil),               // 26: bivane.client.v1.Read
+	(*Create)(nil),             // 27: bivane.client.v1.Create
+	(*Locate)(nil),             // 28: bivane.client.v1.Locate
+	(*Move)(nil),               // 29: bivane.client.v1.Move
+	(*Fence)(nil),              // 30: bivane.client.v1.Fence
+	(*Delete)(nil),             // 31: bivane.client.v1.Delete
+	(*Response)(nil),           // 32: bivane.client.v1.Response
+	(*Location)(nil),           // 33: bivane.client.v1.Location
+	(*Replica)(nil),            // 34: bivane.client.v1.Replica
+	(*Ping)(nil),               // 35: bivane.client.v1.Ping
+	(*Pong)(nil),               // 36: bivane.client.v1.Pong
+	(*Error)(nil),              // 37: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	2,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
@@ -2994,45 +3169,47 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	21, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
 	22, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
 	23, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	33, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	35, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
 	4,  // 9: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
 	8,  // 10: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
 	11, // 11: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
 	14, // 12: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
 	18, // 13: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	35, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	35, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	37, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	37, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
 	20, // 16: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	30, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	34, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	35, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	35, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	32, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	36, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	37, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	37, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
 	5,  // 21: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
 	6,  // 22: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
 	9,  // 23: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
 	12, // 24: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	35, // 25: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	37, // 25: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
 	9,  // 26: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
 	13, // 27: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
 	15, // 28: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
 	16, // 29: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
 	19, // 30: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	24, // 31: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	25, // 32: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	26, // 33: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	27, // 34: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	29, // 35: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	28, // 36: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	35, // 37: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	9,  // 38: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	14, // 39: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	31, // 40: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	32, // 41: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	26, // 31: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	27, // 32: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	28, // 33: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	29, // 34: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	31, // 35: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	24, // 36: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	25, // 37: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	30, // 38: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	37, // 39: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	9,  // 40: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	14, // 41: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	33, // 42: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	34, // 43: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -3048,6 +3225,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ClientMessage_Close)(nil),
 		(*ClientMessage_Request)(nil),
 		(*ClientMessage_Ping)(nil),
+		(*ClientMessage_YjsUpdate)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Hello)(nil),
@@ -3072,16 +3250,18 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_Locate)(nil),
 		(*Request_Move)(nil),
 		(*Request_Delete)(nil),
+		(*Request_StoreYjsUpdate)(nil),
+		(*Request_CompactYjsDocument)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[24].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[27].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[26].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

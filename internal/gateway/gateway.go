@@ -104,7 +104,7 @@ func New(config Config) (*Gateway, error) {
 	g.native = native.New(native.Config{
 		Service: g.yjs.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Turn: config.Turn, ListSites: g.listSites, CheckHealth: g.checkHealth, CountError: countError,
-		OpenYjsSession: g.yjs.OpenSession,
+		Yjs: g.yjs, OpenYjsSession: g.yjs.OpenSession,
 	})
 	if config.HealthChanges != nil {
 		go g.watchIsolation()

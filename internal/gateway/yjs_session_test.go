@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/auth/authtest"
 )
 
 const openYjsEditor = `id: 1 open {document_id: "notes" client_id: "provider" editor: true yjs: true}`
@@ -58,5 +61,17 @@ func TestPresenceOfASilentYjsSessionExpiresAfterARequestToRenewIt(t *testing.T) 
 		change := readUntil(recipient, (*protocol.ServerMessage).GetPresence).Changes[0]
 		require.Equal(t, "provider", change.ClientId)
 		require.Equal(t, index > 0, change.Removed)
+	}
+}
+
+func TestUploadWithoutATokenIsDiscardedAndTheConnectionContinues(t *testing.T) {
+	issuer := authtest.NewIssuer(t)
+	f := startGateway(t, gateway.Config{Verifier: issuer.Verifier})
+	s, update := f.dialSocket(), yjstest.EncodeInsertion(1, 0, strings.Repeat("x", 5<<20))
+	for index, token := range []string{"", issuer.IssueToken("notes", time.Hour, auth.Write)} {
+		s.sendMessages(fmt.Sprintf(`id: %d request {document_id: "notes" token: %q store_yjs_update {}}`, index+1, token),
+			fmt.Sprintf(`id: %d yjs_update: %q`, index+1, update))
+		require.Equal(t, []string{protocol.CodeTokenMissing, ""}[index], readUntil(s, (*protocol.ServerMessage).GetResponse).Error.GetCode())
+		require.Len(t, f.service.ReadAll("notes").GetEdits(), index)
 	}
 }

@@ -19,6 +19,8 @@ type connection struct {
 	lastID uint32
 	// message is the one that the reader is handling. As a local variable it would escape to the heap.
 	message protocol.ClientMessage
+	// upload is nil unless the reader's next message must be a Yjs update.
+	upload *announcedUpload
 
 	// mutex guards sessions and orders calls to the Service. Those may block, so the event loop
 	// never takes it.
@@ -91,6 +93,8 @@ func (c *connection) readFrame() error {
 			return nil
 		case headerErr != nil:
 			err = headerErr
+		case c.upload != nil:
+			err = c.readUpload(size)
 		case size > protocol.MaxMessageBytes:
 			err = protocol.NewError(protocol.CodeMessageTooLarge,
 				"the message has %d bytes; the limit is %d, for an edit of 4 MiB", size, protocol.MaxMessageBytes)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -44,6 +45,7 @@ type Config struct {
 	CheckHealth func() *protocol.Error
 	// CountError counts an error that is sent to a client, and ignores nil.
 	CountError func(*protocol.Error)
+	Yjs        httpapi.Yjs
 	// OpenYjsSession replaces Service.Open for a Yjs client.
 	OpenYjsSession func(service.OpenOptions, service.Listener) service.Session
 }

@@ -28,6 +28,9 @@ func (s *session) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 }
 
 func (s *session) HandlePage(page *wire.Page) bool {
+	if s.isYjs {
+		page = s.echo.omitEchoData(page, s.clientID)
+	}
 	if s.echo.holdPage(page, s.clientID) {
 		return false
 	}

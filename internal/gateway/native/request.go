@@ -15,6 +15,9 @@ import (
 const requestBytes = 64 << 10
 
 func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
+	if request.GetStoreYjsUpdate() != nil || request.GetCompactYjsDocument() != nil {
+		return c.handleYjsRequest(id, request)
+	}
 	converted, permission, failure := convertRequest(request)
 	if failure == nil {
 		_, failure = c.config.Verifier.Authorize(request.Token, request.DocumentId, permission)
@@ -39,9 +42,13 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 	return nil
 }
 
+func validateRequest(request *protocol.Request) *protocol.Error {
+	return cmp.Or(protocol.ValidateDocumentID(request.DocumentId), checkOperationFields(request))
+}
+
 // convertRequest returns the fabric's form of request and the permission that it needs.
 func convertRequest(request *protocol.Request) (*wire.Request, auth.Permission, *protocol.Error) {
-	if failure := cmp.Or(protocol.ValidateDocumentID(request.DocumentId), checkOperationFields(request)); failure != nil {
+	if failure := validateRequest(request); failure != nil {
 		return nil, "", failure
 	}
 	switch operation := request.Operation.(type) {

@@ -17,6 +17,7 @@ type session struct {
 	id                   uint32
 	documentID, clientID string
 	permission           auth.Permission
+	isYjs                bool
 	handle               service.Session
 	grant                *auth.Grant
 	stopWatch            func()
@@ -30,7 +31,7 @@ type session struct {
 func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := &session{connection: c, id: id, documentID: open.DocumentId, clientID: open.ClientId, permission: auth.Read}
+	s := &session{connection: c, id: id, documentID: open.DocumentId, clientID: open.ClientId, permission: auth.Read, isYjs: open.GetYjs()}
 	if open.Editor {
 		s.permission = auth.Write
 	}
@@ -38,7 +39,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	if len(c.sessions) >= maxSessions {
 		failure = protocol.NewError(protocol.CodeTooManySessions, "the connection has reached its limit of %d sessions", maxSessions)
 	}
-	if open.GetKeepDeleted() && (!open.Editor || !open.GetYjs()) {
+	if open.GetKeepDeleted() && (!open.Editor || !s.isYjs) {
 		failure = protocol.NewError(protocol.CodeInvalidRequest, "keep_deleted requires editor and yjs")
 	}
 	if failure == nil {
@@ -62,7 +63,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	}
 	c.sessions[id] = s
 	c.socket.SetSessionCount(len(c.sessions))
-	if open.GetYjs() {
+	if s.isYjs {
 		s.handle = c.config.OpenYjsSession(options, s)
 	} else {
 		s.handle = c.config.Service.Open(options, s)

@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -58,7 +59,7 @@ func (h *Handler) appendUpdate(
 	if failure != nil {
 		return nil, failure
 	}
-	request.ClientId, request.FirstClientSeq, request.Subject = generateClientID(), 1, target.Subject
+	request.ClientId, request.FirstClientSeq, request.Subject = cmp.Or(target.ClientID, generateClientID()), 1, target.Subject
 	data, hasCompactedSize := request.Edits[0], request.CompactedSize != nil
 	response, failure := h.submitRequest(ctx, target.DocumentID,
 		&wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Append{Append: request}})

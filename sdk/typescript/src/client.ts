@@ -205,7 +205,8 @@ export class Client extends Emitter<ClientEvents> {
     const fencer = new Fencer(documentId);
     await this.runRequest(documentId, options, async (connection, { token }, signal) => {
       const { count, isRetry } = await fencer.fetchFence(connection, token, signal);
-      const query = formatQuery({ seq, fence_count: count, is_retry: isRetry }, options);
+      let query = `seq=${seq}&fence_count=${count}&is_retry=${isRetry}`;
+      if (options.historyId) query += `&history_id=${encodeURIComponent(options.historyId)}`;
       const path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?${query}`;
       return sendHttpRequest(connection, { method: "PUT", path, token, body }, signal);
     });
@@ -216,11 +217,12 @@ export class Client extends Emitter<ClientEvents> {
     documentId: string,
     options: RequestOptions = {},
   ): Promise<{ snapshotBytes: number }> {
-    const reply = await this.runRequest(documentId, options, (connection, { token }, signal) => {
-      const path = `/yjs/${encodeURIComponent(documentId)}`;
-      return sendHttpRequest(connection, { method: "POST", path, token }, signal);
-    });
-    return { snapshotBytes: (JSON.parse(reply) as { snapshot_bytes: number }).snapshot_bytes };
+    const { snapshotBytes } = await this.runOperation(
+      documentId,
+      { compactYjsDocument: {} },
+      options,
+    );
+    return { snapshotBytes };
   }
 
   /** @internal Stores the new part of a Yjs update of any size, atomically. */
@@ -229,14 +231,12 @@ export class Client extends Emitter<ClientEvents> {
     update: Uint8Array,
     options: UploadOptions,
   ): Promise<void> {
-    const query = formatQuery(options.keepDeleted ? { gc: false } : {}, options);
-    const path = `/yjs/${encodeURIComponent(documentId)}?${query}`;
-    const body = update as Uint8Array<ArrayBuffer>;
-    // A browser reports the early refusal of an upload as a network failure, which is retried.
-    validation.validateBytes(body, validation.MAX_UPLOAD_BYTES, "document_too_large");
+    const { historyId = 0, keepDeleted, clientId = "" } = options;
+    const storeYjsUpdate = { historyId, keepDeleted, clientId };
+    validation.validateBytes(update, validation.MAX_UPLOAD_BYTES, "document_too_large");
     await this.runRequest(documentId, options, (connection, { token, subject }, signal) => {
       validateSubject(subject, options.author);
-      return sendHttpRequest(connection, { method: "PATCH", path, token, body }, signal);
+      return sendRequest(connection, { documentId, token, storeYjsUpdate }, signal, update);
     });
   }
 
@@ -310,12 +310,6 @@ export class Client extends Emitter<ClientEvents> {
     };
     return retryRequest(options, attempt, () => connector.connection?.isTransferring ?? false);
   }
-}
-
-/** Returns the query string of `parameters` and, unless it is absent or 0, of `historyId`. */
-function formatQuery(parameters: object, { historyId }: { historyId?: number }): string {
-  const entries = Object.entries(historyId ? { ...parameters, history_id: historyId } : parameters);
-  return String(new URLSearchParams(entries));
 }
 
 function getEndpoint({ hello, url }: Connection): Endpoint {

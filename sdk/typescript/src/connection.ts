@@ -141,7 +141,7 @@ export class Connection {
     if (message.open ?? message.append ?? message.request) this.liveness?.recordRequest();
     // The concatenation of encoded frames is the encoding of one frame with all their messages.
     const part = protocol.ClientFrame.encode({ messages: [message] }).finish();
-    if (message.append) this.transfer.recordAppend(part.length);
+    if (message.append ?? message.yjsUpdate) this.transfer.recordAppend(part.length);
     if (this.frameBytes + part.length > FRAME_TARGET_BYTES) this.flushFrame();
     this.frameParts.push(part);
     this.frameBytes += part.length;

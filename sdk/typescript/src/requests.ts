@@ -84,11 +84,12 @@ async function runAttempts<T>(
   );
 }
 
-/** Sends `request` once. */
+/** Sends `request` once, with the `yjsUpdate` that it announces, if any. */
 export async function sendRequest(
   connection: Connection,
   request: protocol.Request,
   signal: AbortSignal,
+  yjsUpdate?: Uint8Array,
 ): Promise<protocol.Response> {
   signal.throwIfAborted();
   const result = new Deferred<protocol.Response>();
@@ -103,6 +104,7 @@ export async function sendRequest(
       getExpectation: () => (request.read ? "download" : "answer"),
     },
   );
+  if (yjsUpdate) stream.send({ yjsUpdate });
   result.promise.catch((error: unknown) => disputeExpiry(connection, request.token, error));
   return raceAbort(result.promise, signal).finally(() => stream.release());
 }

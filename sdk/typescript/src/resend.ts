@@ -14,6 +14,8 @@ export interface UploadOptions extends YjsSettings {
   /** The user who wrote the update. */
   author: string | undefined;
   historyId?: number;
+  /** The session that has the update already, and does not download it again. */
+  clientId?: string;
 }
 
 /** What resendQueue uses of a Client. */

@@ -1,12 +1,14 @@
 /** No refusal of a change may keep later typing from being saved. */
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import * as Y from "yjs";
+import { FaultProxy } from "../../../web/testing/proxy.ts";
 import { MAX_DOCUMENT_BYTES } from "../src/validation.ts";
 import { useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
 
 const MIB = 1 << 20;
-const { getDocumentId, openEditor, readStoredText } = useYjsDocument(useCluster());
+const getCluster = useCluster();
+const { getDocumentId, openEditor, readStoredText } = useYjsDocument(getCluster);
 
 test("saves the typing after a paste above the edit limit and its undo", async () => {
   const { provider, text } = openEditor();
@@ -77,5 +79,29 @@ test(
     await provider.waitSaved();
     expect(await readStoredText()).toBe("lateryyx");
     expect(provider.state.refusal).toBeUndefined();
+  },
+);
+
+test.each([3_000_000, 5_000_000])(
+  "a paste of %i bytes uses one connection, and does not return to its author",
+  async (byteCount) => {
+    const proxy = await FaultProxy.start(getCluster().getNode("paris").client_url);
+    onTestFinished(() => proxy.close());
+    const { client, provider, text } = openEditor();
+    client.setSites([{ name: "paris", urls: [proxy.url] }]);
+    await provider.waitSynced();
+    let receivedBytes = 0;
+    provider.session.on("page", ({ snapshot, edits }) => {
+      for (const entry of [snapshot, ...edits]) receivedBytes += entry?.data.length ?? 0;
+    });
+    proxy.mode = "refuse";
+    for (const typed of ["x".repeat(byteCount), "!"]) {
+      text.insert(0, typed);
+      await provider.waitSaved();
+    }
+    await provider.session.waitForSeq(2);
+    await client.compactYjsDocument(getDocumentId());
+    expect(receivedBytes).toBeLessThan(100);
+    expect((await readStoredText()) === text.toJSON()).toBe(true);
   },
 );

@@ -52,8 +52,14 @@ export class DocumentSync {
     );
     this.sender = new UpdateSender(doc, session, this.tracker, {
       uploadUpdate: (data, signal) => {
-        const { historyId, subject: author } = session;
-        return client.uploadYjsUpdate(documentId, data, { ...yjs, historyId, author, signal });
+        const { historyId, clientId, subject: author } = session;
+        return client.uploadYjsUpdate(documentId, data, {
+          ...yjs,
+          historyId,
+          clientId,
+          author,
+          signal,
+        });
       },
       handleStored: (byteCount) => this.compaction.recordEdit(byteCount),
       handleUploadResult: (refusal) => {

@@ -39,7 +39,11 @@ export interface ClientMessage {
   refreshToken?: RefreshToken | undefined;
   close?: Close | undefined;
   request?: Request | undefined;
-  ping?: Ping | undefined;
+  ping?:
+    | Ping
+    | undefined;
+  /** See StoreYjsUpdate. It may have 192 MiB. */
+  yjsUpdate?: Uint8Array | undefined;
 }
 
 /** ServerMessage is one event. */
@@ -352,7 +356,32 @@ export interface Request {
     | Move
     | undefined;
   /** Needs "admin". */
-  delete?: Delete | undefined;
+  delete?:
+    | Delete
+    | undefined;
+  /** Needs "write". */
+  storeYjsUpdate?:
+    | StoreYjsUpdate
+    | undefined;
+  /** Needs "write". */
+  compactYjsDocument?: CompactYjsDocument | undefined;
+}
+
+/**
+ * StoreYjsUpdate stores the new part of a Yjs update of any size as one edit. The connection's next
+ * message has the same ID, and the update as its yjs_update.
+ */
+export interface StoreYjsUpdate {
+  /** If not 0, the history that the document must have. */
+  historyId: number;
+  /** See Open.keep_deleted. */
+  keepDeleted: boolean;
+  /** A Yjs session of this connection that has the update, and so may receive the edit without its data. */
+  clientId: string;
+}
+
+/** CompactYjsDocument replaces the edits of a Yjs document with a snapshot. */
+export interface CompactYjsDocument {
 }
 
 /** Read is a linearizable read of one page. */
@@ -410,7 +439,11 @@ export interface Response {
   /** For Create: this request created the document. */
   created: boolean;
   /** For Locate and Move. */
-  location: Location | undefined;
+  location:
+    | Location
+    | undefined;
+  /** For CompactYjsDocument. */
+  snapshotBytes: number;
 }
 
 /** Location says where a document is. */
@@ -573,6 +606,7 @@ function createBaseClientMessage(): ClientMessage {
     close: undefined,
     request: undefined,
     ping: undefined,
+    yjsUpdate: undefined,
   };
 }
 
@@ -601,6 +635,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
     }
     if (message.ping !== undefined) {
       Ping.encode(message.ping, writer.uint32(66).fork()).join();
+    }
+    if (message.yjsUpdate !== undefined) {
+      writer.uint32(74).bytes(message.yjsUpdate);
     }
     return writer;
   },
@@ -680,6 +717,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             }
 
             message.ping = Ping.decode(reader, reader.uint32());
+            continue;
+          }
+          case 9: {
+            if (tag !== 74) {
+              break;
+            }
+
+            message.yjsUpdate = reader.bytes();
             continue;
           }
         }
@@ -2322,6 +2367,8 @@ function createBaseRequest(): Request {
     locate: undefined,
     move: undefined,
     delete: undefined,
+    storeYjsUpdate: undefined,
+    compactYjsDocument: undefined,
   };
 }
 
@@ -2347,6 +2394,12 @@ export const Request: MessageFns<Request> = {
     }
     if (message.delete !== undefined) {
       Delete.encode(message.delete, writer.uint32(58).fork()).join();
+    }
+    if (message.storeYjsUpdate !== undefined) {
+      StoreYjsUpdate.encode(message.storeYjsUpdate, writer.uint32(66).fork()).join();
+    }
+    if (message.compactYjsDocument !== undefined) {
+      CompactYjsDocument.encode(message.compactYjsDocument, writer.uint32(74).fork()).join();
     }
     return writer;
   },
@@ -2420,6 +2473,125 @@ export const Request: MessageFns<Request> = {
             message.delete = Delete.decode(reader, reader.uint32());
             continue;
           }
+          case 8: {
+            if (tag !== 66) {
+              break;
+            }
+
+            message.storeYjsUpdate = StoreYjsUpdate.decode(reader, reader.uint32());
+            continue;
+          }
+          case 9: {
+            if (tag !== 74) {
+              break;
+            }
+
+            message.compactYjsDocument = CompactYjsDocument.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseStoreYjsUpdate(): StoreYjsUpdate {
+  return { historyId: 0, keepDeleted: false, clientId: "" };
+}
+
+export const StoreYjsUpdate: MessageFns<StoreYjsUpdate> = {
+  encode(message: StoreYjsUpdate, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.historyId !== 0) {
+      writer.uint32(8).uint64(message.historyId);
+    }
+    if (message.keepDeleted !== false) {
+      writer.uint32(16).bool(message.keepDeleted);
+    }
+    if (message.clientId !== "") {
+      writer.uint32(26).string(message.clientId);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): StoreYjsUpdate {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseStoreYjsUpdate();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.historyId = longToNumber(reader.uint64());
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.keepDeleted = reader.bool();
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.clientId = reader.string();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseCompactYjsDocument(): CompactYjsDocument {
+  return {};
+}
+
+export const CompactYjsDocument: MessageFns<CompactYjsDocument> = {
+  encode(_: CompactYjsDocument, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): CompactYjsDocument {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseCompactYjsDocument();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2732,7 +2904,7 @@ export const Delete: MessageFns<Delete> = {
 };
 
 function createBaseResponse(): Response {
-  return { error: undefined, route: undefined, page: undefined, created: false, location: undefined };
+  return { error: undefined, route: undefined, page: undefined, created: false, location: undefined, snapshotBytes: 0 };
 }
 
 export const Response: MessageFns<Response> = {
@@ -2751,6 +2923,9 @@ export const Response: MessageFns<Response> = {
     }
     if (message.location !== undefined) {
       Location.encode(message.location, writer.uint32(42).fork()).join();
+    }
+    if (message.snapshotBytes !== 0) {
+      writer.uint32(48).uint64(message.snapshotBytes);
     }
     return writer;
   },
@@ -2806,6 +2981,14 @@ export const Response: MessageFns<Response> = {
             }
 
             message.location = Location.decode(reader, reader.uint32());
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.snapshotBytes = longToNumber(reader.uint64());
             continue;
           }
         }

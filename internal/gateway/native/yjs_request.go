@@ -1,0 +1,97 @@
+package native
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/security/auth"
+)
+
+// maxUploadBytes is the limit of a message with ClientMessage.yjs_update.
+const maxUploadBytes = httpapi.MaxYjsUpdateBytes + protocol.MaxMessageBytes - protocol.MaxEditBytes
+
+// announcedUpload is a StoreYjsUpdate whose update is the connection's next message. The two are separate,
+// so that the token is checked before the upload uses memory, and cannot expire during it.
+type announcedUpload struct {
+	id      uint32
+	target  httpapi.Target
+	refusal *protocol.Error
+	// sessionClientID is that of the session that already has the update.
+	sessionClientID string
+}
+
+func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) error {
+	store := request.GetStoreYjsUpdate()
+	target := httpapi.Target{DocumentID: request.DocumentId, HistoryID: store.GetHistoryId(), KeepsDeleted: store.GetKeepDeleted()}
+	grant, refusal := c.config.Verifier.Authorize(request.Token, request.DocumentId, auth.Write)
+	if refusal = cmp.Or(validateRequest(request), refusal); refusal == nil {
+		target.Subject = grant.Subject()
+	}
+	switch {
+	case store != nil:
+		c.upload = &announcedUpload{id: id, target: target, refusal: refusal, sessionClientID: store.ClientId}
+	case refusal != nil:
+		c.sendResponse(id, &protocol.Response{Error: refusal})
+	default:
+		return c.startOperation(id, requestBytes, func() *protocol.Response {
+			result, failure := c.config.Yjs.CompactDocument(context.Background(), target)
+			return &protocol.Response{Error: failure, SnapshotBytes: uint64(result.SnapshotBytes)}
+		})
+	}
+	return nil
+}
+
+// readUpload reads the message of size bytes that c.upload has announced.
+func (c *connection) readUpload(size int64) error {
+	announced := c.upload
+	c.upload = nil
+	if size > maxUploadBytes {
+		announced.refusal = cmp.Or(announced.refusal, httpapi.ErrYjsUpdateTooLarge)
+	}
+	if announced.refusal != nil {
+		c.sendResponse(announced.id, &protocol.Response{Error: announced.refusal})
+		return c.socket.DiscardPart(size)
+	}
+	data, err := c.socket.ReadPart(nil, size, maxUploadBytes)
+	if err != nil {
+		return err
+	}
+	message := &protocol.ClientMessage{}
+	if err := decodeMessage(data, message); err != nil {
+		return err
+	}
+	if _, isUpdate := message.Body.(*protocol.ClientMessage_YjsUpdate); !isUpdate || message.Id != announced.id {
+		return newViolation("the message after the StoreYjsUpdate with ID %d is not its yjs_update", announced.id)
+	}
+	announced.target.ClientID = rand.Text()
+	c.omitUploadEcho(announced)
+	return c.startOperation(announced.id, len(data), func() *protocol.Response {
+		_, failure := c.config.Yjs.StoreUpdate(context.Background(), announced.target, message.GetYjsUpdate())
+		return &protocol.Response{Error: failure}
+	})
+}
+
+func (c *connection) omitUploadEcho(announced *announcedUpload) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, s := range c.sessions {
+		if s.documentID == announced.target.DocumentID && s.clientID == announced.sessionClientID {
+			s.echo.uploadClientID.Store(announced.target.ClientID)
+		}
+	}
+}
+
+// startOperation answers the request with id from a goroutine. Like an append, it outlasts its connection.
+func (c *connection) startOperation(id uint32, sizeBytes int, operation func() *protocol.Response) error {
+	if err := c.socket.Acquire(sizeBytes); err != nil {
+		return err
+	}
+	go func() {
+		defer c.socket.Release(sizeBytes)
+		c.sendResponse(id, operation())
+	}()
+	return nil
+}
