@@ -22,7 +22,8 @@ type pipeline struct {
 // canSend reports whether the next edit may be sent. Staying within the fabric's window keeps every
 // resent edit acknowledgeable. A conditional edit may free its client_seq, so none follows it.
 func (s *Session) canSend() bool {
-	return s.connection != nil && s.failure == nil &&
+	// After a refusal, edits wait for Opened. Otherwise each new token could expire behind their discarded copies.
+	return s.connection != nil && s.failure == nil && s.refusalCount == 0 &&
 		s.sentCount < min(len(s.queue.edits), protocol.MaxUnacknowledgedEdits) &&
 		(s.sentCount == 0 || s.queue.edits[s.sentCount-1].ExpectedSeq == nil)
 }

@@ -43,6 +43,7 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 	if s.options.SkipHistory {
 		s.options.SkipHistory, s.options.After = false, message.Seq
 	}
+	s.scheduleAppend()
 	if s.options.OnOpen != nil {
 		opened := Opened{
 			Seq: message.Seq, Epoch: message.Epoch, Owner: message.Owner, HistoryID: message.HistoryId,

@@ -1,6 +1,6 @@
 import { expect, onTestFinished, test } from "vitest";
 import { requireTokens, TokenServer } from "../../web/testing/token-server.ts";
-import { describeLibraries, expectExactlyOnce, pollRecord } from "./scenario.ts";
+import { createEdits, describeLibraries, expectExactlyOnce, pollRecord } from "./scenario.ts";
 
 describeLibraries(
   (createScenario) => {
@@ -40,6 +40,16 @@ describeLibraries(
       expect(await editor.run("getRecord")).toMatchObject({ pendingCount: 2, errorCode: "" });
       tokens.isAvailable = true;
       await expectExactlyOnce(editor, ["a", "b"]);
+    });
+
+    test("saves a backlog whose transfer outlasts a token", async () => {
+      const { scenario, options } = await startScenario({ lifetimeSeconds: 2 });
+      const [site, proxy] = await scenario.startProxy("paris", 20);
+      proxy.bytesPerSecond = 500_000;
+      const editor = await scenario.open({ ...options, sites: [site] });
+      await editor.run("submit", { edits: createEdits("x".repeat(100_000), 35) });
+      await editor.run("waitSaved");
+      await pollRecord(editor, ({ acks }) => acks.at(-1)?.seq).toBe(35);
     });
 
     test("a read token ends an editor with a terminal error, and writes nothing", async () => {

@@ -304,12 +304,6 @@ describe("with tokens", () => {
     expect(await readStoredText()).toHaveLength(2_000_000);
   });
 
-  test("saves a session's backlog whose transfer outlasts a token", async () => {
-    const session = (await connectSlowly(2_000_000)).open(getDocumentId());
-    for (let index = 0; index < 25; index++) session.submit(new Uint8Array(100_000));
-    expect((await session.append(Uint8Array.of())).seq).toBe(26);
-  });
-
   test("a session ends when getToken returns the token of another user", async () => {
     let subject = "alice";
     const session = connectUser(() => subject).open(getDocumentId());
