@@ -82,7 +82,7 @@ test(
   },
 );
 
-test.each([3_000_000, 5_000_000])(
+test.each([100_000, 5_000_000])(
   "a paste of %i bytes uses one connection, and does not return to its author",
   async (byteCount) => {
     const proxy = await FaultProxy.start(getCluster().getNode("paris").client_url);

@@ -63,13 +63,13 @@ export class DocumentSync {
       },
       handleStored: (byteCount) => this.compaction.recordEdit(byteCount),
       handleUploadResult: (refusal) => {
-        this.advance();
+        this.processChanges();
         if (refusal) reportWarning(refusal);
       },
     });
     session.on("page", (page) => this.handlePage(page));
     session.on("ack", ({ seq }) => this.compaction.recordAck(seq));
-    session.on("state", () => this.advance());
+    session.on("state", () => this.processChanges());
     session.on("warning", reportWarning);
     // An observer of the Y.Doc must already see its transaction as unsaved.
     doc.on("beforeObserverCalls", this.recordTransaction);
@@ -98,7 +98,7 @@ export class DocumentSync {
     this.doc.off("beforeObserverCalls", this.recordTransaction);
     this.doc.off("afterTransactionCleanup", this.queueTransaction);
     // An observer may call this before its transaction is queued.
-    this.advance();
+    this.processChanges();
     this.session.close();
   }
 
@@ -118,7 +118,7 @@ export class DocumentSync {
     if (local) this.surrogateRepair.repairChanges(changes, origin);
     else this.surrogateRepair.recordInsertions(changes.insertions);
     if (!changes.deletions.isEmpty) this.sender.handleDeletion();
-    this.advance();
+    this.processChanges();
   };
 
   /** Typing is stored locally even after a terminal error, for a later session to send. */
@@ -129,7 +129,7 @@ export class DocumentSync {
   }
 
   /** Acts on any change of the Y.Doc, the stored document or the session. */
-  private advance(): void {
+  private processChanges(): void {
     const { isSynced, error } = this.session.state;
     if (isSynced) this.queueChanges();
     this.tracker.releaseSavedUpdates();
@@ -182,6 +182,6 @@ export class DocumentSync {
     };
     // The application's observers run at the end of the transaction, and may throw.
     callIsolated(() => Y.transact(doc, () => updates.forEach(applyUpdate), context.origin, false));
-    this.advance();
+    this.processChanges();
   }
 }
