@@ -85,6 +85,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [wider-simulator.md](wider-simulator.md): why the checks missed three ways to get two owners, and what they cover since.
 - [spin-models.md](spin-models.md): exhaustive models of creation, the replica life cycle, recovery and forwarding.
 - [independent-check.md](independent-check.md): checking the promises from outside, against what clients sent and received.
+- [editor-check.md](editor-check.md): checking the editors' interfaces from outside, and the faults that it found.
 - [emulation.md](emulation.md): giving real processes wide-area delays without root.
 - [bench-design.md](bench-design.md): how the bench measures and checks 45 million edits.
 - [baseline.md](baseline.md): the first build that later versions are measured against.

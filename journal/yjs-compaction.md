@@ -55,7 +55,7 @@ them splits the struct again in the client.
 - An application's snapshot of a Yjs document is compared with the edits that it replaces, and what it adds is appended.
 
 Deleted text cannot be filtered from opaque reads, so it is compacted away when a node's last writer leaves. That costs one
-read of the document for each such departure. It does not happen if that node crashes or stops and no writer returns.
+read of the document for each such departure. If that node crashes, [the next reader's node](editor-check.md#options) compacts instead.
 
 A current subscriber is not told of snapshots, so each of a document's gateways would compact it in turn.
 They wait a random 0.5 to 1 s and ask the owner for the stored size first.
