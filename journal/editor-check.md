@@ -34,7 +34,7 @@ y-websocket clients of each version send back what a real restore or revival has
 |---|---|---|
 | Deleted text | Filtering a page changes the bytes of stored edits, and needs the whole document for each page. Compacting for every viewer would rewrite a popular document at each open | The owner marks a page when no editor is connected. Only then, and only if the page may hold deleted content, the gateway compacts and reads again |
 | A repeated snapshot | Not repeating it breaks programs that rely on failover. A retry mark alone is not enough, because the first copy's gateway would stamp the new count | The client reads the count, and the gateway keeps it. It costs one more round trip for each snapshot and move |
-| An abandoned request | The request's context ends only after a race with the handler. Refusing every half-closed connection breaks clients that close their sending side at once | The socket is closed and has received nothing for 100 ms. This needs Linux |
+| An abandoned request | The request's context ends only after a race with the handler. Refusing every half-closed connection breaks clients that close their sending side at once | The socket is closed, and had received nothing for 100 ms before or after the body was read. A check only afterwards missed a 600 kB body. This needs Linux |
 
 ## Compatibility
 

@@ -30,6 +30,8 @@ const (
 	DocumentFlag_DOCUMENT_FLAG_YJS DocumentFlag = 1
 	// Compaction keeps deleted Yjs content.
 	DocumentFlag_DOCUMENT_FLAG_KEEP_DELETED DocumentFlag = 2
+	// A Yjs client has appended to the document while that lacked DOCUMENT_FLAG_YJS.
+	DocumentFlag_DOCUMENT_FLAG_YJS_WRITER DocumentFlag = 4
 )
 
 // Enum value maps for DocumentFlag.
@@ -38,11 +40,13 @@ var (
 		0: "DOCUMENT_FLAG_UNSPECIFIED",
 		1: "DOCUMENT_FLAG_YJS",
 		2: "DOCUMENT_FLAG_KEEP_DELETED",
+		4: "DOCUMENT_FLAG_YJS_WRITER",
 	}
 	DocumentFlag_value = map[string]int32{
 		"DOCUMENT_FLAG_UNSPECIFIED":  0,
 		"DOCUMENT_FLAG_YJS":          1,
 		"DOCUMENT_FLAG_KEEP_DELETED": 2,
+		"DOCUMENT_FLAG_YJS_WRITER":   4,
 	}
 )
 
@@ -2833,11 +2837,12 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
 	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +
-	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*d\n" +
+	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*\x82\x01\n" +
 	"\fDocumentFlag\x12\x1d\n" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
-	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02*\xac\x05\n" +
+	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02\x12\x1c\n" +
+	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xac\x05\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +

@@ -1,7 +1,7 @@
 package endtoend
 
 import (
-	"bufio"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client"
 )
 
 func TestResumedNodeDropsARequestWhoseClientHasClosedTheConnection(t *testing.T) {
@@ -19,19 +21,30 @@ func TestResumedNodeDropsARequestWhoseClientHasClosedTheConnection(t *testing.T)
 		response, err := (&http.Client{Timeout: time.Second}).Get(node.ClientURL + "/v1/sites")
 		return err != nil || response.Body.Close() != nil
 	}, testTimeout, time.Millisecond)
-	conn, err := net.Dial("tcp", strings.TrimPrefix(node.ClientURL, "http://"))
-	require.NoError(t, err)
-	defer conn.Close()
-	request, err := http.NewRequest(http.MethodDelete, node.ClientURL+"/v1/docs/notes", nil)
-	require.NoError(t, err)
-	require.NoError(t, request.Write(conn))
-	time.Sleep(300 * time.Millisecond) // The client's timeout.
-	require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+	var conns []*net.TCPConn
+	// The large body does not fit the node's receive buffer.
+	for _, bodyBytes := range []int{1, 600_000} {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(node.ClientURL, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		request, err := http.NewRequest(http.MethodPost, node.ClientURL+"/v1/docs/notes/edits", strings.NewReader(strings.Repeat("x", bodyBytes)))
+		require.NoError(t, err)
+		require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+		require.NoError(t, request.Write(conn))
+		conns = append(conns, conn.(*net.TCPConn))
+	}
+	time.Sleep(time.Second) // The client's timeout.
+	for _, conn := range conns {
+		require.NoError(t, conn.CloseWrite())
+	}
 	require.NoError(t, node.Resume())
 
-	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	for _, conn := range conns {
+		response, err := io.ReadAll(conn)
+		require.NoError(t, err)
+		require.Contains(t, string(response), "the client closed the connection")
+	}
+	page, err := newClient(t, node).Read(newContext(t), "notes", client.ReadOptions{})
 	require.NoError(t, err)
-	defer response.Body.Close()
-	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
-	require.NotEqual(t, http.StatusGone, sendRequest(t, node, "GET /v1/docs/notes", "").StatusCode)
+	require.Zero(t, page.Seq)
 }

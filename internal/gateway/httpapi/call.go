@@ -11,7 +11,6 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/upload"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -26,11 +25,12 @@ const (
 // call is one HTTP request.
 type call struct {
 	*Handler
-	response   http.ResponseWriter
-	request    *http.Request
-	controller *http.ResponseController
-	target     Target
-	query      *query
+	response    http.ResponseWriter
+	request     *http.Request
+	controller  *http.ResponseController
+	target      Target
+	query       *query
+	isAbandoned func() bool
 	// bodyConsumed is set once the whole body has been read.
 	bodyConsumed bool
 	// deadline, unless it is nil, ends the wait for the owner before the fabric's own timeout.
@@ -68,7 +68,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 		return nil, failure
 	}
 	// The client may have repeated the request at another node, and taken a refusal there as final.
-	if c.request.Method != http.MethodGet && socket.IsAbandoned(c.request) {
+	if c.isAbandoned() {
 		return nil, protocol.NewError(protocol.CodeUnavailable, "the client closed the connection before the request could start")
 	}
 	request.HistoryId = c.target.HistoryID

@@ -96,7 +96,7 @@ func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, path str
 
 func (h *Handler) serveCall(w http.ResponseWriter, r *http.Request, dispatch func(*call) *protocol.Error) {
 	limitBodyWait(w, r)
-	c := &call{Handler: h, response: w, request: r, controller: http.NewResponseController(w)}
+	c := &call{Handler: h, response: w, request: r, controller: http.NewResponseController(w), isAbandoned: socket.WatchAbandonment(r)}
 	if failure := dispatch(c); failure != nil {
 		h.config.CountError(failure)
 		c.writeError(failure)

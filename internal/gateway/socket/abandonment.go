@@ -18,16 +18,30 @@ func AttachConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, getBacklogConn(conn).Stream)
 }
 
-// IsAbandoned reports whether r has waited, as in a paused node, and its client has closed the connection.
-// The request's context ends too, but only after a race with the handler.
-func IsAbandoned(r *http.Request) (isAbandoned bool) {
-	stream, isSocket := r.Context().Value(connKey{}).(syscall.Conn)
-	if !isSocket {
-		return false
+// peerState is what the kernel knows of a connection's other end.
+type peerState struct {
+	hasClosed bool
+	// idleTime has passed since data last arrived.
+	idleTime time.Duration
+}
+
+// WatchAbandonment returns a function that reports whether r has waited, as in a paused node, and its client
+// has closed the connection. The request's context ends too, but only after a race with the handler.
+//
+// Call it before reading the body. The rest of a large one arrives only then, which hides the wait.
+func WatchAbandonment(r *http.Request) (isAbandoned func() bool) {
+	initial := getPeerState(r)
+	return func() bool {
+		current := getPeerState(r)
+		return current.hasClosed && max(initial.idleTime, current.idleTime) >= minAbandonedAge
 	}
-	raw, err := stream.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(descriptor uintptr) { isAbandoned = isClosedAndIdle(descriptor, minAbandonedAge) })
+}
+
+func getPeerState(r *http.Request) (state peerState) {
+	if stream, isSocket := r.Context().Value(connKey{}).(syscall.Conn); isSocket {
+		if raw, err := stream.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { state = readPeerState(descriptor) }) // It fails only at shutdown.
+		}
 	}
-	return isAbandoned || err != nil
+	return state
 }

@@ -2,6 +2,4 @@
 
 package socket
 
-import "time"
-
-func isClosedAndIdle(uintptr, time.Duration) bool { return false }
+func readPeerState(uintptr) peerState { return peerState{} }
