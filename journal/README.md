@@ -89,3 +89,4 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [emulation.md](emulation.md): giving real processes wide-area delays without root.
 - [bench-design.md](bench-design.md): how the bench measures and checks 45 million edits.
 - [baseline.md](baseline.md): the first build that later versions are measured against.
+- [past-runs.md](past-runs.md): the benchmark results of earlier builds.
