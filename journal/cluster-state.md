@@ -56,3 +56,21 @@ to 16% of the bytes between sites in `scenarios/faults/partial-partition.toml`.
 The indexes are now a second table that no message waits for. A node passes its changes to two peers once a second, and compares digests with one
 more every 5 s. Answers carry their shard's index, and a removal carries the whole table. The same scenario then had 4.1%, in one run on a busy machine
 with an emulated disk.
+
+## At 2,400 nodes
+
+This is one run of 300 sites with 8 nodes, in simulated time, at `a3ae4da`. It took 27 minutes and 18 GB. The simulated network has no limit on
+bandwidth and no slow start, so the times leave out the transfer of these bytes.
+
+```sh
+go test ./internal/network/membership -run '^$' -bench ClusterState -benchtime 1x -timeout 0
+```
+
+| | time | cluster state sent |
+|---|---|---|
+| Up to 2,000 dials between strangers, each with one call, while a node restarts every 3.6 s | 3.06 RTTs at the median and 3.10 at most, so none needed another round trip | 66 bytes at the median and 97 at most, both ways together |
+| First start, until every node has joined | 5.6 s, against 5.1 s for `BenchmarkConvergence` at 4039bb0 | 692 KB for each node, of 959 KB in all |
+| Power cycle of every node | 2.0 s | 1,212 KB for each node, of 1,352 KB in all |
+
+A power cycle still sends each boot about ten times to each node. A set reconciliation whose cost follows the difference, such as an invertible
+Bloom filter, would lower that, because buckets of eight nearly all differ once a quarter of the entries do.
