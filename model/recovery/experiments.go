@@ -32,6 +32,7 @@ func parseScope(text string) (bounds scope) {
 		"no-crashes": &bounds.excludesCrashes, "one-survivor": &bounds.needsOneSurvivor, "narrow": &bounds.isNarrow, "drain": &bounds.requiresDrain,
 		"exceed-voter-bound": &bounds.exceedsVoterBound, "exceed-shard-bound": &bounds.exceedsShardBound,
 		"exceed-token-bound": &bounds.exceedsTokenBound, "exceed-removal-bound": &bounds.exemptsEarlyRemoval,
+		"upgrade": &bounds.startsInFirstRelease, "early-tokens": &bounds.offersTokensEarly,
 		"strict-shard-bound": &bounds.hasStrictShardBound,
 		"removed-runs":       &bounds.keepsRemovedRunning, "foreign-holders": &bounds.allowsForeignHolders, "intents": &bounds.allowsIntents,
 	}
@@ -230,5 +231,5 @@ func listExperiments() (experiments []experiment) {
 		custom.checksOnlySafety = *customChecksOnlySafety
 		return []experiment{*custom}
 	}
-	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments())
+	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments(), listRestartExperiments())
 }

@@ -25,9 +25,25 @@ func (m *model) restartMember(s *state, subject int) {
 }
 
 func (m *model) emitRestarts(s *state, subject int) {
-	if !s.nodes[subject].isRemoved && !m.excludesCrashes {
+	if !s.nodes[subject].isRemoved && !m.excludesCrashes && !s.isFirstRelease {
 		m.restartNode(m.beginStep(s), subject)
 		m.endStep(step{format: "%n crashes and restarts with its own disk", node: subject})
+	}
+}
+
+func (m *model) exchangeFences(s *state, subject int, peers nodeSet) {
+	sent := s.nodes[subject].fences
+	for peer := range peers.iterateNodes {
+		m.deliverFences(s, sent, subject, peer, true)
+		m.deliverFences(s, s.nodes[peer].fences, peer, subject, true)
+	}
+}
+
+// copyStoppedDisk keeps the copy of the first clean stop, whose token is exposed to the most later boots.
+func (n *node) copyStoppedDisk() {
+	if n.stoppedCopy.token == 0 {
+		n.stoppedCopy = n.disk
+		n.stoppedCopy.generation = 0
 	}
 }
 
@@ -36,11 +52,7 @@ func (m *model) performCleanStop(s *state, subject int, holders nodeSet) {
 	n := &s.nodes[subject]
 	mayUseToken := s.isIntact(subject) || m.usesWitnesses && n.isRecovered || m.issuesTokenBeforeRecovery
 	s.stopCount++
-	sent := n.fences
-	for holder := range holders.iterateNodes {
-		m.deliverFences(s, sent, subject, holder, true)
-		m.deliverFences(s, s.nodes[holder].fences, holder, subject, true)
-	}
+	m.exchangeFences(s, subject, holders)
 	n.token, n.tokenHolders, n.unsynced = 0, 0, unsyncedFences{}
 	if m.usesTokens && mayUseToken {
 		n.token, n.tokenHolders = s.stopCount, holders
@@ -56,22 +68,22 @@ func (m *model) emitCleanStops(s *state, subject int) {
 		m.beginStep(s).nodes[subject].stoppedCopy = n.disk
 		m.endStep(step{format: "the disk of %n, which still has the token, is copied", node: subject})
 	}
-	if s.stopCount >= m.stopLimit || s.nodes[subject].replicaID == noEntry {
+	if s.stopCount >= m.stopLimit && s.nodes[subject].offer.token == 0 || s.nodes[subject].replicaID == noEntry || s.isFirstRelease {
 		return
 	}
 	peers := m.reachable &^ s.listRemovedNodes() &^ makeSingleton(subject) & m.listLinkedPeers(s, subject)
 	if !m.allowsForeignHolders {
 		peers &= s.entries[s.nodes[subject].applied].members
 	}
+	if m.offersTokensEarly {
+		m.emitEarlyTokenSteps(s, subject, peers)
+		return
+	}
 	for holders := peers; holders != 0; holders = (holders - 1) & peers {
 		next := m.beginStep(s)
 		m.performCleanStop(next, subject, holders)
 		if n := &next.nodes[subject]; n.token != 0 {
-			// The copy is of the first clean stop, whose token is exposed to the most later boots.
-			if n.stoppedCopy.token == 0 {
-				n.stoppedCopy = n.disk
-				n.stoppedCopy.generation = 0
-			}
+			n.copyStoppedDisk()
 			m.endStep(step{format: "%n stops cleanly, leaves its token with %s and restarts", node: subject, set: holders})
 		}
 	}
@@ -89,7 +101,7 @@ func (m *model) clearUnheldTokens(s *state) {
 	s.stopCount = 0
 	for subject := range m.countSlots() {
 		n := &s.nodes[subject]
-		n.token, n.tokenHolders, n.stoppedCopy = 0, 0, disk{}
+		n.token, n.tokenHolders, n.stoppedCopy, n.offer = 0, 0, disk{}, tokenOffer{}
 	}
 }
 
@@ -113,7 +125,7 @@ func (m *model) replaceDisk(s *state, subject int, replacement disk) {
 // Each has the lowest possible term and shard index. The random search restores real copies instead.
 func (m *model) emitDiskFaults(s *state, subject int) {
 	n := &s.nodes[subject]
-	if n.isRemoved {
+	if n.isRemoved || s.isFirstRelease {
 		return
 	}
 	if m.allowsWipes {
@@ -251,7 +263,7 @@ func (m *model) isWithinFaultBound(s *state) bool {
 	if m.countDomains(damaged&current.getVoters()) > voterLimit || current.oldVoters&^damaged == 0 {
 		return false
 	}
-	for id := s.committed; m.isShard && !m.exceedsShardBound && id != noEntry; id = s.entries[id].parent {
+	for id := s.committed; m.isShard && !m.exceedsShardBound && !s.isFirstRelease && id > s.inheritedCommit; id = s.entries[id].parent {
 		if s.entries[id].kind != kindRetired {
 			continue
 		}

@@ -26,6 +26,9 @@ func (m *model) canBecomeWritable(s *state, reachable nodeSet, isHomeReachable b
 	previousReachable, wasHomeReachable := m.reachable, m.isHomeReachable
 	m.reachable, m.isHomeReachable = reachable, isHomeReachable
 	defer func() { m.reachable, m.isHomeReachable = previousReachable, wasHomeReachable }()
+	for member := range s.unpublished.iterateNodes {
+		m.publishInherited(s, member)
+	}
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for leader := range reachable.iterateNodes {
@@ -51,6 +54,9 @@ func (m *model) canBecomeWritable(s *state, reachable nodeSet, isHomeReachable b
 }
 
 func (m *model) checkLiveness(s *state) violation {
+	if s.isFirstRelease {
+		return ""
+	}
 	s = m.stopFencedProcesses(s)
 	current := s.getCurrentConfiguration()
 	voters := current.getVoters()

@@ -37,6 +37,8 @@ type rules struct {
 	ignoresIntents, expiresIntents, acceptsAnyProof, registersOnlyTarget, queriesIntendedOnce bool
 	exposesOlderLog, exposesOlderVote, recreatesQuarantinedReplica, hidesQuarantinedReplica   bool
 	ignoresLossBetweenRounds                                                                  bool
+	omitsUpgradeBarrier, waitsOnlyAfterLostAnswer, publishesOnlySettled                       bool
+	toleratesOneMissingNode, omitsInheritedShard, ignoresLoggedInheritedShard                 bool
 
 	// defersFenceSync: a crash loses the fences that a node has learned since it last gave an answer, received
 	// one or changed its log. The other two each leave out one of those syncs.
@@ -100,6 +102,10 @@ type scope struct {
 	// exceedsTokenBound restores a stopped disk although only fenced processes hold its token.
 	// exemptsEarlyRemoval does not count a node that was removed before a move, even if it took part in it.
 	exceedsTokenBound, exemptsEarlyRemoval bool
+	// startsInFirstRelease begins with the moves of the first release, and allows one upgrade unless postponesUpgrade is set.
+	startsInFirstRelease, postponesUpgrade bool
+	// offersTokensEarly lets a node keep working between giving out its token and halting.
+	offersTokensEarly bool
 }
 
 const unlimited = 255
@@ -158,6 +164,9 @@ func (m *model) listActions() []action {
 		(*model).emitRestartsAndQuarantines, (*model).emitDiskFaults, (*model).emitRemovals, (*model).emitCleanStops, (*model).emitTwinFaults,
 		(*model).emitCommitNotice, (*model).emitPublication, (*model).emitReplicaRemoval, (*model).emitGossip,
 		(*model).emitRecoverySteps, (*model).emitConfirmation, (*model).emitProcessSwap, (*model).emitRemovalNotices, (*model).emitIntents,
+	}
+	if m.startsInFirstRelease {
+		actions = append(actions, (*model).emitUpgradeSteps)
 	}
 	if m.hasDetailedRaft {
 		return append(actions, (*model).emitCampaign, (*model).emitVotes, (*model).emitProposals, (*model).emitAppends, (*model).emitCommit)

@@ -101,13 +101,13 @@ func listProcessExperiments() (experiments []experiment) {
 	addSearch("ablation: rule 5, lost replicas counted instead of failure domains", "ABC>ABD same-node=CD shard wipes", blockedAfterHeal, func(r *rules) { r.countsLostReplicas = true })
 
 	const intentScope = "ABC>ADE intents rollbacks=2 no-crashes"
-	addSearch("ablation: rule 11, intended nodes not queried", intentScope, obsoleteOwner, func(r *rules) { r.ignoresIntents = true })
-	addSearch("ablation: rule 11, intents expire", intentScope, obsoleteOwner, func(r *rules) { r.expiresIntents = true })
-	addSearch("ablation: rule 11, only the target is registered", intentScope+" wipes", obsoleteOwner, func(r *rules) { r.registersOnlyTarget = true })
-	addSearch("ablation: rule 11, proof for another configuration", "ABD>ABC>ABD intents rollbacks=2 no-crashes", obsoleteOwner, func(r *rules) { r.acceptsAnyProof = true })
+	addSearch("ablation: rule 13, intended nodes not queried", intentScope, obsoleteOwner, func(r *rules) { r.ignoresIntents = true })
+	addSearch("ablation: rule 13, intents expire", intentScope, obsoleteOwner, func(r *rules) { r.expiresIntents = true })
+	addSearch("ablation: rule 13, only the target is registered", intentScope+" wipes", obsoleteOwner, func(r *rules) { r.registersOnlyTarget = true })
+	addSearch("ablation: rule 13, proof for another configuration", "ABD>ABC>ABD intents rollbacks=2 no-crashes", obsoleteOwner, func(r *rules) { r.acceptsAnyProof = true })
 
 	const slowIntentScope = "ABC>ADE intents slow=B rollbacks=3 wipes no-crashes narrow"
-	addSearch("ablation: rule 11, one round", slowIntentScope, obsoleteOwner, func(r *rules) { r.queriesIntendedOnce = true }, intentPrefix...)
+	addSearch("ablation: rule 13, one round", slowIntentScope, obsoleteOwner, func(r *rules) { r.queriesIntendedOnce = true }, intentPrefix...)
 	addSearch("final, intents", slowIntentScope, "", keepRules, intentPrefix...)
 
 	addSearch("final, sole voter", "A>ABC stops=1 foreign-holders rollbacks=any wipes", "", keepRules).checksOnlySafety = true

@@ -77,7 +77,7 @@ func (m *model) listAnswerablePeers(s *state, asker int) nodeSet {
 // boot of asker, and discards the token at the next one (rule 6).
 func (s *state) presentToken(asker, holder int) bool {
 	held := &s.nodes[holder].heldTokens[asker]
-	if *held == 0 {
+	if *held == 0 || *held == s.nodes[asker].offer.token {
 		return false
 	}
 	*held |= tokenBoundFlag
@@ -241,6 +241,9 @@ func (m *model) concludeSurvey(s *state, asker int) string {
 	if !m.hasRequiredAnswers(s, asker) {
 		return ""
 	}
+	if m.waitsOnlyAfterLostAnswer && s.isUpgradeUnfinished() && current.intact == 0 && current.lost != 0 {
+		return ""
+	}
 	if m.needsSecondRound(s, asker) {
 		*current = survey{
 			newest: current.newest, fenced: current.newest, answered: makeSingleton(asker),
@@ -265,7 +268,7 @@ func (m *model) concludeSurvey(s *state, asker int) string {
 	if m.countsLostReplicas {
 		lostCount = (current.lost & newest.getVoters()).countNodes()
 	}
-	if m.isShard && (lostCount > 1 || m.checksShardIndex && newest.index < n.shardIndex) ||
+	if m.isShard && (lostCount > 1 || m.checksShardIndex && newest.index < n.shardIndex || m.isBelowInheritedShard(s, asker)) ||
 		m.usesWitnesses && !m.isAdmittedByWitnesses(s, asker) {
 		return ""
 	}
@@ -347,6 +350,9 @@ func (m *model) runSurvey(s *state, asker int, peers nodeSet, senderRecord entry
 }
 
 func (m *model) emitRecoverySteps(s *state, asker int) {
+	if !m.mayStartSurvey(s) {
+		return
+	}
 	if m.usesWitnesses {
 		m.emitProposedTokenResume(s, asker)
 	}
