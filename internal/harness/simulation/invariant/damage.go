@@ -62,12 +62,12 @@ func (b *bootHistory) mayLackSyncedKeys(key string) bool {
 // noteQuarantine checks that damage stays local: only a replica with a damaged key is quarantined.
 func (b *bootHistory) noteQuarantine(storeKey []byte, state *wire.ReplicaState) {
 	m, key := b.monitor, string(storeKey[len(disk.TableQuarantined.NumericKey(0)):])
-	damagedRanges, held := m.nodes[b.env.Self.Name].damagedRanges, b.replicas[getReplicaName(state)]
-	// After damage in its catalog, a node also quarantines the registered replicas that it does not hold.
-	if held == nil && slices.ContainsFunc(damagedRanges, func(damaged disk.KeyRange) bool { return !disk.ReplicaData.Contains(damaged) }) {
+	history, held := m.nodes[b.env.Self.Name], b.replicas[getReplicaName(state)]
+	// A node also quarantines a registered replica that it does not hold, if its catalog entry was damaged.
+	if held == nil && history.mayLackSyncedKeys(key, nil) {
 		return
 	}
-	if !slices.ContainsFunc(damagedRanges, getStorageRange(state).Overlaps) {
+	if !slices.ContainsFunc(history.damagedRanges, getStorageRange(state).Overlaps) {
 		m.reportf("healthy replica quarantined", "%s quarantined replica %d of %s", b.node, state.ReplicaId, key)
 		return
 	}
