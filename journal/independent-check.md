@@ -237,7 +237,7 @@ attempt while the load average was near 200. Their reservation is timed, and the
 | | symptom | cause | state at `aabe1ae` |
 |---|---|---|---|
 | 26 | A removed node's operator removes a healthy one. No member learns of that, but the healthy node refuses all clients, also after a restart. | It believed a refusal from a node that it knew to be removed. | Fixed, and checked again |
-| 27 | The first release repairs documents in a cut-off region, the cluster is upgraded, and one node gets an old disk. 111 of 200 documents acknowledge a seq twice. | Rule 4 trusts home records that rule 1 has never guarded. | **Open.** An upgrade step now says to wait until no site is cut off. Nothing enforces it. |
+| 27 | The first release repairs documents in a cut-off region, the cluster is upgraded, and one node gets an old disk. 111 of 200 documents acknowledge a seq twice. | Rule 4 trusts home records that rule 1 has never guarded. | Recovery now [waits](upgrade-barrier.md) until every node has published its stored configurations. |
 | 28 | An HTTP client times out at a paused node, repeats the request elsewhere, and gets a terminal error. The paused node later applies the first copy. | A fence covers the attempts of one gateway. | Fixed for small requests. **Open** for an edit of 600 kB. |
 | 29 | Appends and moves get no answer in 8 s, although 5 s is promised. | Probably the resubmission after a fence, which starts a new timeout. | **Open** |
 | 30 | One flipped bit on each of two nodes, in one block of the catalog, leaves 19 to 28 of 108 documents unavailable until a revival. | Every node has the same documents in a block, and a log does not name its group. | Accepted: it exceeds the fault bound, and status counts it. The erasure of those logs after a week, repaired or not, was removed. |

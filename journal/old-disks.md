@@ -25,9 +25,10 @@ Each rule has a scripted test and a planted bug in `mutation/bugs.toml`. Every o
 
 ## Choices that the model leaves open
 
-**When a stopping node halts.** In the model the halt, the token and the last write are one step. The code distributes the token while the
+**When a stopping node halts.** In the first model the halt, the token and the last write were one step. The code distributes the token while the
 node still works, and then halts and writes in one turn. A holder that restarts in between refuses the token, and one that sees another boot
 binds it to that boot, so this only adds refusals. It needs no halted state in the replicas: the node stops committing and sending.
+The model's `early-tokens` option now checks this order, with any step between the token's delivery to each holder and the halt.
 
 **A move that cannot register.** Abandoning it after a timeout would free its slot, unblock deletions and spare restarts the learners,
 all with one rule. But a slow home shard would then make every move copy its state again for ever. So the move waits, and no new one starts
@@ -106,8 +107,4 @@ that finds no quorum left now reads the home shard.
 If an owner commits the end of a joint configuration and loses its disk before any other member learns of that commit, the others stay in
 the joint configuration. If the outgoing voter is lost too, the old half has no quorum and the group needs `bivane revive`. No
 acknowledged edit is lost. Ending this would mean using a configuration as soon as it is in the log, which the model does not cover.
-
-Moves of the first release were not registered in advance and raised no shard index. A disk copy from before such a move can therefore still
-form a second group after the upgrade, if the document's record has stayed unpublished or the group is a home shard. With a region that
-stayed cut off across the upgrade, 111 of 200 documents did. Distrusting the home shards until every node has published its old
-configurations would block recoveries for as long as any node is down, so this is an upgrade step instead.
+The case is outside the fault bound: an outgoing voter counts until it has left the configuration, and two voters of the old half are in two failure domains.

@@ -38,7 +38,7 @@ func (s *survey) concludeRecovery(answers round) {
 	newest, isShard := s.newest.Configuration, location.IsShardKey(s.key)
 	voters := answers.selectVoters(newest)
 	// Each half of a configuration has at most one voter in a failure domain, so the others know what that one did.
-	isShardInDoubt := isShard && (voters.countLostDomains() > 1 || s.shardIndexes.isSuperseded(s.key, newest))
+	isShardInDoubt := isShard && (voters.countLostDomains() > 1 || s.shardIndexes.isSuperseded(s.key, newest) || s.isBelowInheritedShard(answers))
 	needsHomeRead := isShardInDoubt || !isShard && !voters.isIntact()
 	switch {
 	case (isShard || location.IsMoving(newest)) && s.repeated != newest:

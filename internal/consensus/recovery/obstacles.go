@@ -74,7 +74,7 @@ func (s *survey) announceObstacle() {
 // describeOwnObstacle returns what blocks the recovery of this node's replica of key, or "" if nothing is known to.
 func (r *Recovery) describeOwnObstacle(key string) string {
 	found, _ := r.obstacles.own.Peek(key)
-	awaited := describeUnavailablePeers(found.silent)
+	awaited := cmp.Or(r.handler.DescribeUpgradeDelay(key), describeUnavailablePeers(found.silent))
 	if running := r.surveys[key]; running != nil && awaited == "" {
 		// A query to a peer whose disk has stalled fails only after queryTimeout.
 		awaited = describeUnavailablePeers(running.round.listSilentPeers())

@@ -39,6 +39,8 @@ type Handler interface {
 	ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error))
 	// DescribeDelay returns why this node's requests for key get no answer, or nil if that is unknown.
 	DescribeDelay(key string) *wire.Error
+	// DescribeUpgradeDelay returns what a survey of key has to wait for (rule 11), or "" if it may start.
+	DescribeUpgradeDelay(key string) string
 }
 
 // Recovery runs the comparisons of one node.
@@ -165,6 +167,11 @@ func (r *Recovery) HandleMembershipChange() {
 			running.advanceSurvey()
 		}
 	}
+	r.ResumeSurveys()
+}
+
+// ResumeSurveys follows an event that may have unblocked any recovery.
+func (r *Recovery) ResumeSurveys() {
 	r.surveyHomeShards()
 	r.retryRecoveries()
 }

@@ -57,7 +57,7 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 		r.engine.HandleRemoval(key, state.Record)
 		state = nil
 	}
-	if state == nil || r.surveys[key] != nil || !r.lastStop.isErased {
+	if state == nil || r.surveys[key] != nil || !r.lastStop.isErased || r.handler.DescribeUpgradeDelay(key) != "" {
 		done(state == nil)
 		return
 	}

@@ -30,7 +30,8 @@ type Membership struct {
 	removals removals
 	domains  failureDomains
 	// ownRefusal is why the cluster state excludes this node itself, or nil.
-	ownRefusal error
+	ownRefusal       error
+	hasLoadedFormat2 bool
 }
 
 // New applies the stored state to links and ring, and starts to join a cluster if the node has none.
@@ -63,6 +64,7 @@ func (m *Membership) loadCluster() {
 	m.links.JoinCluster(stored.ClusterId)
 	// Disk format 2 has its whole state in this record, and no entries.
 	if stored.ClusterId != 0 && !stored.JoinedLater {
+		m.hasLoadedFormat2 = !m.isProposed(stored.ClusterId)
 		m.ProposeCluster(stored.ClusterId)
 	}
 	for _, site := range stored.LostSites {
@@ -72,6 +74,9 @@ func (m *Membership) loadCluster() {
 		m.state.MergeEntries(newRemovalEntry("", node))
 	}
 }
+
+// HasLoadedFormat2 reports whether this boot is the first on a member's store of disk format 2.
+func (m *Membership) HasLoadedFormat2() bool { return m.hasLoadedFormat2 }
 
 // ClusterID returns the cluster's ID, or 0 if this node has not joined one.
 func (m *Membership) ClusterID() uint64 { return m.links.ClusterID() }

@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/directory/bootstrap"
+	"github.com/bivane/fabric/internal/directory/upgrade"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -93,6 +94,7 @@ type Fabric struct {
 	directory   *directory.Directory
 	repairer    *repair.Repairer
 	initializer *bootstrap.Initializer
+	upgrade     *upgrade.Barrier
 	maintenance *maintenance.Executor
 	operations  *operations.Manager
 
@@ -123,6 +125,10 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
 	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers)
+	f.upgrade = &upgrade.Barrier{
+		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory, Recovery: f.recovery,
+	}
+	f.upgrade.Start()
 	f.repairer = repair.New(repair.Dependencies{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory,
 		Engine: f.engine, Recovery: f.recovery, Router: f.router, Migrator: f.migrator, Placer: f.placer, ReplicaCount: config.ReplicaCount,

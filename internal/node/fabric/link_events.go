@@ -143,6 +143,7 @@ func (w wiring) HandleTopologyChange() {
 
 func (w wiring) handleMembershipChange() {
 	w.recovery.HandleMembershipChange()
+	w.upgrade.ReviewProgress()
 	w.repairer.HandleMembershipChange()
 	w.operations.ReviewDrain()
 }

@@ -141,6 +141,9 @@ func (w wiring) HandleUnload(state *wire.ReplicaState) {
 	w.repairer.HandleUnload(state)
 }
 
+// DescribeUpgradeDelay implements recovery.Handler.
+func (w wiring) DescribeUpgradeDelay(key string) string { return w.upgrade.DescribeDelay(key) }
+
 // IsRegistrationStalled implements migration.Handler.
 func (w wiring) IsRegistrationStalled(key string) bool { return w.directory.IsRegistrationStalled(key) }
 

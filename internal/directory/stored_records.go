@@ -1,0 +1,67 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+)
+
+const (
+	// storedScanSize replicas are read in one turn. It is large because no document is served meanwhile.
+	storedScanSize = 4096
+	// maxStoredUpdateCount bounds the records in memory, and lets a command have about 64.
+	maxStoredUpdateCount = 64 * location.ShardCount
+	storedRetryDelay     = 200 * time.Millisecond
+)
+
+// PublishStoredRecords calls done when the home shards have committed the configuration of every document that
+// this node stores, or a later one. It needs neither an owner nor a recovery, because a stored record is committed.
+func (d *Directory) PublishStoredRecords(done func()) { d.scanStoredRecords("", nil, done) }
+
+func (d *Directory) scanStoredRecords(startKey string, updates []*wire.KeyedRecord, done func()) {
+	scannedCount := 0
+	d.engine.ScanStates(startKey, func(key string, state *wire.ReplicaState) bool {
+		// The creation has registered the configuration with index 1.
+		if !location.IsShardKey(key) && state.Record.Configuration.Index > 1 && !replication.IsPublished(state) {
+			updates = append(updates, &wire.KeyedRecord{Key: key, Record: state.Record})
+		}
+		startKey = key + "\x00"
+		scannedCount++
+		return scannedCount < storedScanSize
+	})
+	switch {
+	case scannedCount < storedScanSize:
+		d.writeUpdates(updates, done)
+	case len(updates) >= maxStoredUpdateCount:
+		d.writeUpdates(updates, func() { d.scanStoredRecords(startKey, nil, done) })
+	default:
+		d.env.Clock.AfterFunc(time.Millisecond, func() { d.scanStoredRecords(startKey, updates, done) })
+	}
+}
+
+func (d *Directory) writeUpdates(updates []*wire.KeyedRecord, done func()) {
+	updatesByShard := make([][]*wire.KeyedRecord, location.ShardCount)
+	for _, update := range updates {
+		index := location.HomeShardIndex(update.Key)
+		updatesByShard[index] = append(updatesByShard[index], update)
+	}
+	var batches [][]*wire.KeyedRecord
+	for _, shardUpdates := range updatesByShard {
+		batches = slices.AppendSeq(batches, slices.Chunk(shardUpdates, maxUpdateCount))
+	}
+	host.RunForEach(batches, d.writeUntilCommitted, done)
+}
+
+func (d *Directory) writeUntilCommitted(updates []*wire.KeyedRecord, done func()) {
+	d.writeHomeShard(updates[0].Key, &wire.ShardCommand{Updates: updates}, func(_ *wire.Record, failure *wire.Error) {
+		if failure == nil {
+			done()
+		} else {
+			d.env.Clock.AfterFunc(storedRetryDelay, func() { d.writeUntilCommitted(updates, done) })
+		}
+	})
+}

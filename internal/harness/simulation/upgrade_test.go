@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/storage/memory"
+)
+
+// These tests cover rule 11 of docs/recovery.md.
+
+// copyAsFormat2 returns the node's disk without the cluster state's entries, which format 2 lacks.
+func copyAsFormat2(node *world.Node) world.Image {
+	return node.Disk.CopyImage().EditCopy(func(store *memory.Store) {
+		store.DeleteRange(disk.TableClusterEntry.Bounds())
+		store.DeleteRange(disk.TableLazyEntry.Bounds())
+		store.Set(disk.TableNode.Key("cluster"), disk.Encode(getFabric(node).Membership().State()))
+	})
+}
+
+func (s *script) copyFormat2Disks(sites string) (rollBack func()) {
+	nodes, images := s.getNodes(sites), []world.Image{}
+	for _, node := range nodes {
+		images = append(images, copyAsFormat2(node))
+	}
+	return func() {
+		for index, node := range nodes {
+			s.rollBackDisk(node, images[index])
+			node.Start()
+		}
+	}
+}
+
+// upgradeCluster stops every node, and starts all but those at stoppedSites on disks of format 2.
+func (s *script) upgradeCluster(stoppedSites string) {
+	for _, node := range s.Nodes() {
+		node.Disk.RollBack(copyAsFormat2(node))
+	}
+	for _, node := range s.Nodes() {
+		if !isAtSite(node, stoppedSites) {
+			node.Start()
+		}
+	}
+}
+
+// moveUnregistered moves the document from A to DEF, and leaves the home shard unaware of that.
+func (s *script) moveUnregistered() (allowPublication func()) {
+	allowPublication = s.dropStep(stepPublish, anySite, anySite)
+	s.startMove("A", "DEF")
+	owner := s.getReplica("A")
+	s.runUntil(func() bool { return location.AwaitsJointConfiguration(owner.Configuration()) })
+	s.getNode("A").Do(func() { owner.MarkPublished(owner.Record()) })
+	s.runUntil(func() bool { return s.getMemberSites() == "DEF" })
+	s.writeAt("D")
+	require.False(s.t, s.group.IsPublished())
+	return allowPublication
+}
+
+func TestOldDisksWaitForUnregisteredMoveAfterUpgrade(t *testing.T) {
+	for name, isCutOff := range map[string]bool{"new voters are cut off": true, "new voters cannot publish": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			rollBack := s.copyFormat2Disks("ABC")
+			allowPublication := s.moveUnregistered()
+			if isCutOff {
+				s.partitionSites("DEF", anySite)
+				allowPublication()
+			}
+			s.upgradeCluster("ABC")
+			rollBack()
+			s.startWrite("A")
+			s.runFor(8 * time.Second)
+			require.True(t, s.isRecovering("A"))
+			s.healAndVerify()
+		})
+	}
+}
+
+// The new voters cannot elect an owner, so only their stored records can tell the home shard of the move.
+func TestUpgradePublishesRecordsWithoutAnOwner(t *testing.T) {
+	s := newScript(t)
+	rollBack := s.copyFormat2Disks("ABC")
+	s.moveUnregistered()()
+	s.partitionSites("D", "EF")
+	s.partitionSites("E", "F")
+	s.upgradeCluster("")
+	s.runUntil(func() bool { return getFabric(s.getNode("G")).Membership().GetEntry("upgrade/complete") != nil })
+	s.partitionSites("DEF", anySite)
+	rollBack()
+	s.runUntilDiscarded("ABC")
+	s.healAndVerify()
+}
+
+func TestFormerHomeShardVotersStayBelowInheritedPosition(t *testing.T) {
+	s := newScript(t)
+	former, next := s.listShardVoters(), s.getNodes("CDEFG")
+	rollBack := s.copyFormat2Disks(joinSites(former...))
+	s.startShardMove(former[0], next...)
+	s.runUntil(func() bool { return slices.Equal(s.listShardVoters(), next) })
+	s.dropStep(stepReport, "CDEFG", anySite)
+	s.upgradeCluster(joinSites(former...))
+	rollBack()
+	s.runFor(8 * time.Second)
+	for _, node := range former {
+		require.True(t, isShardRecovering(node))
+	}
+	s.healAndVerify()
+}
+
+func TestUpgradeWaitsForStoppedNode(t *testing.T) {
+	for name, resolve := range map[string]func(*script){
+		"starts":               func(s *script) { s.getNode("Z").Start() },
+		"starts on empty disk": func(s *script) { s.restartOnEmptyDisk(s.getNode("Z")) },
+		"is declared lost": func(s *script) {
+			s.destroyNode(s.getNode("Z"))
+			s.getNode("G").Do(func() { getFabric(s.getNode("G")).Membership().DeclareLost("Z", "", nil) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.runFor(6 * time.Second)
+			s.upgradeCluster("Z")
+			s.runFor(5 * time.Second)
+			progress := getFabric(s.getNode("A")).Recovery().DescribeProgress()
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED, progress.Code)
+			require.Contains(t, progress.Message, `at site "Z" to finish its upgrade`)
+			resolve(s)
+			s.writeAt("A")
+		})
+	}
+}
+
+func TestNewClusterHasNoUpgradeEntries(t *testing.T) {
+	s := newScript(t)
+	s.restartNodes(s.Nodes()...)
+	s.writeAt("A")
+	for _, node := range s.Nodes() {
+		require.Empty(t, getFabric(node).Membership().ListEntries("upgrade/"))
+	}
+}
