@@ -30,6 +30,7 @@ type fixtureHost struct {
 	StateMachine
 	host.Network
 	connectionCount host.ConnectionID
+	onApplied       func()
 	lastSyncID      uint64
 	sent            []*wire.RaftMessage
 }
@@ -46,7 +47,7 @@ func (*fixtureHost) HandleOwnershipStop(*Replica)                {}
 func (*fixtureHost) HandleOwnerChange(*Replica)                  {}
 func (*fixtureHost) HandleRecord(string, *wire.Record)           {}
 func (*fixtureHost) Apply(*wire.Entry)                           {}
-func (*fixtureHost) NotifyApplied()                              {}
+func (h *fixtureHost) NotifyApplied()                            { h.onApplied() }
 func (*fixtureHost) Checkpoint()                                 {}
 func (*fixtureHost) Flush()                                      {}
 func (*fixtureHost) StopOwnership()                              {}
@@ -69,7 +70,7 @@ func newMember(replicaID uint64, role wire.Role) *wire.Member {
 }
 
 func newFixture(t *testing.T) fixture {
-	h, clock := &fixtureHost{}, host.NewClock(time.Time{})
+	h, clock := &fixtureHost{onApplied: func() {}}, host.NewClock(time.Time{})
 	configuration := &wire.Configuration{GroupId: 7, Term: 1, Index: 1, NextReplicaId: 4}
 	for replicaID := range uint64(3) {
 		configuration.Members = append(configuration.Members, newMember(replicaID+1, wire.Role_ROLE_VOTER))
