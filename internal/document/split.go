@@ -148,6 +148,11 @@ func (s *Split) findEpoch(seq uint64) (epoch *wire.EpochStart, firstSeq uint64) 
 	if s.pipeline != nil && seq >= s.pipeline.firstSeq {
 		return &s.pipeline.epoch, s.pipeline.firstSeq
 	}
+	return s.readEpoch(seq)
+}
+
+// readEpoch is apart from findEpoch because its closure moves the results to the heap.
+func (s *Split) readEpoch(seq uint64) (epoch *wire.EpochStart, firstSeq uint64) {
 	s.log.Values().Scan(makeEpochName(seq), makeEpochName(0), func(name, value []byte) bool {
 		epoch, firstSeq = disk.Decode[wire.EpochStart](value), ^binary.BigEndian.Uint64(name[len(epochPrefix):])
 		return false

@@ -12,8 +12,8 @@ type Transport interface {
 }
 
 func (l *Leader) broadcastAppend(allowsEmpty bool) {
-	for _, recipient := range l.progressList {
-		l.sendAppend(recipient, allowsEmpty)
+	for index := range l.progressList {
+		l.sendAppend(&l.progressList[index], allowsEmpty)
 	}
 }
 

@@ -42,21 +42,14 @@ func listVoterIDs(configuration *wire.Configuration, excludedRole wire.Role) (re
 
 // UpdateMembers matches the tracked members to a configuration that has just been applied.
 func (l *Leader) UpdateMembers() {
-	log, members := l.core.log, l.core.getConfiguration().Members
-	updated := make(progressList, len(members))
-	for index, member := range members {
-		progress := l.FindProgress(member.ReplicaId)
-		if progress == nil {
-			progress = newProgress(member, log.last.Index)
-			// A member that this leader has added has no state. One that an earlier leader added may have.
-			if log.applied.Index > l.firstIndex {
-				progress.flow.BecomeSnapshot(log.applied.Index)
-			}
-		}
-		progress.setRole(member)
-		updated[index] = progress
+	log := l.core.log
+	initial := newProbingFlow(log.last.Index)
+	// A member that this leader has added has no state. One that an earlier leader added may have.
+	if log.applied.Index > l.firstIndex {
+		initial.BecomeSnapshot(log.applied.Index)
 	}
-	l.progressList = updated
+	l.progressList = l.matchMembers(l.core.getConfiguration().Members, initial)
+	l.isMoving = location.IsMoving(l.core.getConfiguration())
 }
 
 // ResumeReplication follows UpdateMembers once every committed entry is applied. The new quorum may

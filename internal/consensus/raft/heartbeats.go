@@ -11,8 +11,8 @@ import "go.etcd.io/raft/v3/raftpb"
 
 // BroadcastHeartbeat sends a heartbeat to every member.
 func (l *Leader) BroadcastHeartbeat() {
-	for _, recipient := range l.progressList {
-		l.SendHeartbeat(recipient)
+	for index := range l.progressList {
+		l.SendHeartbeat(&l.progressList[index])
 	}
 }
 

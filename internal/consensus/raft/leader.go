@@ -11,6 +11,8 @@ import (
 type Leader struct {
 	core *Core
 	progressList
+	// isMoving is set if the applied configuration is part of a move.
+	isMoving bool
 	// firstIndex is that of the first entry of the term.
 	firstIndex uint64
 	// announcedIndex is the last entry whose commit followers must learn of at once.
@@ -24,10 +26,8 @@ type Leader struct {
 func (c *Core) becomeLeader() {
 	c.assert(c.role == RoleCandidate && c.state.Vote == c.state.ReplicaId, "only a candidate becomes the leader")
 	firstIndex := c.log.last.Index + 1
-	leader := &Leader{core: c, firstIndex: firstIndex, announcedIndex: firstIndex}
-	for _, member := range c.getConfiguration().Members {
-		leader.progressList = append(leader.progressList, newProgress(member, firstIndex))
-	}
+	leader := &Leader{core: c, isMoving: location.IsMoving(c.getConfiguration()), firstIndex: firstIndex, announcedIndex: firstIndex}
+	leader.progressList = leader.matchMembers(c.getConfiguration().Members, newProbingFlow(firstIndex))
 	c.role, c.leader, c.leaderID = RoleLeader, leader, c.state.ReplicaId
 	leader.appendEntry(&wire.Entry{})
 }
@@ -65,7 +65,7 @@ func (l *Leader) handleResponse(message *wire.RaftMessage) {
 	default:
 		l.handleAcknowledgement(sender, message.Index)
 	}
-	if location.IsMoving(l.core.getConfiguration()) {
+	if l.isMoving {
 		l.core.outbox.HasMemberChanged = true
 	}
 }
@@ -114,7 +114,8 @@ func (l *Leader) handleAcknowledgement(sender *Progress, index uint64) {
 func (l *Leader) commitAcknowledged() bool {
 	state := l.core.state
 	previous := state.Commit
-	for _, candidate := range l.progressList {
+	for memberIndex := range l.progressList {
+		candidate := &l.progressList[memberIndex]
 		if index := candidate.flow.Match; candidate.isVoter && index > state.Commit && index >= l.firstIndex &&
 			l.hasQuorum(func(voter *Progress) bool { return voter.flow.Match >= index }) {
 			l.core.raiseCommit(index)
@@ -129,5 +130,5 @@ func (l *Leader) AnnounceCommit() { l.announcedIndex = l.core.log.last.Index }
 // AnnouncesCommits reports whether followers must learn of a commit at once, as they must of a new owner
 // or configuration. Otherwise the next append carries the commit index, which halves the messages of an edit.
 func (l *Leader) AnnouncesCommits() bool {
-	return l.core.log.applied.Index < l.announcedIndex || location.IsMoving(l.core.getConfiguration())
+	return l.core.log.applied.Index < l.announcedIndex || l.isMoving
 }

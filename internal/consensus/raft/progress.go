@@ -30,27 +30,17 @@ const (
 
 // Progress is a leader's view of one member's log.
 type Progress struct {
-	// flow holds the phase. flow.Match never falls within a term, and Match < Next <= last + 1.
-	flow      tracker.Progress
 	replicaID uint64
 	role      wire.Role
 	isVoter   bool
 	// isThrottled is set from a ThrottledAppend until EndThrottle. It describes the link, so it outlasts a change of phase.
 	isThrottled bool
+	// flow holds the phase. flow.Match never falls within a term, and Match < Next <= last + 1.
+	flow tracker.Progress
+	// inflights is the target of flow.Inflights.
+	inflights tracker.Inflights
 	// confirmedReadCount is the number of the term's read batches that the member has confirmed.
 	confirmedReadCount uint64
-}
-
-// newProgress returns the progress of a member that is probed with the entry at nextIndex.
-func newProgress(member *wire.Member, nextIndex uint64) *Progress {
-	progress := &Progress{replicaID: member.ReplicaId}
-	progress.flow = tracker.Progress{Next: nextIndex, Inflights: tracker.NewInflights(MaxInflightMessages, maxInflightBytes)}
-	progress.setRole(member)
-	return progress
-}
-
-func (p *Progress) setRole(member *wire.Member) {
-	p.role, p.isVoter = member.Role, location.IsVoter(member)
 }
 
 // Phase returns how the leader replicates to the member.
@@ -75,13 +65,35 @@ func (p *Progress) StopPipelining() {
 	}
 }
 
-// progressList holds the progress of each member, in the order of the applied configuration.
-type progressList []*Progress
+// progressList holds the progress of each member, in the order of the applied configuration. It holds
+// values, because each pointer would cost an edit a cache miss.
+type progressList []Progress
 
-// FindProgress returns the progress of the member replicaID, or nil.
+// matchMembers returns the list for members. One that is new gets the flow state initial.
+func (l progressList) matchMembers(members []*wire.Member, initial tracker.Progress) progressList {
+	matched := make(progressList, len(members))
+	for index, member := range members {
+		progress := &matched[index]
+		if known := l.FindProgress(member.ReplicaId); known != nil {
+			*progress = *known
+		} else {
+			*progress = Progress{replicaID: member.ReplicaId, flow: initial, inflights: *initial.Inflights}
+		}
+		progress.flow.Inflights = &progress.inflights
+		progress.role, progress.isVoter = member.Role, location.IsVoter(member)
+	}
+	return matched
+}
+
+// newProbingFlow returns the flow state of a member that is probed with the entry at nextIndex.
+func newProbingFlow(nextIndex uint64) tracker.Progress {
+	return tracker.Progress{Next: nextIndex, Inflights: tracker.NewInflights(MaxInflightMessages, maxInflightBytes)}
+}
+
+// FindProgress returns the progress of the member replicaID, or nil. It is valid until UpdateMembers.
 func (l progressList) FindProgress(replicaID uint64) *Progress {
-	for _, progress := range l {
-		if progress.replicaID == replicaID {
+	for index := range l {
+		if progress := &l[index]; progress.replicaID == replicaID {
 			return progress
 		}
 	}
@@ -91,8 +103,8 @@ func (l progressList) FindProgress(replicaID uint64) *Progress {
 // hasQuorum reports whether the voters that satisfy counts are a majority of each half of the configuration.
 func (l progressList) hasQuorum(counts func(*Progress) bool) bool {
 	var tally location.Tally
-	for _, progress := range l {
-		if progress.isVoter {
+	for index := range l {
+		if progress := &l[index]; progress.isVoter {
 			tally.AddVoter(progress.role, counts(progress))
 		}
 	}

@@ -48,10 +48,10 @@ type Core struct {
 	role Role
 	// leaderID is the replica that leads the current term, or 0 if none is known to.
 	leaderID uint64
-	// campaign has a meaning in RolePreCandidate and RoleCandidate.
-	campaign campaign
 	// leader is not nil exactly in RoleLeader.
 	leader *Leader
+	// campaign has a meaning in RolePreCandidate and RoleCandidate.
+	campaign campaign
 }
 
 // NewCore returns a follower. Several cores may share outbox, because it is empty between steps.
@@ -183,6 +183,10 @@ func (c *Core) reportViolation(invariant string) {
 func (c *Core) getConfiguration() *wire.Configuration { return c.state.Record.Configuration }
 
 func (c *Core) isMember(replicaID uint64) bool {
+	// A leader asks for each acknowledgement, and is about to read the sender's progress anyway.
+	if c.role == RoleLeader {
+		return c.leader.FindProgress(replicaID) != nil
+	}
 	return location.FindMember(c.getConfiguration(), replicaID) != nil
 }
 

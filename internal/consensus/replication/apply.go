@@ -29,7 +29,7 @@ type applier struct {
 // applyCommitted repeats while a new configuration lets the leader commit further entries.
 func (a *applier) applyCommitted() {
 	for r := a.replica; r.core.HasCommittedEntries(); {
-		previous := r.Configuration()
+		previous := r.Record()
 		a.isApplying = true
 		isReadable := r.TryRead(a.applyEntries)
 		a.isApplying = false
@@ -37,7 +37,7 @@ func (a *applier) applyCommitted() {
 			return
 		}
 		// A leader that no longer votes is about to hand over.
-		if leader := r.core.Leader(); leader != nil && r.Configuration() != previous && r.core.IsVoter() {
+		if leader := r.core.Leader(); leader != nil && r.Record() != previous && r.core.IsVoter() {
 			leader.ResumeReplication()
 			r.drainOutbox()
 		}
@@ -69,15 +69,22 @@ func (a *applier) applyConfiguration(entry *wire.Entry) {
 	r, e := a.replica, a.replica.engine
 	record, previous := disk.Decode[wire.Record](entry.Data), r.Configuration()
 	a.setRecord(record)
-	a.configuredAt = e.getTime()
 	e.countMembers(record.Configuration, 1)
 	e.countMembers(previous, -1)
 	a.recordFormerHolders(previous)
-	r.endpoints.updateMembers(e.links, record.Configuration)
+	a.adoptConfiguration()
 	a.writeCheckpoint()
 	if r.leadership != nil {
 		r.leadership.handleConfiguration(previous)
 	}
+}
+
+// adoptConfiguration updates what the replica derives from its configuration.
+func (a *applier) adoptConfiguration() {
+	r := a.replica
+	a.configuredAt = r.engine.getTime()
+	r.endpoints.updateMembers(r.engine.links, r.Configuration())
+	r.isInService = !r.Configuration().Deleted && r.endpoints.countOldVoters() > 1
 }
 
 // updateOwner names the leader in the record, once an applied entry proves that it has committed in its term.

@@ -16,14 +16,14 @@ type endpoint struct {
 	peer      *link.Peer
 	role      wire.Role
 	isVoter   bool
-	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
-	absentBootID uint64
 	// isDraining is set if the member has asked the leader for its replacement.
 	isDraining bool
 	// hasAckedInTime is set if the member took part in the last commit and that was not late.
 	hasAckedInTime bool
 	queuedEvent    linkEvent
-	stall          stall
+	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
+	absentBootID uint64
+	stall        stall
 	// spareQueue is set if it may hold an append for the member.
 	spareQueue *spareQueue
 }
@@ -44,13 +44,14 @@ func (e *endpoint) canTakeOwnership() bool {
 	return !e.peer.IsSelf() && !e.isLost() && e.peer.IsAvailable()
 }
 
-// endpointList starts with the members, in the order of the applied configuration.
-type endpointList []*endpoint
+// endpointList starts with the members, in the order of the applied configuration. It holds values, because
+// each pointer would cost an edit a cache miss. A pointer to an element must not be kept across a step.
+type endpointList []endpoint
 
 func (l endpointList) findByID(replicaID uint64) *endpoint {
-	for _, candidate := range l {
-		if candidate.replicaID == replicaID {
-			return candidate
+	for index := range l {
+		if l[index].replicaID == replicaID {
+			return &l[index]
 		}
 	}
 	return nil
@@ -67,7 +68,7 @@ func (l *endpointList) updateMembers(links *link.Manager, configuration *wire.Co
 		// A node repeats its request while it drains, so one that is no longer draining is kept.
 		known.isDraining = known.isDraining && location.IsMoving(configuration)
 		known.role, known.isVoter = member.Role, location.IsVoter(member)
-		updated = append(updated, known)
+		updated = append(updated, *known)
 	}
 	for _, known := range *l {
 		if known.replicaID >= configuration.NextReplicaId {
@@ -90,8 +91,8 @@ func (l endpointList) countOldVoters() (count int) {
 // hasQuorum predicts whether a quorum can form. No commit or election relies on it (I1).
 func (l endpointList) hasQuorum(counts func(*endpoint) bool) bool {
 	var tally location.Tally
-	for _, member := range l {
-		if member.isVoter {
+	for index := range l {
+		if member := &l[index]; member.isVoter {
 			tally.AddVoter(member.role, counts(member))
 		}
 	}

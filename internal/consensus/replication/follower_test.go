@@ -89,7 +89,7 @@ func TestFollowerAnswersAppendsLikeTheRaftLibrary(t *testing.T) {
 func TestRecordNeverNamesAnOwnerOutsideItsConfiguration(t *testing.T) {
 	const strangerID = 4
 	f := newFixture(t)
-	f.endpoints = append(f.endpoints, &endpoint{replicaID: strangerID, peer: f.engine.links.GetPeer(newMember(strangerID, wire.Role_ROLE_VOTER).Node)})
+	f.endpoints = append(f.endpoints, endpoint{replicaID: strangerID, peer: f.engine.links.GetPeer(newMember(strangerID, wire.Role_ROLE_VOTER).Node)})
 	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
 		From: strangerID, Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*wire.Entry{{Term: 2, Index: 2}},
 	})

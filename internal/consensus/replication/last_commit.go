@@ -20,7 +20,8 @@ func (c *lastCommit) updateVoters(r *Replica) {
 	isLate := c.nextDeadline != 0 && r.engine.getTime() > c.nextDeadline
 	c.nextDeadline = 0
 	var mask uint64
-	for memberIndex, member := range r.endpoints {
+	for memberIndex := range r.endpoints {
+		member := &r.endpoints[memberIndex]
 		isStored := member.isVoter && r.core.Leader().FindProgress(member.replicaID).MatchIndex() >= r.state.Commit
 		member.hasAckedInTime = isStored && !isLate
 		if isStored {

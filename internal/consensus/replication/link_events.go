@@ -41,15 +41,18 @@ func (e *Engine) queueLinkEvent(replica *Replica, changed *endpoint, event linkE
 	if isQueued {
 		return
 	}
+	replicaID := changed.replicaID
 	e.linkEvents.Add(func() {
-		hasHealthChanged := changed.queuedEvent == linkHealthChanged
-		changed.queuedEvent = linkUnchanged
-		switch {
-		case replica.isUnloaded || replica.endpoints.findByID(changed.replicaID) != changed:
-		case hasHealthChanged:
-			replica.handleHealthChange(changed)
-		default:
-			replica.sender.sendHeartbeat(changed)
+		member := replica.endpoints.findByID(replicaID)
+		if replica.isUnloaded || member == nil {
+			return
+		}
+		queued := member.queuedEvent
+		member.queuedEvent = linkUnchanged
+		if queued == linkHealthChanged {
+			replica.handleHealthChange(member)
+		} else {
+			replica.sender.sendHeartbeat(member)
 		}
 	})
 }
@@ -74,8 +77,8 @@ func (e *Engine) visitShared(peer *link.Peer, visit func(*Replica, *endpoint)) {
 		return
 	}
 	for _, replica := range e.ListLoaded() {
-		for _, member := range replica.endpoints {
-			if member.peer == peer && !replica.isUnloaded {
+		for index := 0; index < len(replica.endpoints); index++ {
+			if member := &replica.endpoints[index]; member.peer == peer && !replica.isUnloaded {
 				visit(replica, member)
 			}
 		}

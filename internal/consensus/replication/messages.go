@@ -42,7 +42,7 @@ func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *R
 	}
 	e.reportUnknownSender(key, replica.state, from, message)
 	if replica.endpoints.findByID(message.GetFrom()) == nil {
-		replica.endpoints = append(replica.endpoints, &endpoint{replicaID: message.GetFrom(), peer: from})
+		replica.endpoints = append(replica.endpoints, endpoint{replicaID: message.GetFrom(), peer: from})
 	}
 	return replica
 }
@@ -65,7 +65,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		e.handler.HandleUnrecovered()
 		return
 	}
-	if replica == nil || replica.Configuration().GroupId != message.GroupId || replica.ID() != message.To || replica.endpoints.findByID(message.From) == nil {
+	if replica == nil || replica.groupID != message.GroupId || replica.ID() != message.To || replica.endpoints.findByID(message.From) == nil {
 		replica = e.findRecipient(from, key, message)
 		if replica == nil {
 			return

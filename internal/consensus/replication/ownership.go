@@ -146,7 +146,8 @@ func (l *leadership) notifyApplied() {
 func (l *leadership) reportEnd() {
 	r := l.replica
 	r.markUsed()
-	for _, member := range r.endpoints {
+	for index := range r.endpoints {
+		member := &r.endpoints[index]
 		member.isDraining, member.stall = false, stall{}
 		if member.isLost() {
 			r.engine.handler.HandleUnrepairedLoss(member.peer)

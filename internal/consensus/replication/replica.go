@@ -12,44 +12,47 @@ import (
 // It connects the rules in core to the node. Each of its other parts has one responsibility, and
 // step.go gives the order in which they run.
 type Replica struct {
-	engine *Engine
-	key    string
+	engine  *Engine
+	key     string
+	groupID uint64
 	// state is current. The stored copy may have an older commit index.
 	state *wire.ReplicaState
-	core  raft.Core
-	log   raft.Log
 	// leadership is not nil exactly if core leads, except inside finishStep.
 	leadership *leadership
-
-	applier   applier
-	endpoints endpointList
-	sender    sender
-	signaler  signaler
-	election  election
-	votes     votePolicy
-	usage
-
-	// deferred is the last urgent message that arrived during the recovery, or nil.
-	deferred *deferredMessage
 	// responseIndex is the index of the replica's last response among those of its sync.
 	responseIndex int
-	// loadedIndex is the replica's index in Engine.loaded.
-	loadedIndex int
 	// These are set while the replica is in Engine.flushQueue and in retransmitter.monitored.
 	isFlushDue, isMonitored bool
 	isUnloaded              bool
 	// isDamaged is set from a failed TryRead until the quarantine, in the same turn.
 	isDamaged bool
+	// isInService is derived from the configuration, whose read would cost each edit several cache misses.
+	isInService bool
+
+	sender    sender
+	endpoints endpointList
+	usage
+	applier applier
+	log     raft.Log
+	core    raft.Core
+
+	// An edit reads none of the fields below.
+	signaler signaler
+	election election
+	votes    votePolicy
+	// deferred is the last urgent message that arrived during the recovery, or nil.
+	deferred *deferredMessage
+	// loadedIndex is the replica's index in Engine.loaded.
+	loadedIndex int
 }
 
 func newReplica(e *Engine, key string, state *wire.ReplicaState, tail []*wire.Entry) *Replica {
-	r := &Replica{engine: e, key: key, state: state}
+	r := &Replica{engine: e, key: key, groupID: state.Record.Configuration.GroupId, state: state}
 	r.log = openLog(logReader{r}, state, tail)
 	r.core = raft.NewCore(state, &r.log, &r.sender, &e.outbox)
-	r.applier = applier{replica: r, configuredAt: e.getTime()}
-	r.sender.replica, r.signaler.replica, r.election.replica, r.votes.replica = r, r, r, r
+	r.applier.replica, r.sender.replica, r.signaler.replica, r.election.replica, r.votes.replica = r, r, r, r, r
 	r.usage = usage{clock: e.env.Clock, lastUsedAt: e.getTime()}
-	r.endpoints.updateMembers(e.links, r.Configuration())
+	r.applier.adoptConfiguration()
 	return r
 }
 
@@ -75,9 +78,7 @@ func (r *Replica) ConfigurationAge() time.Duration {
 
 // IsInService reports whether the group serves requests. A deleted one does not. Nor does a revived one
 // until its repair has left the joint configuration, which is its first commit in two failure domains (I2).
-func (r *Replica) IsInService() bool {
-	return !r.Configuration().Deleted && r.endpoints.countOldVoters() > 1
-}
+func (r *Replica) IsInService() bool { return r.isInService }
 
 // HasReachableQuorum reports whether enough voters for a commit are neither suspected nor lost.
 func (r *Replica) HasReachableQuorum() bool { return r.endpoints.hasQuorum((*endpoint).isReachable) }

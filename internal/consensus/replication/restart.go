@@ -136,7 +136,7 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 // A recovering replica acknowledges nothing, so a new term starts at most once for each boot.
 func (e *Engine) NeedsNewTerm(asker *link.Peer, query *wire.Query) bool {
 	leader := e.replicas[query.Key]
-	return query.Recovering && leader != nil && leader.IsLeader() && slices.ContainsFunc(leader.endpoints, func(member *endpoint) bool {
+	return query.Recovering && leader != nil && leader.IsLeader() && slices.ContainsFunc(leader.endpoints, func(member endpoint) bool {
 		progress := leader.findProgress(member.replicaID)
 		if member.peer != asker || progress == nil {
 			return false

@@ -52,7 +52,8 @@ func (t *retransmitter) checkLeaders() {
 // still waits for a member.
 func checkMembers(r *Replica) (isWaiting bool) {
 	leader := r.core.Leader()
-	for _, member := range r.endpoints {
+	for index := range r.endpoints {
+		member := &r.endpoints[index]
 		progress := leader.FindProgress(member.replicaID)
 		if progress == nil || progress.WasRetiredEarlier() {
 			continue

@@ -70,11 +70,10 @@ func (s *sender) transmitMessage(message *outgoingMessage) {
 	if recipient == nil || !isResponse && !recipient.isReachable() {
 		return
 	}
-	configuration := r.Configuration()
-	message.envelope.Key, message.GroupId, message.From = r.key, configuration.GroupId, r.ID()
+	message.envelope.Key, message.GroupId, message.From = r.key, r.groupID, r.ID()
 	if raft.IsElectionMessage(messageType) {
 		// The recipient passes this position to raft.Core.LearnCommit.
-		message.CommitTerm, message.Commit = configuration.Term, configuration.Index
+		message.CommitTerm, message.Commit = r.Configuration().Term, r.Configuration().Index
 		message.Urgent = true
 	} else {
 		message.Urgent = s.isWaitingFor(recipient)
@@ -99,12 +98,11 @@ func (s *sender) isWaitingFor(recipient *endpoint) bool {
 }
 
 func (s *sender) awaitCapacity(throttled raft.ThrottledAppend) {
-	r := s.replica
-	progress := r.findProgress(throttled.To)
+	r, leader := s.replica, s.replica.core.Leader()
 	r.endpoints.findByID(throttled.To).peer.AwaitCapacity(throttled.SizeBytes, func() {
 		// The term or the membership may have ended meanwhile.
-		if r.findProgress(throttled.To) == progress {
-			r.core.Leader().EndThrottle(progress)
+		if progress := leader.FindProgress(throttled.To); progress != nil && r.core.Leader() == leader {
+			leader.EndThrottle(progress)
 			r.drainOutbox()
 		}
 	})

@@ -58,7 +58,7 @@ func (s *signaler) broadcastSignal(kind wire.SignalKind) {
 	r := s.replica
 	for _, recipient := range r.endpoints {
 		if recipient.replicaID != r.ID() && recipient.isReachable() {
-			s.sendSignal(recipient, kind)
+			s.sendSignal(&recipient, kind)
 		}
 	}
 }

@@ -25,25 +25,36 @@ func (r *Replica) finishStep() {
 	hasNewLeader := r.engine.outbox.HasNewLeader
 	r.drainOutbox()
 	r.updateLeadership()
-	if r.isUnloaded {
-		return
-	}
-	previous := r.state.Record
-	if r.core.HasCommittedEntries() {
+	if !r.isUnloaded && (r.core.HasCommittedEntries() || hasNewLeader) {
+		previous, previousTerm := r.state.Record, r.log.Applied().Term
 		r.applier.applyCommitted()
 		if r.IsOwner() {
 			r.leadership.notifyApplied()
 		}
+		if !r.isDamaged && (r.state.Record != previous || r.log.Applied().Term != previousTerm || hasNewLeader) {
+			r.reportOwner(previous, hasNewLeader)
+		}
 	}
-	if r.isDamaged {
-		return
+	if r.leadership != nil && !r.isDamaged {
+		r.leadership.reads.completeConfirmed()
 	}
-	if r.state.Record != previous && r.IsLeader() && !r.core.IsVoter() {
+}
+
+// reportOwner runs the callbacks that a new configuration, term or leader makes due. previous is the record before it.
+func (r *Replica) reportOwner(previous *wire.Record, hasNewLeader bool) {
+	state := r.state
+	if state.Record != previous && r.IsLeader() && !r.core.IsVoter() {
 		r.HandOver(r.endpoints.chooseSuccessor(r.Configuration().TargetOwnerId))
 	}
-	r.reportOwner(previous, hasNewLeader)
-	if r.leadership != nil {
-		r.leadership.reads.completeConfirmed()
+	r.applier.updateOwner()
+	if r.IsLeader() && !r.IsOwner() && state.Record.Epoch == state.Term {
+		r.leadership.startOwnership(previous)
+	}
+	if state.Record != previous || hasNewLeader {
+		r.engine.handler.HandleRecord(r.key, state.Record)
+		if state.Record.Epoch == state.Term && r.core.LeaderID() != 0 {
+			r.election.endAttempt()
+		}
 	}
 }
 
@@ -54,7 +65,9 @@ func (r *Replica) drainOutbox() {
 	}
 	for outbox := &r.engine.outbox; ; {
 		r.core.CheckInvariants()
-		r.storeChanges(outbox)
+		if len(outbox.Entries) > 0 || outbox.MustSaveState {
+			r.storeChanges(outbox)
+		}
 		r.sender.sendOutbox(outbox)
 		if outbox.HasMemberChanged {
 			r.leadership.markChanged()
@@ -92,21 +105,6 @@ func (r *Replica) updateLeadership() {
 	case leader != nil && previous == nil:
 		r.leadership = newLeadership(r, leader)
 		r.leadership.reportStart()
-	}
-}
-
-// reportOwner runs the callbacks that a new configuration, owner or leader makes due.
-func (r *Replica) reportOwner(previous *wire.Record, hasNewLeader bool) {
-	state := r.state
-	r.applier.updateOwner()
-	if r.IsLeader() && !r.IsOwner() && state.Record.Epoch == state.Term {
-		r.leadership.startOwnership(previous)
-	}
-	if state.Record != previous || hasNewLeader {
-		r.engine.handler.HandleRecord(r.key, state.Record)
-		if state.Record.Epoch == state.Term && r.core.LeaderID() != 0 {
-			r.election.endAttempt()
-		}
 	}
 }
 
