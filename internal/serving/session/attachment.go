@@ -25,6 +25,8 @@ type attachment struct {
 	upstreamVersion location.Version
 	// readCount is the number of subscribing reads in flight.
 	readCount int
+	// isReattaching is set while one of them is the feed's own.
+	isReattaching bool
 	// attachedVersion is the Interest version of the read that subscribed at upstream. releasedVersion is
 	// the highest that a peer has released, because a release may overtake the answer to its read.
 	attachedVersion, releasedVersion uint64
@@ -135,8 +137,14 @@ func (f *feed) detachUpstream() {
 	f.scheduleAttach()
 }
 
+// needsOwnRead reports whether the feed has to send a read to attach itself. The read of an open attaches
+// it too, but reports a failure only to its sender. So a feed that has served a page does not wait for one.
+func (f *feed) needsOwnRead() bool {
+	return f.upstream == nil && !f.isReattaching && (f.head != nil || f.readCount == 0) && !f.isClosed()
+}
+
 func (f *feed) scheduleAttach() {
-	if f.upstream != nil || f.readCount > 0 || f.retryTimer.IsPending() || f.isClosed() {
+	if !f.needsOwnRead() || f.retryTimer.IsPending() {
 		return
 	}
 	var delay time.Duration
@@ -153,14 +161,16 @@ func (m *Manager) scheduleRead(delay time.Duration, read func()) *host.Timer {
 }
 
 func (f *feed) reattachUpstream() {
-	if f.isClosed() || f.upstream != nil || f.readCount > 0 {
+	if !f.needsOwnRead() {
 		return
 	}
 	read := &wire.Read{After: f.head.GetSeq()}
 	if f.head == nil {
 		read.Limit = new(uint32(0))
 	}
+	f.isReattaching = true
 	f.readAndAttach(read, nil, func(response *wire.Response) {
+		f.isReattaching = false
 		if response.Error == nil {
 			return
 		}
