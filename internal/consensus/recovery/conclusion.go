@@ -25,12 +25,21 @@ func (s *survey) concludeFullSurvey(required round) {
 		s.finishSurvey(false)
 	case !s.engine.IsIntact(s.key, s.state):
 		s.concludeRecovery(answered)
-	case s.phase == phaseQuerying && !location.IsShardKey(s.key) && answered.selectVoters(s.newest.Configuration).countLostDomains() > 0:
-		// The lost voter may have been the only member that knew of this replica's removal.
+	case s.phase == phaseQuerying && s.mayHaveMissedRemoval(answered):
 		s.readHomeShard()
 	default:
 		s.reconcileReplicas(answered)
 	}
+}
+
+// mayHaveMissedRemoval reports whether only lost voters may have known of this replica's removal. A home
+// shard reads itself, so while its other voters form a quorum, the read can add nothing to their election.
+func (s *survey) mayHaveMissedRemoval(answers round) bool {
+	newest := s.newest.Configuration
+	if location.IsShardKey(s.key) {
+		return !location.HasQuorum(newest, func(voter *wire.Member) bool { return !s.isLost(voter) })
+	}
+	return answers.selectVoters(newest).countLostDomains() > 0
 }
 
 // concludeRecovery applies rules 3 to 5 to the answers of all other members.
