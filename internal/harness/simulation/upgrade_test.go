@@ -21,7 +21,6 @@ func copyAsFormat2(node *world.Node) world.Image {
 	return node.Disk.CopyImage().EditCopy(func(store *memory.Store) {
 		store.DeleteRange(disk.TableClusterEntry.Bounds())
 		store.DeleteRange(disk.TableLazyEntry.Bounds())
-		store.Set(disk.TableNode.Key("cluster"), disk.Encode(getFabric(node).Membership().State()))
 	})
 }
 
@@ -111,6 +110,30 @@ func TestFormerHomeShardVotersStayBelowInheritedPosition(t *testing.T) {
 	for _, node := range former {
 		require.True(t, isShardRecovering(node))
 	}
+	s.healAndVerify()
+}
+
+// Only C has applied the end of the move. It announces that position, and then loses its disk.
+func TestHomeShardFindsInheritedPositionInLogs(t *testing.T) {
+	s := newScript(t)
+	owner, next := s.getNode("C"), s.getNodes("CDEFG")
+	s.startShardMove(s.listShardVoters()[0], next...)
+	s.runUntil(func() bool { return slices.Equal(s.listShardVoters(), next) })
+	heal := s.partitionSites("C", anySite)
+	owner.Do(func() { getFabric(owner).Halt(func() {}) })
+	for _, node := range s.Nodes() {
+		if node != owner {
+			node.CutPower()
+		}
+	}
+	s.runFor(3 * time.Second)
+	s.upgradeCluster("")
+	heal()
+	allowReports := s.dropStep(stepReport, anySite, anySite)
+	s.runFor(2 * time.Second)
+	s.restartOnEmptyDisk(owner)
+	allowReports()
+	s.runUntil(func() bool { return !isShardRecovering(s.getNode("D")) })
 	s.healAndVerify()
 }
 
