@@ -26,7 +26,8 @@ region, upgraded the cluster and gave one node an old disk. 111 of 200 documents
 A cluster that this version creates has no entry, and a survey pays one comparison.
 
 Twelve sites with 3,000 documents were created by the first release, which then drained one node. After the upgrade, 100 documents were written
-3.6 s after the processes started, and all nodes were ready after 4.1 s. A plain power cycle of the same cluster took 1.8 s. These are single runs on a busy machine.
+3.6 s after the processes started, and all nodes were ready after 4.1 s. A plain power cycle of the same cluster took 1.8 s. With 20,000 documents, the three times were
+5.0, 6.1 and 2.9 s. These are single runs on a busy machine.
 Followers cannot tell whether their record is published, so the work grows with the number of documents that have ever moved. It was not measured at a larger size.
 
 The real price is that one node that stays down across the upgrade blocks every document. The error names it. In a run with 1,000 documents,
