@@ -8,6 +8,9 @@ import (
 // HandleQueries answers a batch of queries with synced state.
 func (r *Recovery) HandleQueries(from *link.Peer, request *wire.Message) {
 	r.answerQueries(from, from.BootID(), request, &wire.ReportBatch{}, false)
+	if batch := request.GetQueryBatch(); batch.Urgent {
+		r.joinDemand(batch.Queries)
+	}
 }
 
 // answerQueries completes batch. An answer that starts an election waits for its step of the pacer,

@@ -21,7 +21,7 @@ func (s *survey) concludeFullSurvey(required round) {
 			s.advanceSurvey()
 			return
 		}
-		s.recordObstacle(obstacle{cause: causeSilentMember, silent: required.listSilentPeers()})
+		s.recordObstacle(obstacle{cause: causeSilentMember, silent: required.listSilentPeers(), isUrgent: s.isUrgent})
 		s.finishSurvey(false)
 	case !s.engine.IsIntact(s.key, s.state):
 		s.concludeRecovery(answered)

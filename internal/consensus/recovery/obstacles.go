@@ -38,6 +38,8 @@ const (
 type obstacle struct {
 	cause  obstacleCause
 	silent []*link.Peer
+	// isUrgent is set if a request waited for the survey that silent blocked.
+	isUrgent bool
 }
 
 type reportedObstacle struct {
@@ -74,10 +76,10 @@ func (s *survey) announceObstacle() {
 // describeOwnObstacle returns what blocks the recovery of this node's replica of key, or "" if nothing is known to.
 func (r *Recovery) describeOwnObstacle(key string) string {
 	found, _ := r.obstacles.own.Peek(key)
-	awaited := cmp.Or(r.handler.DescribeUpgradeDelay(key), describeUnavailablePeers(found.silent))
+	awaited := cmp.Or(r.handler.DescribeUpgradeDelay(key), r.describeUnavailablePeers(found.silent))
 	if running := r.surveys[key]; running != nil && awaited == "" {
 		// A query to a peer whose disk has stalled fails only after queryTimeout.
-		awaited = describeUnavailablePeers(running.round.listSilentPeers())
+		awaited = r.describeUnavailablePeers(running.round.listSilentPeers())
 	}
 	switch shardIndex := location.HomeShardIndex(key); {
 	case awaited != "" || found.cause == causeSilentMember:
@@ -95,11 +97,16 @@ func (r *Recovery) describeOwnObstacle(key string) string {
 	return fmt.Sprintf("node %q restarted and waits for %s", r.env.Self.Name, awaited)
 }
 
-// describeUnavailablePeers returns "" if all of peers are available.
-func describeUnavailablePeers(peers []*link.Peer) string {
+// isBlocking reports whether a survey can neither get an answer from peer nor count it as lost.
+func (r *Recovery) isBlocking(peer *link.Peer) bool {
+	return !peer.IsAvailable() && !r.membership.IsLost(peer.Node())
+}
+
+// describeUnavailablePeers returns "" if all of peers are available or removed.
+func (r *Recovery) describeUnavailablePeers(peers []*link.Peer) string {
 	var descriptions []string
 	for _, peer := range peers {
-		if !peer.IsAvailable() {
+		if r.isBlocking(peer) {
 			descriptions = append(descriptions, fmt.Sprintf("node %q at site %q", peer.Node().Name, peer.Node().Site))
 		}
 	}
@@ -149,9 +156,7 @@ func (r *Recovery) describeBlockedQuorum(key string, configuration *wire.Configu
 
 // IsBlocked reports whether the replica with state is recovering, and waits for a node that is unavailable.
 func (r *Recovery) IsBlocked(key string, state *wire.ReplicaState) bool {
-	isAwaited := func(member *wire.Member) bool {
-		return !r.links.GetPeer(member.Node).IsAvailable() && !r.membership.IsLost(member.Node)
-	}
+	isAwaited := func(member *wire.Member) bool { return r.isBlocking(r.links.GetPeer(member.Node)) }
 	return r.engine.IsRecovering(state) && (slices.ContainsFunc(state.Record.Configuration.Members, isAwaited) || r.describeOwnObstacle(key) != "")
 }
 

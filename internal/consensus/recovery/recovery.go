@@ -119,22 +119,6 @@ func (r *Recovery) hasUnsurveyedReplica() bool {
 	return unsurveyedCount > 0
 }
 
-// Prioritize surveys the replica of key now, because something waits for it.
-func (r *Recovery) Prioritize(key string) {
-	if running := r.surveys[key]; running != nil {
-		running.markUrgent()
-		return
-	}
-	if r.demanded[key] {
-		return
-	}
-	r.demanded[key] = true
-	r.startSurvey(key, nil, func(isSettled bool) {
-		r.retryUnlessSettled(isSettled)
-		r.env.Clock.AfterFunc(demandRetryDelay, func() { delete(r.demanded, key) })
-	})
-}
-
 // Flush sends the queries of this turn, and reports whether there were any.
 func (r *Recovery) Flush() bool { return r.batcher.sendBatches(r.lastStop.record.GetToken()) }
 
@@ -181,6 +165,7 @@ func (r *Recovery) retryRecoveries() {
 	if r.engine.Statistics().RecoveringReplicas > 0 {
 		r.retryCount++
 		r.retryDelay = minRetryDelay
+		r.resumeUnblocked()
 		r.sweep.RequestPass(demandRetryDelay)
 	}
 }
