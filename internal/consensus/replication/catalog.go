@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -9,10 +11,12 @@ import (
 // ScanStates visits the stored replicas with keys from start on, until visit returns false. visit
 // must not write to the store.
 func (e *Engine) ScanStates(start string, visit func(key string, state *wire.ReplicaState) bool) {
+	e.scanEncodedStates(start, func(key string, value []byte) bool { return visit(key, disk.Decode[wire.ReplicaState](value)) })
+}
+
+func (e *Engine) scanEncodedStates(start string, visit func(key string, value []byte) bool) {
 	_, end := disk.TableReplicaState.Bounds()
-	e.env.Disk.Scan(disk.TableReplicaState.Key(start), end, func(key, value []byte) bool {
-		return visit(string(key[1:]), disk.Decode[wire.ReplicaState](value))
-	})
+	e.env.Disk.Scan(disk.TableReplicaState.Key(start), end, func(key, value []byte) bool { return visit(string(key[1:]), value) })
 }
 
 // FindState returns the metadata of the replica of key without loading it, or nil.
@@ -48,8 +52,18 @@ func (e *Engine) readState(key string) *wire.ReplicaState {
 		return nil
 	}
 	state := disk.Decode[wire.ReplicaState](value)
-	e.states.addState(key, state)
+	e.cacheState(key, state)
 	return state
+}
+
+// cacheState takes a state that has just been decoded. Sharing its nodes saves about half of its memory.
+func (e *Engine) cacheState(key string, state *wire.ReplicaState) {
+	for _, member := range state.Record.Configuration.Members {
+		if peer := e.links.FindPeer(member.Node.Name); peer != nil && proto.Equal(peer.Node(), member.Node) {
+			member.Node = peer.Node()
+		}
+	}
+	e.states.addState(key, state)
 }
 
 func (e *Engine) writeState(key string, state *wire.ReplicaState) {

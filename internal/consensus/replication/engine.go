@@ -127,8 +127,11 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
 	engine.applyStoredDamage()
 	engine.discardIncompleteTransfers()
-	engine.ScanStates("", func(_ string, state *wire.ReplicaState) bool {
+	engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
 		engine.countReplica(state, 1)
+		if engine.states.Len() < bootStateCacheSize {
+			engine.cacheState(key, state)
+		}
 		return true
 	})
 	return engine

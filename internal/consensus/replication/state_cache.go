@@ -12,6 +12,9 @@ import (
 const (
 	// stateCacheSize covers the recoveries that wait for their home shards at one time.
 	stateCacheSize = 20480
+	// bootStateCacheSize applies for the first stateCacheLifetime, in which the other members ask about
+	// every replica in their own order. It is about the number of replicas that recover in that time.
+	bootStateCacheSize = 65536
 	// stateCacheLifetime keeps the cache out of an idle node's memory.
 	stateCacheLifetime = 10 * time.Second
 )
@@ -24,8 +27,12 @@ type stateCache struct {
 }
 
 func newStateCache(clock *host.Clock) stateCache {
-	states, _ := simplelru.NewLRU[string, *wire.ReplicaState](stateCacheSize, nil) // The size is positive.
-	return stateCache{states, clock.NewTimer(states.Purge)}
+	states, _ := simplelru.NewLRU[string, *wire.ReplicaState](bootStateCacheSize, nil) // The size is positive.
+	return stateCache{states, clock.NewTimer(func() {
+		// A purged map would keep its memory.
+		empty, _ := simplelru.NewLRU[string, *wire.ReplicaState](stateCacheSize, nil)
+		*states = *empty
+	})}
 }
 
 func (c stateCache) addState(key string, state *wire.ReplicaState) {

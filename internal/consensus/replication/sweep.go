@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
@@ -18,7 +19,7 @@ const (
 // SweepHandler is the work of a Sweep.
 type SweepHandler interface {
 	StartPass()
-	// VisitReplica calls done when its work on the replica has ended. state may be stale.
+	// VisitReplica calls done when its work on the replica has ended. state may be stale, and may change later.
 	VisitReplica(key string, state *wire.ReplicaState, done func())
 	EndPass()
 }
@@ -85,13 +86,10 @@ func (s *Sweep) visitSlice() {
 	}
 	var keys []string
 	var states []*wire.ReplicaState
-	s.engine.ScanStates(s.nextKey, func(key string, state *wire.ReplicaState) bool {
+	s.engine.scanEncodedStates(s.nextKey, func(key string, value []byte) bool {
 		keys = append(keys, key)
-		states = append(states, state)
+		states = append(states, s.resolveState(key, value))
 		s.nextKey = key + "\x00"
-		if s.engine.IsRecovering(state) && s.engine.Find(key) == nil {
-			s.engine.states.addState(key, state)
-		}
 		return len(keys) < sweepSliceSize
 	})
 	s.isScanned = len(keys) < sweepSliceSize
@@ -100,6 +98,21 @@ func (s *Sweep) visitSlice() {
 		s.handler.VisitReplica(key, states[index], s.endVisit)
 	}
 	s.endVisit()
+}
+
+// resolveState decodes value only if the metadata of key is not in memory.
+func (s *Sweep) resolveState(key string, value []byte) *wire.ReplicaState {
+	e := s.engine
+	if replica := e.Find(key); replica != nil {
+		return replica.state
+	}
+	state, isCached := e.states.Get(key)
+	if !isCached {
+		if state = disk.Decode[wire.ReplicaState](value); e.IsRecovering(state) {
+			e.cacheState(key, state)
+		}
+	}
+	return state
 }
 
 func (s *Sweep) endVisit() {
