@@ -14,6 +14,9 @@ const (
 	sweepPause     = 500 * time.Microsecond
 	// passDelayPerReplica is about 20 times the CPU time of reading one replica's metadata.
 	passDelayPerReplica = 100 * time.Microsecond
+	// bootDelayPerReplica exceeds the CPU time of recovering and reopening one replica. maxBootDelay is P5's limit for that.
+	bootDelayPerReplica = 400 * time.Microsecond
+	maxBootDelay        = 10 * time.Second
 )
 
 // SweepHandler is the work of a Sweep.
@@ -55,7 +58,12 @@ func (s *Sweep) DelayNextPass() {
 	s.earliestStartAt = s.engine.getTime() + time.Duration(s.engine.statistics.StoredReplicas)*passDelayPerReplica
 }
 
-// RequestUrgentPass is RequestPass that cancels DelayNextPass.
+// DelayFirstPass leaves the start of a boot to the recovery and to the requests that wait for it.
+func (s *Sweep) DelayFirstPass() {
+	s.earliestStartAt = s.engine.getTime() + min(time.Duration(s.engine.statistics.StoredReplicas)*bootDelayPerReplica, maxBootDelay)
+}
+
+// RequestUrgentPass is RequestPass that cancels DelayNextPass and DelayFirstPass.
 func (s *Sweep) RequestUrgentPass(delay time.Duration) {
 	s.earliestStartAt = 0
 	s.RequestPass(delay)

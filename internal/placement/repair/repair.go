@@ -90,6 +90,8 @@ func New(dependencies Dependencies) *Repairer {
 	r.target = voterTarget{repairer: r, settings: map[string]replicaSetting{}}
 	r.target.followSettings()
 	r.HandleMembershipChange()
+	r.closed.sweep.DelayFirstPass()
+	r.obsolete.sweep.DelayFirstPass()
 	return r
 }
 
