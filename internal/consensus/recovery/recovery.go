@@ -156,8 +156,8 @@ func (r *Recovery) HandleMembershipChange() {
 
 // ResumeSurveys follows an event that may have unblocked any recovery.
 func (r *Recovery) ResumeSurveys() {
-	r.surveyHomeShards()
 	r.retryRecoveries()
+	r.surveyHomeShards()
 }
 
 // retryRecoveries retries the unfinished recoveries now.
