@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -90,8 +88,7 @@ type Engine struct {
 	// loaded holds the same replicas in a deterministic order.
 	loaded []*Replica
 	states stateCache
-	// tails is keyed by storage ID. Loading a replica removes its entry.
-	tails *simplelru.LRU[uint64, tailSummary]
+	tails  *tailCache
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
 	// outbox serves the steps of all replicas, so it stays in the processor's cache.
@@ -121,7 +118,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 	}
 	engine.responses.disk = env.Disk
 	engine.retransmitter.timer = env.Clock.NewTimer(engine.retransmitter.checkLeaders)
-	engine.tails, _ = simplelru.NewLRU[uint64, tailSummary](tailCacheSize, nil) // The size is positive.
+	engine.tails = newTailCache(env)
 	engine.states = newStateCache(env.Clock)
 	engine.linkEvents = env.Clock.NewPacer(linkStepsPerMillisecond)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)

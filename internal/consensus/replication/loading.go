@@ -21,14 +21,13 @@ const (
 
 func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	var tail []*wire.Entry
-	if stored := newLogStore(e.env.Disk, state); !stored.id.catchDamage(func() { tail = stored.readTail(state) }) {
-		e.quarantine.addReplica(key, stored.id)
+	if id := storageID(state.StorageId); !id.catchDamage(func() { tail = e.tails.takeEntries(state) }) {
+		e.quarantine.addReplica(key, id)
 		return nil
 	}
 	replica := newReplica(e, key, state, tail)
 	replica.loadedIndex = len(e.loaded)
 	e.states.Remove(key)
-	e.tails.Remove(state.StorageId)
 	e.replicas[key] = replica
 	e.loaded = append(e.loaded, replica)
 	e.unloadTimer.RunWithin(unloadInterval)

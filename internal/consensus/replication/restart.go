@@ -9,14 +9,6 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-const tailCacheSize = 32768
-
-// tailSummary describes the log of a replica that is not loaded. A recovery needs it four times.
-type tailSummary struct {
-	last    raft.Position
-	pending []*wire.Configuration
-}
-
 // IsRecovering reports whether the replica with state has not recovered in this boot (I8).
 func (e *Engine) IsRecovering(state *wire.ReplicaState) bool {
 	return state.RecoveredBootId != e.env.BootID
@@ -72,14 +64,7 @@ func (e *Engine) readTail(key string, state *wire.ReplicaState) (raft.Position, 
 	if replica := e.replicas[key]; replica != nil {
 		return replica.log.Last(), listConfigurations(replica.log.Unapplied())
 	}
-	tail, isCached := e.tails.Get(state.StorageId)
-	if !isCached {
-		log := openLog(nil, state, newLogStore(e.env.Disk, state).readTail(state))
-		tail = tailSummary{log.Last(), listConfigurations(log.Unapplied())}
-		if state.HasTail {
-			e.tails.Add(state.StorageId, tail)
-		}
-	}
+	tail := e.tails.summarizeTail(state)
 	return tail.last, slices.Clip(tail.pending)
 }
 
