@@ -30,7 +30,7 @@ alternates the builds before and after one change. The rows ran at different tim
 |---|---|---|---|
 | Appends, commits and reads without `RawNode` (87056ad) | 105, 111, 92 | 72, 70, 72 | kept |
 | No route or call for an append at its owner; fewer allocations in a split (d2425e9, measured with the gateway's 74e584e) | 72, 70, 72 | 58, 57, 63 | kept |
-| A replica's contacts and unapplied entries in its own allocation (219b2e8) | 58, 57, 63 | 63, 61, 61 | kept for its fewer objects; no gain shown |
+| A replica's contacts and unapplied entries in its own allocation (219b2e8) | 58, 57, 63 | 63, 61, 61 | no gain shown; [removed later](raft-package.md#removed-optimisations) |
 | Local pages without messages, no configuration read for an edit, small appends tracked together (3bbd95e) | 29.6, 30.3, 29.8 | 25.9, 29.1, 30.3 | within the noise; the local pages were removed after 4039bb0 |
 | A busy client's window stays in memory after a checkpoint (fbb9db4) | 35.6, 36.7, 36.8 | 37.7, 35.6, 35.2 | kept for the saved read; no gain shown |
 | Pooled Raft messages, for sending and decoding | 35.7, 37.2, 35.7 | 33.9, 35.1, 36.5 | dropped |

@@ -14,7 +14,7 @@ compared with the source of raft v3.7.0 and Pebble v2.1.7.
 | Small appends may raise `Next` without a slot in `Inflights` | `tracker/inflights.go:98` | Holds. `FreeLE` compares indexes and counts no messages |
 | The transitions of `Progress` on an ack, a rejection, a heartbeat's answer, a suspicion and the end of a transfer | `raft.go:1384-1633` | The same |
 | `Match` never falls within a term | `tracker/progress.go:205,226` | Holds, which is why a rolled-back follower needs a new term (I8) |
-| A new member is probed from the last index, and is `RecentActive` | `confchange/confchange.go:263,269` | The first is the same. `needsState` replaces the second |
+| A new member is probed from the last index, and is `RecentActive` | `confchange/confchange.go:263,269` | The first is the same. An owner starts a transfer to its new members at once, which replaces the second |
 | Voters change only through a joint configuration, one change at a time, after the term's first commit | `raft.go:958,1326`, `confchange/confchange.go:140` | Stricter: the library also allows a direct change of one voter |
 | A joint quorum is a majority of each half, and only an entry of the leader's term commits by count | `quorum/joint.go:49,61`, `log.go:455` | The same |
 | A configuration takes effect when applied, and nobody campaigns before applying a committed one | `raft.go:983,1979` | The same |
