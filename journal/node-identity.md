@@ -39,8 +39,18 @@ The first registration wins. Letting a configured value always replace the defau
 new node would then exclude a whole running site. The configured value therefore wins only between concurrent registrations. Before the cluster
 exists nothing is fixed, and `init` fails while running nodes disagree.
 
-Two cases still depend on order. A site that joins later takes the value of its first node. After an upgrade from disk format 2, a site is
-registered when its first old node starts, so a new node that starts before it can register another value.
+One case still depends on order: a site that joins later takes the value of its first node.
+
+After an upgrade from disk format 2, a new node that started before the old nodes of its site could register another value, and exclude them.
+
+| Option | Problem |
+|---|---|
+| Tell operators to add nodes only after the old ones have started | A mistake excludes a whole site |
+| An old node's own value outranks a new node's | Until the old node starts, replicas are placed under the wrong value |
+| Old nodes register the sites in their stored routing tables | A table may predate a correction, and would then exclude the site permanently |
+
+The last two are combined, with a node's own value above that of a table. Its hello carries that rank, because a refused node delivers no
+cluster state. A new node is now admitted with a wrong value only while no node that has its site in its table has started.
 
 ## Timeouts
 

@@ -287,8 +287,10 @@ type Hello struct {
 	Inquiry bool `protobuf:"varint,13,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
 	// The site of receiver_name belongs to the sender's cluster.
 	ReceiverIsMember bool `protobuf:"varint,14,opt,name=receiver_is_member,json=receiverIsMember,proto3" json:"receiver_is_member,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A node of the sender's site had the sender's failure domain before the upgrade from disk format 2.
+	DomainPredatesUpgrade bool `protobuf:"varint,18,opt,name=domain_predates_upgrade,json=domainPredatesUpgrade,proto3" json:"domain_predates_upgrade,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -440,6 +442,13 @@ func (x *Hello) GetReceiverIsMember() bool {
 	return false
 }
 
+func (x *Hello) GetDomainPredatesUpgrade() bool {
+	if x != nil {
+		return x.DomainPredatesUpgrade
+	}
+	return false
+}
+
 // BulkAcknowledgement acknowledges a frame of a bulk connection. The control connection carries
 // it, where it cannot wait behind a large frame.
 type BulkAcknowledgement struct {
@@ -521,7 +530,7 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x12claimed_cluster_id\x18\x02 \x01(\x06R\x10claimedClusterId\x12,\n" +
 	"\x12receiver_is_member\x18\x03 \x01(\bR\x10receiverIsMember\x122\n" +
 	"\x05entry\x18\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05entry\x12+\n" +
-	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xac\x04\n" +
+	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xe4\x04\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12(\n" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
@@ -545,7 +554,8 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\vstart_count\x18\f \x01(\x04R\n" +
 	"startCount\x12\x18\n" +
 	"\ainquiry\x18\r \x01(\bR\ainquiry\x12,\n" +
-	"\x12receiver_is_member\x18\x0e \x01(\bR\x10receiverIsMember\"A\n" +
+	"\x12receiver_is_member\x18\x0e \x01(\bR\x10receiverIsMember\x126\n" +
+	"\x17domain_predates_upgrade\x18\x12 \x01(\bR\x15domainPredatesUpgrade\"A\n" +
 	"\x13BulkAcknowledgement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"

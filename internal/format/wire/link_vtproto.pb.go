@@ -104,6 +104,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.StartCount = m.StartCount
 	r.Inquiry = m.Inquiry
 	r.ReceiverIsMember = m.ReceiverIsMember
+	r.DomainPredatesUpgrade = m.DomainPredatesUpgrade
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -386,6 +387,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DomainPredatesUpgrade {
+		i--
+		if m.DomainPredatesUpgrade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.GapCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapCount))
@@ -707,6 +720,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.GapCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapCount))
+	}
+	if m.DomainPredatesUpgrade {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1664,6 +1680,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DomainPredatesUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DomainPredatesUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

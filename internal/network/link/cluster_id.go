@@ -20,6 +20,11 @@ type Joiner interface {
 	GetClaimedClusterID() uint64
 	// IsMemberSite reports whether the named site belongs to this node's cluster.
 	IsMemberSite(name string) bool
+	// HasUpgradedDomain reports whether a node with a disk of format 2 has registered this node's failure domain.
+	HasUpgradedDomain() bool
+	// HandleUpgradedDomain reports a node for which HasUpgradedDomain is true. It precedes the admission
+	// check, because a refused node delivers no cluster state.
+	HandleUpgradedDomain(node *wire.Node)
 }
 
 // noJoiner never joins a cluster.
@@ -28,6 +33,8 @@ type noJoiner struct{}
 func (noJoiner) HandleClusterContact(uint64, bool) {}
 func (noJoiner) GetClaimedClusterID() uint64       { return 0 }
 func (noJoiner) IsMemberSite(string) bool          { return false }
+func (noJoiner) HasUpgradedDomain() bool           { return false }
+func (noJoiner) HandleUpgradedDomain(*wire.Node)   {}
 
 // SetJoiner must precede the first connection.
 func (m *Manager) SetJoiner(joiner Joiner) { m.joiner = joiner }

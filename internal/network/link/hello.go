@@ -16,6 +16,7 @@ func (m *Manager) buildHello(c *connection) *wire.Hello {
 		WireVersion: WireVersion, Node: m.env.Self, BootId: m.env.BootID, ClusterId: m.clusterID,
 		Bulk: c.isBulk(), Rank: c.rank, Dialled: c.address != "", DiskStalled: m.disk.IsStalled(), Recovering: m.self.boot.isRecovering,
 		StateVersion: m.self.boot.stateVersion, StartCount: m.localBoot.bootEntry.Version, Inquiry: c.kind == kindInquiry,
+		DomainPredatesUpgrade: m.joiner.HasUpgradedDomain(),
 	}
 	if p := c.peer; p != nil {
 		hello.ReceiverName = p.node.Name
@@ -82,6 +83,9 @@ func (m *Manager) checkHello(c *connection, hello *wire.Hello) error {
 	}
 	if err := m.checkSite(hello.Node); err != nil {
 		return err
+	}
+	if hello.DomainPredatesUpgrade {
+		m.joiner.HandleUpgradedDomain(hello.Node)
 	}
 	return m.admission(hello.Node)
 }

@@ -21,25 +21,25 @@ const (
 	conflictLifetime = 5 * time.Second
 )
 
-// A site is registered once. These versions only decide between nodes that do so at the same time, where
-// a configured value must win: the default could hide that the site shares a failure domain.
+// The version of a site's entry ranks the source of its value. A configured value adds 1, so that it wins
+// over the default, which could hide that the site shares a failure domain.
+//
+// Disk format 2 has no entries, although replicas were placed by failure domain. Its values therefore
+// outrank that of a new node, in any order of starts.
 const (
-	versionUnknownDomain = iota
-	versionDefaultDomain
-	versionConfiguredDomain
+	versionUnknownDomain = 0
+	// versionNewSite is a site that has no entry yet, as far as the registering node knows.
+	versionNewSite = 1
+	// versionUpgradedTable is the routing table on a disk of format 2, which may be stale.
+	versionUpgradedTable = 3
+	// versionUpgradedNode is the own value of a node with a disk of format 2.
+	versionUpgradedNode = 5
 )
 
 // RegisterSite makes a site a member of the cluster, and permanently fixes its failure domain unless
 // failureDomain is empty.
 func (m *Membership) RegisterSite(name, failureDomain string) {
-	entry := &wire.ClusterEntry{Key: domainKeyPrefix + name, Version: versionConfiguredDomain, Value: []byte(failureDomain)}
-	switch failureDomain {
-	case "":
-		entry.Version = versionUnknownDomain
-	case name:
-		entry.Version = versionDefaultDomain
-	}
-	m.state.MergeEntries(entry)
+	m.domains.registerSite(name, failureDomain, versionNewSite)
 }
 
 // CheckFailureDomains returns an error while running nodes of one site disagree. Creating the cluster then
@@ -58,6 +58,24 @@ type failureDomains struct {
 	links   *link.Manager
 	overlay *overlay.Overlay
 	state   *clusterstate.Table
+}
+
+func (d failureDomains) registerSite(name, failureDomain string, version uint64) {
+	if failureDomain == "" {
+		version = versionUnknownDomain
+	} else if failureDomain != name {
+		version++
+	}
+	d.state.MergeEntries(&wire.ClusterEntry{Key: domainKeyPrefix + name, Version: version, Value: []byte(failureDomain)})
+}
+
+// registerUpgradedSites runs at the first start from a disk of format 2. The routing table covers the sites
+// whose own nodes have not started yet.
+func (d failureDomains) registerUpgradedSites() {
+	d.registerSite(d.env.Self.Site, d.env.Self.FailureDomain, versionUpgradedNode)
+	for _, site := range d.overlay.KnownSites() {
+		d.registerSite(site.Name(), site.FailureDomain(), versionUpgradedTable)
+	}
 }
 
 // getEntry returns the entry that fixes the failure domain of a site, or nil.

@@ -97,6 +97,20 @@ func (j *joiner) IsMemberSite(name string) bool {
 	return j.membership.state.GetEntry(domainKeyPrefix+name) != nil
 }
 
+// HasUpgradedDomain implements link.Joiner.
+func (j *joiner) HasUpgradedDomain() bool {
+	self := j.membership.env.Self
+	entry := j.membership.domains.getEntry(self.Site)
+	return entry.GetVersion() >= versionUpgradedNode && string(entry.Value) == self.FailureDomain
+}
+
+// HandleUpgradedDomain implements link.Joiner.
+func (j *joiner) HandleUpgradedDomain(node *wire.Node) {
+	if m := j.membership; m.removals.checkNode(node) == nil {
+		m.domains.registerSite(node.Site, node.FailureDomain, versionUpgradedNode)
+	}
+}
+
 func (j *joiner) askSeeds() {
 	m := j.membership
 	j.inquiryTimer.Reset(m.env.DrawBackoff(minInquiryInterval, maxInquiryInterval, j.roundCount, 4))

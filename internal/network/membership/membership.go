@@ -63,8 +63,9 @@ func (m *Membership) loadCluster() {
 	stored := disk.Decode[wire.ClusterState](data)
 	m.links.JoinCluster(stored.ClusterId)
 	// Disk format 2 has its whole state in this record, and no entries.
-	if stored.ClusterId != 0 && !stored.JoinedLater {
-		m.hasLoadedFormat2 = !m.isProposed(stored.ClusterId)
+	if stored.ClusterId != 0 && !stored.JoinedLater && !m.isProposed(stored.ClusterId) {
+		m.hasLoadedFormat2 = true
+		m.domains.registerUpgradedSites()
 		m.ProposeCluster(stored.ClusterId)
 	}
 	for _, site := range stored.LostSites {
