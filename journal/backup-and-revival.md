@@ -29,3 +29,7 @@ edit is acknowledged from one failure domain. The term and the replica IDs jump 
 
 I first treated every group with a quorum of surviving disks as intact. The first test showed a home shard with three of five replicas that stayed
 unavailable: one had restarted, and I8 does not let it recover while two others are lost. Such a shard now counts as revivable if no owner answers.
+
+The inspection of a home shard first made one lookup. Right after two of seven nodes had returned with empty disks, that left ten or more shards
+undecided. I suspected timeouts under 1,024 concurrent inspections, but the lookups took about 200 ms and had no error: each emptied node was
+ready with a single ring neighbour, which had no record either. The overlay gives only hints (I1), so the lookup is now repeated for 10 s.

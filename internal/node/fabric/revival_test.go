@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -96,6 +97,52 @@ func TestHomeShardIsRevivedAfterMostOfItsDisksAreWiped(t *testing.T) {
 		}
 	}
 	require.Equal(t, 5, holderCount)
+}
+
+func TestInspectionWaitsUntilWipedSiteReachesItsNeighbours(t *testing.T) {
+	// The operator's site has no record of some home shards at this site's ring positions.
+	const siteIndex = 5
+	c := newCluster(t)
+	wiped, operatorSite := c.Nodes()[siteIndex*nodesPerSite:][:nodesPerSite], c.getOperatorNode().Self.Site
+	for _, node := range wiped {
+		node.Crash()
+		node.Disk.Wipe()
+		node.Start()
+	}
+	require.True(t, c.RunUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(wiped, func(node *world.Node) bool { return !getFabric(node).IsReady() })
+	}))
+	partition := c.Block(func(from, to *world.Node) bool {
+		return slices.Contains(wiped, from) && !slices.Contains(wiped, to) && to.Self.Site != operatorSite
+	})
+	var diagnoses []*wire.Diagnosis
+	for index := range location.ShardCount {
+		c.startInspection(location.ShardKey(index), true, func(diagnosis *wire.Diagnosis) { diagnoses = append(diagnoses, diagnosis) })
+	}
+	c.RunFor(3 * time.Second)
+	partition.Heal()
+	require.True(t, c.RunUntil(time.Minute, func() bool { return len(diagnoses) == location.ShardCount }))
+	for _, diagnosis := range diagnoses {
+		require.Equal(t, wire.Condition_CONDITION_INTACT, diagnosis.Condition, diagnosis.Reason)
+	}
+}
+
+func TestHomeShardWithoutAnyRecordIsUndecided(t *testing.T) {
+	c, key := newCluster(t), location.HomeShardKey(location.DocumentKey(documentID))
+	for _, node := range c.Nodes() {
+		hasRecord := false
+		node.Do(func() {
+			getFabric(node).Maintenance().Router.HandleLookup(wire.NewLookupMessage(key, false), func(reply *wire.Message) {
+				hasRecord = reply.GetLookupResult().ShardRecord != nil
+			})
+		})
+		if hasRecord {
+			node.Crash()
+		}
+	}
+	diagnosis := c.inspectGroup(key, true)
+	require.Equal(t, wire.Condition_CONDITION_UNDECIDED, diagnosis.Condition)
+	require.Contains(t, diagnosis.Reason, "no location record")
 }
 
 // The survivor commits the joint configuration alone, so that does not prove a second copy.

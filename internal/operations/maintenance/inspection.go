@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
+
+// shardLookupTimeout is the time in which the overlay converges after a fault (P5).
+const shardLookupTimeout = 10 * time.Second
 
 // inspection asks every member of a group's newest and pending configurations for its state.
 type inspection struct {
@@ -55,16 +59,29 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 	case request.Record != nil:
 		start(request.Record, "")
 	case location.IsShardKey(key):
-		lookup := wire.NewLookupMessage(key, true)
-		e.Overlay.Route(location.Position(key), lookup, callTimeout, func(reply *wire.Message, _ int, _ error) {
-			result := reply.GetLookupResult()
-			start(location.Newest(result.GetRecord(), result.GetShardRecord()), "the sites at the home shard's position have none")
-		})
+		e.findShardRecord(key, e.Env.Clock.Now()+shardLookupTimeout, start)
 	default:
 		e.Directory.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
 			start(registered, cmp.Or(failure.GetMessage(), "the document does not exist"))
 		})
 	}
+}
+
+// findShardRecord repeats the lookup of a home shard until deadline. One empty result proves nothing: the node
+// at the shard's position may have an empty disk, and know only some of its ring neighbours yet.
+func (e *Executor) findShardRecord(key string, deadline time.Duration, done func(record *wire.Record, lookupFailure string)) {
+	e.Overlay.Route(location.Position(key), wire.NewLookupMessage(key, true), callTimeout, func(reply *wire.Message, _ int, err error) {
+		switch record := reply.GetLookupResult().GetShardRecord(); {
+		case record != nil:
+			done(record, "")
+		case e.Env.Clock.Now() < deadline:
+			e.Env.Clock.AfterFunc(pollInterval, func() { e.findShardRecord(key, deadline, done) })
+		case err != nil:
+			done(nil, err.Error())
+		default:
+			done(nil, "the sites at the home shard's position have none")
+		}
+	})
 }
 
 func (i *inspection) findAnswer(member *wire.Member) *answer {

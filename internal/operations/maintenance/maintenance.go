@@ -19,7 +19,11 @@ import (
 	"github.com/bivane/fabric/internal/serving/routing"
 )
 
-const callTimeout = 5 * time.Second
+const (
+	callTimeout = 5 * time.Second
+	// pollInterval separates the attempts of a lookup or request that is repeated until a deadline.
+	pollInterval = 250 * time.Millisecond
+)
 
 // Executor runs maintenance calls on the event loop.
 type Executor struct {

@@ -15,8 +15,6 @@ const (
 	termGap = 1000
 	// serviceTimeout is how long a revival waits for the repair that lets the group serve again.
 	serviceTimeout = time.Minute
-	// servicePollInterval separates the requests of that wait.
-	servicePollInterval = 250 * time.Millisecond
 )
 
 // concludeInspection checks that no owner answers, in case the group lives on in a configuration that
@@ -89,7 +87,7 @@ func (i *inspection) awaitService(deadline time.Duration, done func(obstacle str
 		case i.Env.Clock.Now() >= deadline:
 			done("it does not serve yet, because its repair has not finished: " + response.Error.Message)
 		default:
-			i.Env.Clock.AfterFunc(servicePollInterval, func() { i.awaitService(deadline, done) })
+			i.Env.Clock.AfterFunc(pollInterval, func() { i.awaitService(deadline, done) })
 		}
 	})
 }

@@ -54,10 +54,12 @@ test("clients send back what a revival has lost", { timeout: 300_000 }, async ()
     await cluster.killNode(node);
     await rm(node.data_dir, { recursive: true });
   }
-  // The survivor is not ready until the revival, and a home shard is undecided until it is found.
+  // The survivor is not ready until the revival.
   cluster.restartNode(holders[2]!).catch(() => {});
   await Promise.all(holders.slice(0, 2).map((node) => cluster.restartNode(node)));
-  await expect.poll(() => cluster.runAdminCommand(REVIVE), { timeout: 120_000 }).toBeUndefined();
+  const probeUrl = `${holders[2]!.admin_url}/readyz?exclude=recovery`;
+  await expect.poll(async () => (await fetch(probeUrl)).ok, { timeout: 120_000 }).toBe(true);
+  await cluster.runAdminCommand(REVIVE);
   await expectRecovery(cluster, editors);
 });
 
