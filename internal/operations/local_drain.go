@@ -15,7 +15,7 @@ const (
 	drainCancelled = "0"
 )
 
-// followDrainEntries keeps the node's draining flag in line with its entry.
+// followDrainEntries updates the node's draining flag whenever its entry changes.
 func (m *Manager) followDrainEntries() {
 	key := drainKeyPrefix + m.Env.Self.Name
 	if m.Overlay.LocalNode().Draining {
@@ -39,7 +39,7 @@ func (m *Manager) SetLocalDraining(isDraining bool, knownVersion uint64) {
 	m.applyDrainEntry()
 }
 
-// ReviewDrain checks soon whether the cluster can still spare this node, if an operator drains it.
+// ReviewDrain checks soon whether enough failure domains remain without this node, if an operator drains it.
 func (m *Manager) ReviewDrain() { m.drainTimer.RunWithin(0) }
 
 // applyDrainEntry sets the draining flag. It suspends a drain while too few failure domains would remain,
@@ -51,26 +51,26 @@ func (m *Manager) applyDrainEntry() {
 	case own == nil:
 	case string(own.Value) != drainRequested:
 		m.Overlay.SetDraining(false)
-	case m.canSpareNode(own, m.Overlay.KnownSites()):
+	case m.canDrainNode(own, m.Overlay.KnownSites()):
 		m.Overlay.SetDraining(true)
 	case m.Overlay.IsJoined():
 		m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
 			if m.Membership.GetEntry(own.Key) != own {
 				return
 			}
-			canSpare := m.canSpareNode(own, append(reached, unreachable...))
-			if !canSpare && m.Overlay.LocalNode().Draining {
+			canDrain := m.canDrainNode(own, append(reached, unreachable...))
+			if !canDrain && m.Overlay.LocalNode().Draining {
 				m.Env.Logger.Warn("the drain of this node is suspended, because too few failure domains would remain")
 			}
-			m.Overlay.SetDraining(canSpare)
+			m.Overlay.SetDraining(canDrain)
 		})
 	default:
 		m.drainTimer.RunWithin(commandTimeout)
 	}
 }
 
-// canSpareNode reports whether enough failure domains remain after the drain own and all earlier ones.
-func (m *Manager) canSpareNode(own *wire.ClusterEntry, sites []*overlay.Site) bool {
+// canDrainNode reports whether enough failure domains remain after the drain own and all earlier ones.
+func (m *Manager) canDrainNode(own *wire.ClusterEntry, sites []*overlay.Site) bool {
 	remainingCount := countDomains(sites, func(node *overlay.Node) bool {
 		entry := m.Membership.GetEntry(drainKeyPrefix + node.Node.Name)
 		return string(entry.GetValue()) != drainRequested || cmp.Or(cmp.Compare(entry.Version, own.Version), cmp.Compare(entry.Key, own.Key)) > 0

@@ -82,16 +82,18 @@ func (q *quarantine) removeRanges(count int) [][]byte {
 }
 
 // retryOperation repeats operation until no damaged block interrupts it.
-func (q *quarantine) retryOperation(operation func() error) (err error) {
+func (q *quarantine) retryOperation(operation func() error) error {
+	var cause *blockError
 	for range maxIsolationCount {
-		if err = operation(); findBlockError(err) == nil {
+		err := operation()
+		if cause = findBlockError(err); cause == nil {
 			return err
 		}
-		if err := q.isolateBlock(findBlockError(err)); err != nil {
+		if err := q.isolateBlock(cause); err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: %d reads have failed, and the last was of the %w", ErrCorrupt, maxIsolationCount, findBlockError(err))
+	return fmt.Errorf("%w: %d reads have failed, and the last was of the %w", ErrCorrupt, maxIsolationCount, cause)
 }
 
 // ingestTable adds the table with name to Pebble, which reads other tables to choose its level.

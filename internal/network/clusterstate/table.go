@@ -1,5 +1,5 @@
 // Package clusterstate stores the entries that every node of a cluster must learn, and keeps the copies
-// at the two ends of a connection in step.
+// at the two ends of a connection synchronized.
 //
 // Delivery is causal: a node handles a message only when it has every entry that the sender had, or a
 // newer one. An entry can so fence a process, because nobody who has heard from its successor, even

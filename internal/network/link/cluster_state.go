@@ -14,7 +14,7 @@ const maxHeldFrames = 4096
 
 var errStateMissing = errors.New("peer did not send the requested cluster state")
 
-// State returns the node's copy of the cluster state, which links keep in step with their peers.
+// State returns the node's copy of the cluster state, which links synchronize with their peers.
 func (m *Manager) State() *clusterstate.Table { return m.state }
 
 // LazyState returns the entries that change too often to precede every message. They spread within seconds.

@@ -46,7 +46,7 @@ func (m *Manager) refuseConnection(c *connection, reason error) {
 		ClusterId: m.clusterID, ClaimedClusterId: m.joiner.GetClaimedClusterID(),
 		ReceiverIsMember: m.joiner.IsMemberSite(c.handshake.Site) && m.HasStarted(c.handshake.Node),
 	}
-	// An excluded node may have entries that the cluster never gets, so its word does not count.
+	// An excluded node may have entries that the cluster never gets, so it sends none with a refusal.
 	if exclusion, isExcluded := errors.AsType[*ExclusionError](reason); isExcluded && m.CheckOwnAdmission() == nil {
 		detail.Entry, detail.SuccessorRunning = exclusion.Entry, exclusion.isSuccessorRunning
 	}

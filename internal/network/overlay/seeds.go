@@ -116,7 +116,7 @@ func (d *seedDialler) runRound() {
 	for range missingCount {
 		d.dialFirst(func(s *seed) bool { return s.peer == nil })
 	}
-	if slices.ContainsFunc(d.seeds, d.mayLeadElsewhere) && d.overlay.seeds.mayBeSplit() {
+	if slices.ContainsFunc(d.seeds, d.mayLeadElsewhere) && d.mayBeSplit() {
 		d.dialFirst(d.mayLeadElsewhere)
 	}
 }

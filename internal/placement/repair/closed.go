@@ -46,7 +46,7 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	r := c.repairer
 	downDuration, rank := c.inspectMembers(key, state)
 	if r.needsResize(key, state.Record.Configuration) {
-		// The replicas take turns as they do for a voter that has just been declared lost.
+		// The replicas start in order of rank, as for a voter that has just been declared lost.
 		downDuration = max(downDuration, closedRepairDelay+r.Env.Clock.Now()-r.target.changedAt)
 	}
 	c.isRetryDue = c.isRetryDue || downDuration > 0 || hasOwnDuties(state) || r.isDraining() ||
