@@ -112,6 +112,9 @@ func (s *survey) completeRecovery(voters round) {
 		if minimum.IsBefore(voter.getLastPosition()) {
 			minimum = voter.getLastPosition()
 		}
+		if voter.isLost() {
+			s.engine.ForgetLostLeader(s.key, voter.member.ReplicaId)
+		}
 	}
 	s.forgetRecovery(s.key)
 	s.engine.CompleteRecovery(s.key, s.state, s.round.getHighestTerm(), minimum)

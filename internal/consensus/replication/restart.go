@@ -138,6 +138,13 @@ func (e *Engine) EndLeadership(key string) {
 	}
 }
 
+// ForgetLostLeader spares a loaded, recovering replica the check of a leader that its survey found lost.
+func (e *Engine) ForgetLostLeader(key string, lostID uint64) {
+	if replica := e.replicas[key]; replica != nil && replica.IsRecovering() && replica.core.LeaderID() == lostID {
+		replica.core.ForgetLeader()
+	}
+}
+
 // CompleteRecovery lets the replica of key take part again. Its vote in term is spent, and while its
 // log is behind minimum it supports no candidate that is too (I8). For a replica that has recovered,
 // it only replaces minimum.

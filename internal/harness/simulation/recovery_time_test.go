@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
@@ -67,4 +68,26 @@ func TestRemovedNodeIsNoLongerNamedAsObstacle(t *testing.T) {
 	s.runUntil(func() bool { return restarted.Membership().IsLost(s.getNode("C").Self) })
 	require.True(t, s.isRecovering("A"))
 	require.NotContains(t, restarted.Recovery().DescribeProgress().Message, `node "C1"`)
+}
+
+func TestRecoveredReplicaDoesNotCheckALostLeader(t *testing.T) {
+	s := newScript(t)
+	s.wipeDisk(s.getNode("A"))
+	s.restartNodes(s.getNode("B"))
+	isAcknowledged := s.startWrite("B")
+	s.runFor(time.Second)
+	checkCount := s.countSteps("signal."+wire.SignalKind_SIGNAL_KIND_CHECK_LEADER.String(), "B", "A")
+	s.getNode("A").Start()
+	s.runUntil(isAcknowledged)
+	require.Zero(t, *checkCount)
+}
+
+func TestNodeWithoutARecordRedirectsToAnotherVoter(t *testing.T) {
+	s := newScript(t)
+	var response *wire.Response
+	request := &wire.Request{GroupId: s.group.Configuration().GroupId, Operation: &wire.Request_Read{Read: &wire.Read{}}}
+	s.sendRequest("X", "Y", request, func(received *wire.Response) { response = received })
+	s.runUntil(func() bool { return response != nil })
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_REDIRECT, response.Error.GetCode())
+	require.True(t, response.IsCutOff)
 }

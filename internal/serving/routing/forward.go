@@ -75,6 +75,9 @@ func (a *arrival) dispatchRequest() {
 	case replica != nil && !a.hasWaited:
 		a.hasWaited = true
 		replica.AwaitOwner(a.dispatchRequest)
+	case record == nil && a.request.GroupId != 0:
+		// The node has lost its replica, so only another voter can help.
+		a.sendRedirect(nil, true)
 	default:
 		a.sendRedirect(record, replica != nil && !replica.IsRecovering() && router.links.GetPeer(location.Owner(record)).IsSuspected())
 	}
