@@ -7,7 +7,8 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// Replica is a loaded replica. After it is unloaded it is never the owner again.
+// Replica is a loaded replica. After it is unloaded it takes no step and is never the owner again. The
+// next load of its key may share its state, but has a separate log.
 //
 // It connects the rules in core to the node. Each of its other parts has one responsibility, and
 // step.go gives the order in which they run.

@@ -50,11 +50,14 @@ func (q *responseQueue) requestSync() {
 	})
 }
 
+// deliverResponse may follow the unloading of the replica, because a sync can take arbitrarily long. A
+// promise to another replica still holds then. The replica's own campaign or leadership has ended.
 func (q *queuedResponse) deliverResponse() {
-	if r := q.replica; q.To == r.ID() {
+	switch r := q.replica; {
+	case q.To != r.ID():
+		r.sender.sendResponse(&q.Response)
+	case !r.isUnloaded:
 		r.core.HandleOwnResponse(&q.Response)
 		r.finishStep()
-	} else {
-		r.sender.sendResponse(&q.Response)
 	}
 }

@@ -49,3 +49,22 @@ func TestReplicaDoesNotCampaignWhileItIsUnloaded(t *testing.T) {
 	require.Equal(t, term, f.Term())
 	require.Empty(t, f.endTurn())
 }
+
+// The sync of the replica's own vote outlasts its idle timeout, and an append loads the group again.
+func TestOwnResponseDoesNotStepAnUnloadedReplica(t *testing.T) {
+	unloaded := newOwnerFixture(t)
+	unloaded.election.campaignWithoutPreVote()
+	unloaded.endTurn()
+	unloaded.closeIdle()
+
+	f := fixture{unloaded.engine.Load(unloaded.key), unloaded.host}
+	last, term := f.log.Last(), f.Term()+1
+	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
+		From: 2, Term: term, LogTerm: last.Term, Index: last.Index, Commit: last.Index + 1,
+		Entries: []*wire.Entry{{Term: term, Index: last.Index + 1}},
+	})
+	sent := f.syncDisk()
+	require.Len(t, sent, 1)
+	require.EqualValues(t, raftpb.MsgAppResp, sent[0].Type)
+	require.Equal(t, last.Index+1, sent[0].Index)
+}
