@@ -64,3 +64,18 @@ instructions for an edit, over all three replicas.
 
 The delayed appends to a spare voter stay. Their longer delay gained no measurable CPU, but it saves syncs
 ([cpu-per-edit.md](cpu-per-edit.md)).
+
+## Two faults that a later sweep found
+
+The seeds are those of dc44cb4.
+
+**An unloaded replica took a step** (315610, 317565, 372917, 388815). `CheckInvariants` found the commit index above the last
+entry, each time as a hung disk returned. No rule of Raft was wrong. A candidate's vote for itself had waited for the sync, and
+the idle replica was unloaded and loaded again meanwhile. The state cache gave both instances one `ReplicaState`, but each had
+its own log. The vote then stepped the old instance, which saw the new one's commit index. A response to oneself is now dropped
+after an unload. A temporary panic on every other step of an unloaded replica did not fire in 600 seeds.
+
+**An owner on an old disk woke only itself** (351428). Its survey found a configuration in which it was still the owner and all
+other voters were new. It ranked first there, so `Wake` chose it. Being behind its minimum, it passed the signal to the members
+that it had applied, which no longer had a replica. The new voters signalled it once, while its attempt was already running.
+`Wake` now skips a replica that has not applied the newest configuration, so a present voter starts the election.

@@ -13,9 +13,11 @@ const wakeInterval = time.Second
 // Wake asks the highest-ranked voter of record that is neither suspected nor skipped to find an
 // owner, so that background work does not take a group from a live owner. It then calls done.
 func (e *Engine) Wake(key string, state *wire.ReplicaState, record *wire.Record, skip func(*wire.Member) bool, done func()) {
+	// A replica that has not applied the configuration of record may know none of the present voters.
+	skipsSelf := e.isStopping || location.IsLaterConfiguration(record.Configuration, state.Record.Configuration)
 	for _, member := range location.RankMembers(record) {
-		isStoppingSelf := e.isStopping && member.ReplicaId == state.ReplicaId
-		if !location.IsVoter(member) || isStoppingSelf || skip(member) || e.links.GetPeer(member.Node).IsSuspected() {
+		isSkippedSelf := skipsSelf && member.ReplicaId == state.ReplicaId
+		if !location.IsVoter(member) || isSkippedSelf || skip(member) || e.links.GetPeer(member.Node).IsSuspected() {
 			continue
 		}
 		if member.ReplicaId != state.ReplicaId {
