@@ -31,7 +31,7 @@ alternates the builds before and after one change. The rows ran at different tim
 | Appends, commits and reads without `RawNode` (87056ad) | 105, 111, 92 | 72, 70, 72 | kept |
 | No route or call for an append at its owner; fewer allocations in a split (d2425e9, measured with the gateway's 74e584e) | 72, 70, 72 | 58, 57, 63 | kept |
 | A replica's contacts and unapplied entries in its own allocation (219b2e8) | 58, 57, 63 | 63, 61, 61 | no gain shown; [removed later](raft-package.md#removed-optimisations) |
-| Local pages without messages, no configuration read for an edit, small appends tracked together (3bbd95e) | 29.6, 30.3, 29.8 | 25.9, 29.1, 30.3 | within the noise; the local pages were removed after 4039bb0 |
+| Local pages without messages, no configuration read for an edit, small appends tracked together (3bbd95e) | 29.6, 30.3, 29.8 | 25.9, 29.1, 30.3 | within the noise; see the last section |
 | A busy client's window stays in memory after a checkpoint (fbb9db4) | 35.6, 36.7, 36.8 | 37.7, 35.6, 35.2 | kept for the saved read; no gain shown |
 | Pooled Raft messages, for sending and decoding | 35.7, 37.2, 35.7 | 33.9, 35.1, 36.5 | dropped |
 | One entry in flight for each document | 33.9, 35.1, 36.5 | 35.2, 36.0, 34.9 | dropped |
@@ -81,3 +81,10 @@ machine that is about twice as fast as the one in the problem above:
 
 [Performance](../docs/performance.md#saturation-against-nats-jetstream) has JetStream's figures from the same rounds. The owner of the
 busiest document saturates first: in a profile the other two nodes were idle for a fifth of the time.
+
+## Local pages, removed and restored
+
+The table above shows no gain for local pages outside the noise, so they were removed with the other such optimisations. The saturated
+benchmark then had 153,000 to 161,000 acks/s (61c8131) against 155,000 to 177,000 at 4039bb0, in four alternating runs on an idle machine.
+Restoring only the local pages gave 147, 142, 136, 146, 133 and 127 thousand against 119, 125, 144, 132, 134 and 128 at 573f7ce, on another
+machine. The ranges overlap again, but both comparisons favour them, by 5 and 7%, so they are back.

@@ -21,6 +21,8 @@ type feed struct {
 	subscribers []*subscriber
 	sessions    []*session
 	editorCount uint32
+	// below caches the result of findLocalFeed.
+	below *feed
 	// replica is set on an owner feed, which needs no attachment.
 	replica *replication.Replica
 	attachment
@@ -176,16 +178,6 @@ func (f *feed) publishPage(page *wire.Page) {
 	case f.advanceHead(page):
 		f.sendPage(page)
 		f.deliverPage(page, previousSeq)
-	}
-}
-
-func (f *feed) sendPage(page *wire.Page) {
-	if len(f.subscribers) == 0 {
-		return
-	}
-	message := f.newDelivery(&wire.Delivery{Page: page})
-	for _, recipient := range f.subscribers {
-		recipient.peer.Send(message)
 	}
 }
 

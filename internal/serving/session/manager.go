@@ -38,7 +38,8 @@ type Manager struct {
 	router  *routing.Router
 	handler Handler
 
-	feeds map[feedID]*feed
+	feeds      map[feedID]*feed
+	localPages localPages
 	// fenceCounts holds the last known fence count of the few documents that have one.
 	fenceCounts map[fenceID]uint64
 	// linkCounts is the number of subscriptions, in either direction, on the link to each peer.
@@ -57,6 +58,7 @@ func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overla
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, attachments: env.Clock.NewPacer(attachmentsPerMillisecond),
 		opens: openQueue{clock: env.Clock}, fenceCounts: map[fenceID]uint64{},
 	}
+	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)
 	return m
 }
 
