@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/recovery"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -143,7 +144,12 @@ func (r *Repairer) reviewOwned() {
 // HandleOwnerChange queues the repair of an owned group that needs one.
 func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	switch {
-	case r.isQueued[replica] || !replica.IsOwner() || !r.needsRepair(replica):
+	case r.isQueued[replica] || !replica.IsOwner():
+	case !r.needsRepair(replica):
+		if configuration := replica.Configuration(); r.differsFromTarget(replica.Key(), configuration) && !location.IsMoving(configuration) {
+			// The sweep repeats until enough failure domains can take the voters.
+			r.closed.sweep.RequestPass(sweepRetryDelay)
+		}
 	case !r.Migrator.CanMove(replica):
 		// A move that is refused or obsolete ends without a change of the group.
 		r.reviewTimer.RunWithin(reviewInterval)
