@@ -149,7 +149,7 @@ func (t *route) handleHomeResult(result *wire.LookupResult) {
 func (t *route) searchWidely() {
 	router, now := t.router, t.router.env.Clock.Now()
 	t.lookup.homeFailureCount++
-	if t.record != nil && t.failureCount <= 2*immediateRetryCount || max(t.lookup.searchResumesAt, router.nextSearchAt) > now ||
+	if t.record != nil && !t.isRecordInDoubt(2*immediateRetryCount+1) || max(t.lookup.searchResumesAt, router.nextSearchAt) > now ||
 		router.links.QueueingDelay() > 0 {
 		return
 	}

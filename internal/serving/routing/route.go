@@ -29,8 +29,8 @@ type route struct {
 	// target is nil while the requests wait for retryTimer or a lookup.
 	target *link.Peer
 	// failureCount is the number of failed attempts since the record changed or the failures expired.
-	failureCount     int
-	failuresExpireAt time.Duration
+	failureCount                     int
+	firstFailureAt, failuresExpireAt time.Duration
 	// lastFailure is the most specific reason for the delay, if one is known.
 	lastFailure             *wire.Error
 	retryTimer, expiryTimer *host.Timer
@@ -97,11 +97,11 @@ func (t *route) startAttempt() {
 		return
 	}
 	t.target = t.chooseTarget()
-	if t.target == nil || t.failureCount >= immediateRetryCount {
+	if t.target == nil || t.isRecordInDoubt(immediateRetryCount) {
 		t.startLookup()
 	}
 	if t.target == nil {
-		t.failureCount = max(t.failureCount, immediateRetryCount)
+		t.raiseFailureCount(immediateRetryCount)
 		t.handleFailure()
 	}
 }
@@ -172,8 +172,21 @@ func (t *route) expireFailures() {
 	t.followRecord(t.record)
 }
 
+// isRecordInDoubt reports whether attemptCount attempts have failed, or fewer over a long time. A stale
+// replica may hold each attempt for so long that the requests expire before they reach that count.
+func (t *route) isRecordInDoubt(attemptCount int) bool {
+	return t.failureCount >= attemptCount || t.failureCount > 1 && t.router.env.Clock.Now()-t.firstFailureAt >= failureLifetime
+}
+
+func (t *route) raiseFailureCount(count int) {
+	if t.failureCount == 0 {
+		t.firstFailureAt = t.router.env.Clock.Now()
+	}
+	t.failureCount = max(t.failureCount, count)
+}
+
 func (t *route) handleFailure() {
-	t.failureCount++
+	t.raiseFailureCount(t.failureCount + 1)
 	var delay time.Duration
 	if excess := t.failureCount - immediateRetryCount; excess > 0 {
 		delay = t.router.env.DrawBackoff(minRetryDelay, maxRetryDelay, excess, 2)
