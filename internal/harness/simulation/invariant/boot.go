@@ -22,13 +22,19 @@ type bootHistory struct {
 	replicas map[replicaName]*replicaHistory
 	// queries holds the batches that the boot has sent. Each peer has its own call IDs, so two batches
 	// share a call if the address of one peer now reaches another.
-	queries         map[call][]*wire.QueryBatch
+	queries         map[namedCall][]*wire.QueryBatch
 	receivedQueries map[call]*wire.QueryBatch
 	// arrivals holds the received requests by their operation, which a forward shares.
 	arrivals map[any]*wire.Request
 }
 
 type replicaName struct{ groupID, replicaID uint64 }
+
+// namedCall identifies the peer as a link does, by its name. Any machine with that name may answer.
+type namedCall struct {
+	peerName string
+	id       uint64
+}
 
 type call struct {
 	peer *world.Node
@@ -54,7 +60,7 @@ func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *
 	b := &bootHistory{
 		Store: env.Disk.Store, written: node.Disk.Written(), monitor: monitor, node: node, env: env,
 		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{},
-		queries: map[call][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
+		queries: map[namedCall][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
 	}
 	for _, table := range []disk.Table{disk.TableDormant, disk.TableReplicaState} {
 		start, end := table.Bounds()

@@ -24,7 +24,7 @@ func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) 
 	case *wire.Message_Request:
 		boot.checkForward(message.Key, body.Request)
 	case *wire.Message_QueryBatch:
-		sent := call{to, message.CallId}
+		sent := namedCall{to.Self.Name, message.CallId}
 		boot.queries[sent] = append(boot.queries[sent], body.QueryBatch)
 	case *wire.Message_ReportBatch:
 		boot.checkReports(call{to, message.ReplyTo}, body.ReportBatch.Reports)
@@ -57,7 +57,7 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 	if message.GetReportBatch() == nil {
 		return
 	}
-	answered := call{from, message.ReplyTo}
+	answered := namedCall{from.Self.Name, message.ReplyTo}
 	for _, batch := range boot.queries[answered] {
 		if reports := message.GetReportBatch().Reports; len(reports) == len(batch.Queries) {
 			boot.noteReports(from.Self.Name, batch.Queries, reports)
