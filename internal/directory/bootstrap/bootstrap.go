@@ -153,11 +153,11 @@ func (i *Initializer) commitChoice(clusterID uint64, choice *wire.InitialShards,
 	i.Env.Disk.Set(choiceKey, disk.Encode(choice))
 	i.Membership.SetClusterID(clusterID)
 	for _, site := range reached {
-		i.Membership.RegisterSite(site.Name(), site.FailureDomain())
+		i.Membership.RegisterInitialSite(site.Name(), site.FailureDomain())
 	}
 	for _, site := range unreachable {
 		// The site may be down because its failure domain is being corrected.
-		i.Membership.RegisterSite(site.Name(), "")
+		i.Membership.RegisterInitialSite(site.Name(), "")
 	}
 	i.Env.Disk.AfterSync(func() { i.startShards(choice) })
 }

@@ -100,3 +100,43 @@ func TestInitCompletesAfterALongPartitionOfTheArbiter(t *testing.T) {
 	})
 	s.healAndVerify()
 }
+
+func TestDiskFromClusterCreationDoesNotChangeFailureDomain(t *testing.T) {
+	s := newUninitializedScript(t, newSmallScriptConfig())
+	// The last copy before a node has the cluster's ID has its proposal, and no failure domains.
+	images := map[*world.Node]world.Image{}
+	s.repeatEvery(time.Millisecond, func() {
+		for _, node := range s.listNodes(func(node *world.Node) bool { return s.convergedNodeCount == 0 && !getFabric(node).IsReady() }) {
+			images[node] = node.Disk.CopyImage()
+		}
+	})
+	s.initializeCluster()
+	s.writeAt("A")
+	node := s.listShardVoters()[1]
+	s.rollBackDisk(node, images[node])
+	node.Reconfigure(func(self *wire.Node) { self.FailureDomain = "unknown" })
+	node.Start()
+	s.runFor(3 * time.Second)
+	node.Reconfigure(func(self *wire.Node) { self.FailureDomain = self.Site })
+	node.Start()
+	s.runFor(3 * time.Second)
+	require.NoError(t, getFabric(node).Membership().CheckOwnAdmission())
+	s.healAndVerify()
+}
+
+// A query waits for its dial, and another machine with the same node name takes over the address.
+func TestMonitorCountsReportFromAnotherMachineOfQueriedNode(t *testing.T) {
+	s := newScript(t)
+	heal := s.partitionSites("A", anySite)
+	s.restartNodes(s.getNode("A"))
+	s.runFor(10 * time.Millisecond)
+	original := s.getNode("C")
+	clone, address := s.cloneNode(original), original.Self.Address
+	original.SetAddress(s.allocateAddress())
+	clone.SetAddress(address)
+	s.destroyNode(original)
+	clone.Start()
+	heal()
+	s.runUntil(func() bool { return !s.isRecovering("A") })
+	s.healAndVerify()
+}

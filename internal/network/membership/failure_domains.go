@@ -34,12 +34,15 @@ const (
 	versionUpgradedTable = 3
 	// versionUpgradedNode is the own value of a node with a disk of format 2.
 	versionUpgradedNode = 5
+	// versionInitialSite is written at the cluster's creation. A disk from that time has the proposal without
+	// these entries, so a node that starts on a copy of it registers its site as new, and must not win.
+	versionInitialSite = 7
 )
 
-// RegisterSite makes a site a member of the cluster, and permanently fixes its failure domain unless
-// failureDomain is empty.
-func (m *Membership) RegisterSite(name, failureDomain string) {
-	m.domains.registerSite(name, failureDomain, versionNewSite)
+// RegisterInitialSite makes a site a member of the cluster that is being created, and permanently fixes its
+// failure domain unless failureDomain is empty.
+func (m *Membership) RegisterInitialSite(name, failureDomain string) {
+	m.domains.registerSite(name, failureDomain, versionInitialSite)
 }
 
 // CheckFailureDomains returns an error while running nodes of one site disagree. Creating the cluster then

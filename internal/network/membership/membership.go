@@ -137,7 +137,7 @@ func (m *Membership) storeCluster(record *wire.ClusterState) {
 // Before that, the site may have a failure domain that the node does not know of.
 func (m *Membership) registerOwnSite() {
 	if m.domains.getEntry(m.env.Self.Site) == nil && m.isProposed(m.ClusterID()) {
-		m.RegisterSite(m.env.Self.Site, m.env.Self.FailureDomain)
+		m.domains.registerSite(m.env.Self.Site, m.env.Self.FailureDomain, versionNewSite)
 	}
 }
 
