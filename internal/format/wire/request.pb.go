@@ -2572,8 +2572,10 @@ type Delivery struct {
 	Page *Page `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	// The sender has dropped the subscription, whose last Interest had this version. 0 in a push.
 	ReleasedVersion uint64 `protobuf:"varint,4,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With released_version: why the sender could not reach the owner, if that caused the release.
+	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -2625,6 +2627,13 @@ func (x *Delivery) GetReleasedVersion() uint64 {
 		return x.ReleasedVersion
 	}
 	return 0
+}
+
+func (x *Delivery) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
 }
 
 var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
@@ -2833,11 +2842,12 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\feditor_count\x18\x03 \x01(\rR\veditorCount\x12\x16\n" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12%\n" +
-	"\x0esuspected_site\x18\x05 \x01(\tR\rsuspectedSite\"\x89\x01\n" +
+	"\x0esuspected_site\x18\x05 \x01(\tR\rsuspectedSite\"\xb6\x01\n" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
 	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +
-	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion*\x82\x01\n" +
+	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion\x12+\n" +
+	"\x05error\x18\x05 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error*\x82\x01\n" +
 	"\fDocumentFlag\x12\x1d\n" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
@@ -2968,11 +2978,12 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	2,  // 40: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
 	2,  // 41: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
 	27, // 42: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	29, // 43: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }

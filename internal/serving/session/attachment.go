@@ -121,13 +121,14 @@ func (f *feed) clearUpstream() {
 }
 
 // handleRelease ends the subscriptions up to version. A later read has subscribed anew.
-func (f *feed) handleRelease(from *link.Peer, version uint64) {
+func (f *feed) handleRelease(from *link.Peer, version uint64, cause *wire.Error) {
 	if version > f.manager.interestVersion {
 		return
 	}
 	f.releasedVersion = max(f.releasedVersion, version)
 	if f.upstream == from && version >= f.attachedVersion {
 		f.detachUpstream()
+		f.reportFailure(cause)
 	}
 }
 
@@ -171,16 +172,26 @@ func (f *feed) reattachUpstream() {
 	f.isReattaching = true
 	f.readAndAttach(read, nil, func(response *wire.Response) {
 		f.isReattaching = false
-		if response.Error == nil {
-			return
-		}
-		f.releaseAll()
-		for _, affected := range slices.Clone(f.sessions) {
-			if affected.phase == phaseOpen {
-				affected.handleError(response.Error)
-			}
-		}
+		f.reportFailure(response.Error)
 	})
+}
+
+// reportFailure tells the subscribers and the open sessions that the feed could not attach, unless failure is nil.
+func (f *feed) reportFailure(failure *wire.Error) {
+	if failure == nil {
+		return
+	}
+	// A released feed repeats the read. It gets any other error at once, but these only after another timeout.
+	if failure.Code == wire.ErrorCode_ERROR_CODE_UNAVAILABLE || failure.Code == wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED {
+		f.releaseAll(failure)
+	} else {
+		f.releaseAll(nil)
+	}
+	for _, affected := range slices.Clone(f.sessions) {
+		if affected.phase == phaseOpen {
+			affected.handleError(failure)
+		}
+	}
 }
 
 // HandleRoute moves the site's subscription when record shows that its owner has been replaced.

@@ -77,7 +77,7 @@ func (f *feed) addSubscriber(peer *link.Peer, interest *wire.Interest, reply fun
 		response.Subscribed = f.findSubscriber(peer) == added
 		if response.Subscribed && response.Error != nil && f.upstream == nil {
 			response.Subscribed = false
-			f.releaseSubscriber(added)
+			f.releaseSubscriber(added, nil)
 		}
 		reply(response)
 		if response.Subscribed {
@@ -104,15 +104,16 @@ func (m *Manager) HandleInterest(from *link.Peer, key string, interest *wire.Int
 	switch changed := target.findSubscriber(from); {
 	case changed == nil || !target.updateSubscriber(changed, interest):
 	case interest.Closed:
-		target.releaseSubscriber(changed)
+		target.releaseSubscriber(changed, nil)
 	default:
 		target.reportInterest()
 	}
 }
 
 // releaseSubscriber ends a subscription and says so, because a newer feed at the same node may count on it.
-func (f *feed) releaseSubscriber(released *subscriber) {
-	released.peer.Send(f.newDelivery(&wire.Delivery{ReleasedVersion: released.version}))
+// cause, which may be nil, is for that feed's sessions.
+func (f *feed) releaseSubscriber(released *subscriber, cause *wire.Error) {
+	released.peer.Send(f.newDelivery(&wire.Delivery{ReleasedVersion: released.version, Error: cause}))
 	f.subscribers = slices.DeleteFunc(f.subscribers, func(other *subscriber) bool { return other == released })
 	f.editorCount -= released.editorCount
 	f.manager.linkCounts.Add(released.peer, -1)
@@ -120,9 +121,9 @@ func (f *feed) releaseSubscriber(released *subscriber) {
 	f.reportInterest()
 }
 
-func (f *feed) releaseAll() {
+func (f *feed) releaseAll(cause *wire.Error) {
 	for len(f.subscribers) > 0 {
-		f.releaseSubscriber(f.subscribers[len(f.subscribers)-1])
+		f.releaseSubscriber(f.subscribers[len(f.subscribers)-1], cause)
 	}
 }
 
@@ -156,7 +157,7 @@ func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Del
 	target := m.feeds[id]
 	if delivery.ReleasedVersion != 0 {
 		if target != nil {
-			target.handleRelease(from, delivery.ReleasedVersion)
+			target.handleRelease(from, delivery.ReleasedVersion, delivery.Error)
 		}
 		return
 	}

@@ -103,7 +103,7 @@ func (m *Manager) HandleLinkFailure(peer *link.Peer) {
 	slices.SortFunc(affected, func(a, b *feed) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.tier, b.tier)) })
 	for _, broken := range affected {
 		if subscriber := broken.findSubscriber(peer); subscriber != nil {
-			broken.releaseSubscriber(subscriber)
+			broken.releaseSubscriber(subscriber, nil)
 		}
 		if broken.upstream == peer {
 			broken.detachUpstream()

@@ -30,7 +30,7 @@ func (m *Manager) Publish(key string, page *wire.Page) {
 // ReleaseSites makes the sites that subscribe to key here look for its owner again.
 func (m *Manager) ReleaseSites(key string) {
 	if ownerFeed := m.feeds[feedID{key, wire.Tier_TIER_OWNER}]; ownerFeed != nil {
-		ownerFeed.releaseAll()
+		ownerFeed.releaseAll(nil)
 	}
 }
 
