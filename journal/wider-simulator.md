@@ -85,3 +85,26 @@ voters in its bound for liveness, so the simulator does too, but only after a wa
 
 The simulated network also duplicates a message within a connection. Such a copy of a refused append can be accepted later, and no sender
 can fence it. TLS rules it out, so the check of final answers counts the copy as another request. Every other check still applies to it.
+
+## Failures at 1 in 10,000 seeds
+
+Seeds 207404 and 216768 belong to `609c76c`, and the others to a sweep of 100,000 at `dc44cb4`. Each cause has a scripted test that fails without its fix.
+
+| seeds | cause | fix |
+|---|---|---|
+| 207404, 300440, 333220, 352276, 371974, 376917, 389734 | A detached feed left its attachment to the reads of opens, which report a failure only to their own session. While opens overlapped, the open sessions got no error. | A feed that has served a page sends its own read. |
+| 308205 | The link took 6 s to suspect the owner. The site's feed and then the gateway's each waited for a timeout of 5 s. | The release of a subscriber carries the timeout. |
+| 216768 | A home shard's replica missed a move, and its former voters were lost. Only a document's replica read the home shard in that case. | It reads the shard when the remaining voters are no quorum. |
+| 349507 | Two stale replicas of a home shard held each attempt for a second, so requests expired before the seventh failure, which starts a search. One of them also answered the lookups at the ring position. | Failures that span a second start the lookup and the search too. |
+| 346541, 320652 | A document moved while too few failure domains could take five voters. Only a sweep that had seen the replica repeated, and the new owner had run none. | The owner starts the sweep. |
+| 353226 | A node with a wrong `failure_domain` started on a disk copy from the middle of `init`. It registered its site again, and that value won over the default, which excluded the site. | The entries of `init` outrank later ones. |
+| 313332 | The check of I8 was wrong. A query waited for its dial while a clone took over the address. The clone, which was the node's newest boot, answered, and the monitor expected the answer from the other machine. | The monitor matches by node name, as a link does. |
+
+A fix changes a seed's run from its start, so that the seed passes proves nothing. For the first row's seeds at `dc44cb4` and for 349507, the
+fix was instead switched on at a simulated time after the faults, in the failing build. That also showed that 308205 had another cause.
+
+Three drafts of the script for 349507 passed without the fix. In two, the stale replicas found the record anyway, at least once because attempts
+failed quickly, and in the third the owner's hint arrived.
+
+Two things remain. Two voters that stop at the same time hand the ownership back and forth until one halts, 14 times in 207404. And a site that
+joins after `init` has no outranking entry: by the code, a disk copy from before its first node's registration, started with a wrong value, can still replace the default.
