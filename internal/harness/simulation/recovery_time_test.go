@@ -91,3 +91,17 @@ func TestNodeWithoutARecordRedirectsToAnotherVoter(t *testing.T) {
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_REDIRECT, response.Error.GetCode())
 	require.True(t, response.IsCutOff)
 }
+
+func TestHomeShardReadIsNotRepeatedWhenItsOwnerIsSlow(t *testing.T) {
+	s := newEmptyScript(t, newScriptConfig())
+	s.writeAt("X")
+	s.runFor(3 * time.Second)
+	readCount := s.countSteps(stepShardRead, "Z", anySite)
+	s.restartNodes(s.getNodes("XYZ")...)
+	_, owner, _ := s.runUntilStep(stepShardRead, "Z", anySite)
+	owner.Pause()
+	s.runFor(700 * time.Millisecond)
+	owner.Resume()
+	s.runUntil(func() bool { return !s.isRecovering("Z") })
+	require.Equal(t, 1, *readCount)
+}

@@ -191,7 +191,7 @@ func (t *route) handleFailure() {
 	if excess := t.failureCount - immediateRetryCount; excess > 0 {
 		delay = t.router.env.DrawBackoff(minRetryDelay, maxRetryDelay, excess, 2)
 	}
-	t.restartAttempt(delay)
+	t.restartAttempt(delay, (*pendingRequest).isLarge)
 }
 
 // followRecord starts afresh with record. Requests in flight to another node are sent again at
@@ -203,15 +203,23 @@ func (t *route) followRecord(record *wire.Record) {
 	t.avoided = nil
 	// The answer to a deletion in flight is its success, not that the document is gone.
 	if t.target == nil || !record.Configuration.Deleted && t.chooseTarget() != t.target {
-		t.restartAttempt(0)
+		t.switchTarget()
 	} else {
 		t.reportOwner()
 	}
 }
 
-func (t *route) restartAttempt(delay time.Duration) {
+// switchTarget leaves a target that has not failed. The batch reads of recoveries stay in flight: they need
+// no order, and the burst of their responses is what makes a new owner overdue.
+func (t *route) switchTarget() {
+	t.restartAttempt(0, func(pending *pendingRequest) bool {
+		return pending.isLarge() || pending.request.GetShardBatchRead() != nil
+	})
+}
+
+func (t *route) restartAttempt(delay time.Duration, staysInFlight func(*pendingRequest) bool) {
 	for _, pending := range t.requests {
-		if pending.call != nil && !pending.isLarge() {
+		if pending.call != nil && !staysInFlight(pending) {
 			pending.abandonAttempt()
 		}
 	}

@@ -88,7 +88,7 @@ func (t *route) handleOverdueTarget() {
 
 func (t *route) avoidTarget() {
 	t.avoided = t.target
-	t.restartAttempt(0)
+	t.switchTarget()
 }
 
 // reportSilence asks the other voters to probe silent. Without a record, it first looks for them.
