@@ -68,7 +68,7 @@ were found by counting in the simulator: all nodes lose power, each document the
 
 ### On separate hosts
 
-These are the longest recoveries, in seconds, on otherwise idle 8-core VMs. Both scenarios still miss P5.
+These are the longest recoveries, in seconds, on otherwise idle 8-core VMs. Both scenarios missed P5 at this point.
 
 | `destroy-and-restart`, where the removal comes 7 s after the heal | runs |
 |---|---|
@@ -90,7 +90,7 @@ was the cost. On one host, a limit of 1,000, 500 and 250 reads a second for each
 block cache misses.
 
 On six sites that are continents apart, with three crashes and one wipe, the last document was writable after 7.5 to 8.0 s, against 3.1 to 3.4.
-The probable cause is the added serial round trips: the wiped node's second boot, the shard's two rounds, its election and the read.
+[recovery-time.md](recovery-time.md) has the causes, and the later work on all three cases.
 
 ## Replica leaks
 
