@@ -43,7 +43,7 @@ abandoned their reads for another voter, and abandoned them again when the first
 flight. In one further trace, which also delayed repairs, that step ended at 2.4 s, in shards whose owner was the lost node. Whole runs showed no gain
 beyond the noise: 9.8 and 12.1 with the change, and 9.6 and 11.8 without, at load averages of about 40 and 110.
 
-- Delaying repairs by 2.5 s after a removal gave 9.7 and 13.3, and was not adopted.
+- Delaying repairs by 2.5 s after a removal gave 9.7, 13.3 and 9.6, and was not adopted.
 - Without the crawl, the command could take a site with a new, running node for lost. This was not built.
 - Without the pre-vote, a voter that ends its survey later finds its vote spent. This was not built.
 - Counting a round from before the removal as the first would save one round trip, but changes rule 9.
