@@ -74,6 +74,11 @@ func (b *Barrier) DescribeDelay(key string) string {
 	if b.clusterPhase == phasePublished || b.clusterPhase == phaseAnnounced && location.IsShardKey(key) {
 		return ""
 	}
+	if b.clusterPhase == phaseAnnounced {
+		// The node is probably running, and may hold the last replica of a home shard, so it must not be removed.
+		return fmt.Sprintf("node %q at site %q to finish its upgrade by writing its records to the home shards: start any node that "+
+			"`bivane status` shows as unreachable, and run `bivane revive` if home shards stay unavailable", b.slowestNode.Name, b.slowestNode.Site)
+	}
 	return fmt.Sprintf("node %q at site %q to finish its upgrade: if it is down, start it, or declare it lost with "+
 		"`bivane site remove --lost` or `bivane node remove --lost`", b.slowestNode.Name, b.slowestNode.Site)
 }
