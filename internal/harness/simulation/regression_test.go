@@ -278,3 +278,28 @@ func TestRequestIsNotForwardedBackToItsEntrySite(t *testing.T) {
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_REDIRECT, response.Error.GetCode())
 	require.Equal(t, "D", location.Owner(response.Record).Site)
 }
+
+func TestMonitorCountsReportWhoseQueryWaitedForARetriedDial(t *testing.T) {
+	s := newScript(t)
+	address := s.getNode("C").Self.Address
+	s.SetLoadBalancer(address, s.getNode("D"))
+	s.partitionSites("B", "D")
+	s.restartNodes(s.getNode("B"))
+	s.runUntilStep(stepQuery, "B", "D")
+	s.SetLoadBalancer(address)
+	s.runUntil(func() bool { return !s.isRecovering("B") })
+	s.healAndVerify()
+}
+
+func TestHealCompletesRemovalOfSiteWhoseFirstNodeIsAlreadyRemoved(t *testing.T) {
+	s := newScript(t)
+	s.startNode("G2", "G")
+	s.runFor(3 * time.Second)
+	nodes := s.getNodes("G")
+	s.declareLost(nodes[0])
+	s.runFor(time.Second)
+	s.injected.removals = append(s.injected.removals, &removal{&wire.Target{Site: "G"}, nodes})
+	s.injected.healAll()
+	s.runUntil(func() bool { return getFabric(s.getNode("A")).Membership().IsLost(nodes[1].Self) })
+	s.healAndVerify()
+}

@@ -152,7 +152,10 @@ func (n *injector) completeRemovals() {
 // forceRemoval repeats the command until a node has recorded it. Its node may restart before that.
 func (n *injector) forceRemoval(planned *removal) {
 	hasRecorded := func(node *world.Node) bool {
-		return node.IsRunning() && getFabric(node).Membership().IsLost(planned.nodes[0].Self)
+		// An earlier command may have removed only some nodes of a site.
+		return node.IsRunning() && !slices.ContainsFunc(planned.nodes, func(removed *world.Node) bool {
+			return !getFabric(node).Membership().IsLost(removed.Self)
+		})
 	}
 	if len(n.listNodes(hasRecorded)) > 0 {
 		return

@@ -20,7 +20,9 @@ type bootHistory struct {
 	node     *world.Node
 	env      *host.Environment
 	replicas map[replicaName]*replicaHistory
-	// queries holds the batches that the boot has sent. Each peer has its own call IDs, so two batches
+	// undeliveredQueries holds the batches that the boot has sent and no node has received, by call ID.
+	undeliveredQueries map[uint64][]*wire.QueryBatch
+	// queries holds the boot's delivered batches. Each peer has its own call IDs, so two batches
 	// share a call if the address of one peer now reaches another.
 	queries         map[namedCall][]*wire.QueryBatch
 	receivedQueries map[call]*wire.QueryBatch
@@ -60,7 +62,8 @@ func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *
 	b := &bootHistory{
 		Store: env.Disk.Store, written: node.Disk.Written(), monitor: monitor, node: node, env: env,
 		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{},
-		queries: map[namedCall][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
+		undeliveredQueries: map[uint64][]*wire.QueryBatch{},
+		queries:            map[namedCall][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
 	}
 	for _, table := range []disk.Table{disk.TableDormant, disk.TableReplicaState} {
 		start, end := table.Bounds()

@@ -1,7 +1,10 @@
 package invariant
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -24,8 +27,7 @@ func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) 
 	case *wire.Message_Request:
 		boot.checkForward(message.Key, body.Request)
 	case *wire.Message_QueryBatch:
-		sent := namedCall{to.Self.Name, message.CallId}
-		boot.queries[sent] = append(boot.queries[sent], body.QueryBatch)
+		boot.undeliveredQueries[message.CallId] = append(boot.undeliveredQueries[message.CallId], body.QueryBatch)
 	case *wire.Message_ReportBatch:
 		boot.checkReports(call{to, message.ReplyTo}, body.ReportBatch.Reports)
 	}
@@ -48,6 +50,7 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 		}
 	}
 	if batch := message.GetQueryBatch(); batch != nil {
+		m.boots[from].noteQueryDelivery(namedCall{to.Self.Name, message.CallId}, batch)
 		// A duplicate, or the same call ID from the peer's next boot, makes the answer ambiguous.
 		if _, isRepeated := boot.receivedQueries[call{from, message.CallId}]; isRepeated {
 			batch = nil
@@ -64,6 +67,16 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 		}
 	}
 	delete(boot.queries, answered)
+}
+
+// noteQueryDelivery records the receiver of batch, if this boot sent it. The receiver is unknown when
+// the batch is sent, because a retried dial can reach another node at the same address.
+func (b *bootHistory) noteQueryDelivery(delivered namedCall, batch *wire.QueryBatch) {
+	sent := b.undeliveredQueries[delivered.id]
+	if index := slices.IndexFunc(sent, func(other *wire.QueryBatch) bool { return proto.Equal(other, batch) }); index >= 0 {
+		b.queries[delivered] = append(b.queries[delivered], sent[index])
+		b.undeliveredQueries[delivered.id] = slices.Delete(sent, index, index+1)
+	}
 }
 
 // checkReports checks that each report describes synced state (I8).

@@ -1,0 +1,30 @@
+# Rare failing seeds
+
+Three seeds failed at commit 454eb88. They had two causes, both in the simulator. The nodes followed the recovery rules in all three.
+
+## A report that the monitor did not count
+
+Seed 1124863 reported "I8 recovery without every voter": A1 seemed to have recovered without a report from C1. The trace shows that
+A1 did wait for it. C1 sent the report at 146.31 s, and A1 recovered at 146.55 s.
+
+A1 had queued its queries on a connection to C1's address while another machine had that address. The addresses were swapped back,
+and the retried dial reached C1. The monitor had recorded the queries under the machine of the first attempt, so it matched no
+query to C1's reply.
+
+The monitor now records the receiver of a query at its delivery. A report counts only if the current boot sent the query and a
+machine with the reporter's name received it. Matching by call ID alone would have been weaker, because each peer has its own call
+IDs. The check still finds the planted bug `recovery-from-a-majority`, in 16 of the seeds 1 to 30.
+`TestMonitorCountsReportWhoseQueryWaitedForARetriedDial` fails without the change.
+
+## A site's removal that never completed
+
+Seeds 1123399 and 1170083 reported "P5 not writable". In both, the first node of a site was removed, and the whole site was
+destroyed later. The site's removal was not recorded during the round: in 1123399 the round ended before the command ran, and in
+1170083 the command was refused at a node with a wrong failure domain.
+
+The end of a round repeats each removal until a node has recorded it, but it tested only the first node of the removal, which was
+already lost. The site's other nodes were therefore never declared lost. A restarted voter waited for one of them, as rule 2
+requires, and clients got `recovery_blocked` with that node's name.
+
+The simulated operator now repeats the command until every node of the removal is recorded as lost.
+`TestHealCompletesRemovalOfSiteWhoseFirstNodeIsAlreadyRemoved` fails without the change.
