@@ -108,3 +108,14 @@ failed quickly, and in the third the owner's hint arrived.
 
 Two things remain. Two voters that stop at the same time hand the ownership back and forth until one halts, 14 times in 207404. And a site that
 joins after `init` has no outranking entry: by the code, a disk copy from before its first node's registration, started with a wrong value, can still replace the default.
+
+## Rarer failures of final answers
+
+These seeds belong to `454eb88`. Each cause has a scripted test that reports the same violation without its fix.
+
+| seeds | cause | fix |
+|---|---|---|
+| 1024647, 1038874, 1090297, 1188712 | An owner was paused while its successor deleted the document. When it resumed, it served a read with `known_seq` without a quorum. The gateways already omitted that field, so no client could send such a read, but the service accepted it. | `Submit` clears the field. Only the catch-up of an open session skips the quorum, because its page equals a delayed push. |
+| 1144375 | The home shard's response that a document did not exist was delayed past its creation. The router had meanwhile sent the deletion to the new owner, and answered it with `not_found`. | A request that the router fails while an attempt is in flight is in doubt. A write in doubt gets `unavailable` in place of `not_found`. Only gateways had that rule, and routers now share it. |
+
+Removing the owner's shortcut for `known_seq` would also fix the first row. It was not built, because each page of a large open would wait for a replica.

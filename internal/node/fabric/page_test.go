@@ -7,12 +7,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-func TestOnlyAReadWithinAKnownSeqSkipsTheQuorum(t *testing.T) {
+// sendCatchUpRead sends read to the router of the first site, as an open session does.
+func (c *cluster) sendCatchUpRead(read *wire.Read) (page *wire.Page) {
+	node, request := c.getSiteNodes(0)[0], &wire.Request{FromGateway: true, Operation: &wire.Request_Read{Read: read}}
+	node.Do(func() {
+		getFabric(node).Links().Self().Call(wire.NewRequestMessage(location.DocumentKey(documentID), request), time.Second, func(reply *wire.Message, _ error) {
+			page = reply.GetResponse().GetPage()
+		})
+	})
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return page != nil }))
+	return page
+}
+
+func TestOnlyACatchUpReadWithinAKnownSeqSkipsTheQuorum(t *testing.T) {
 	c, edits := newCluster(t), []string{"a", "b", "c", "d", "e"}
 	c.appendEdits(0, 1, edits[:3]...)
 	c.startSnapshots(0, makeLargeSnapshot(1, 1))()
@@ -20,9 +33,13 @@ func TestOnlyAReadWithinAKnownSeqSkipsTheQuorum(t *testing.T) {
 	for _, knownSeq := range []uint64{0, 5, 6} {
 		for after := uint64(1); after < 5; after++ {
 			read, startedAt := &wire.Read{After: after, Limit: new(uint32(1)), KnownSeq: knownSeq}, c.Now()
+			require.Equal(t, edits[after:after+1], listContents(c.sendCatchUpRead(read)))
+			require.Equal(t, knownSeq == 5, (c.Now()-startedAt).Milliseconds() == 0, "no other site is within 1 ms")
+
+			startedAt = c.Now()
 			page := c.submitRequest(0, &wire.Request{Operation: &wire.Request_Read{Read: read}}).Page
 			require.Equal(t, edits[after:after+1], listContents(page))
-			require.Equal(t, knownSeq == 5, (c.Now()-startedAt).Milliseconds() == 0, "no other site is within 1 ms")
+			require.Greater(t, c.Now()-startedAt, time.Millisecond, "a submitted read always needs a quorum")
 		}
 	}
 }

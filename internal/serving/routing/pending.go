@@ -47,17 +47,19 @@ func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
 	p.done(response, responder)
 }
 
-// ResolveRetry corrects the response to a request whose earlier attempt may have taken effect, if it
-// finds the document deleted: a deletion has succeeded, and the outcome of an append is unknown.
+// ResolveRetry corrects the response to a request whose earlier attempt may have taken effect, or still
+// may. If the document is deleted, a deletion has succeeded, and the outcome of an append is unknown.
+// If it does not exist, no log could hold a fence, so the outcome of every write is unknown.
 func ResolveRetry(request *wire.Request, response *wire.Response) {
-	if response.Error.GetCode() != wire.ErrorCode_ERROR_CODE_DELETED {
-		return
-	}
-	if request.GetDelete() != nil {
+	switch code := response.Error.GetCode(); {
+	case code == wire.ErrorCode_ERROR_CODE_DELETED && request.GetDelete() != nil:
 		response.Error = nil
-	} else if request.GetAppend() != nil {
+	case code == wire.ErrorCode_ERROR_CODE_DELETED && request.GetAppend() != nil:
 		response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the document was deleted while the append was retried; it may have been applied before")
+	case code == wire.ErrorCode_ERROR_CODE_NOT_FOUND && request.GetRead() == nil && request.GetLocate() == nil:
+		response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the document does not exist, but a node that did not answer may still run the request")
 	}
 }
 
@@ -94,6 +96,9 @@ func (t *route) expireRequests() {
 func (t *route) failRequests(requests []*pendingRequest, failure *wire.Error) {
 	for _, pending := range slices.Clone(requests) {
 		if t.removeRequest(pending) {
+			if pending.call != nil {
+				pending.abandonAttempt()
+			}
 			pending.finish(&wire.Response{Error: failure, RedirectCount: pending.redirectCount, LookupHops: pending.lookupHops}, nil)
 		}
 	}

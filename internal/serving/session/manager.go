@@ -67,6 +67,10 @@ func (m *Manager) SessionCount() int { return m.sessionCount }
 
 // Submit implements service.Service.
 func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	if read := request.GetRead(); read != nil {
+		// Only the catch-up of an open session may skip the quorum, because its page equals a delayed push.
+		read.KnownSeq = 0
+	}
 	m.submitToSite(location.DocumentKey(documentID), request, func(response *wire.Response, _ *link.Peer) {
 		response.Error = checkHistory(request.HistoryId, response)
 		done(response)

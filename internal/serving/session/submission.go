@@ -98,11 +98,6 @@ func (m *Manager) retrySite(key string, abandoned *wire.Request, deadline time.D
 func resolveRetry(request *wire.Request, done func(*wire.Response, *link.Peer)) func(*wire.Response, *link.Peer) {
 	return func(response *wire.Response, responder *link.Peer) {
 		routing.ResolveRetry(request, response)
-		// A document that does not exist has no log that could hold a fence.
-		if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND && request.GetRead() == nil && request.GetLocate() == nil {
-			response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-				"the document does not exist, but a node that did not answer may still run the request")
-		}
 		done(response, responder)
 	}
 }
