@@ -271,3 +271,61 @@ follow renamed packages or shared fixtures, or add assertions. No scenario's bou
 - Stop tokens together with clones and disk copies looked like the weakest point. No sequence broke them.
 - The first damage to the catalog lost nothing. The running node still had the block in its cache, and copied it from there.
 - Two reproductions failed in their set-up, because a killed node still held its ports when its successor started.
+
+## The repeat after those fixes
+
+The second round repeated the failures of the first on `e5952b1`, and then ran everything on `c89ec8f`. Its reviewer also read the code that was new since
+`aabe1ae`: the upgrade barrier, the faster recovery, the ranks of failure domains, the fences that clients hold, and the changes to Raft's types.
+The load average of the 32 cores was between 10 and 125, so **the times are still noisy**.
+
+### The audit
+
+Each run was made once, at scale 0.5. The first four are the runs of the first round with the most violations.
+
+| seed | commit | cluster | rounds | sites removed | events | slowest edit after a heal | violations |
+|---|---|---|---|---|---|---|---|
+| 2 | `e5952b1` | 3 sites | 4 | 0 | 237,053 | 2.9 s | 0 |
+| 4 | `e5952b1` | `shared-domains.csv` | 3 | 2 | 82,901 | 6.7 s | 0 |
+| 5 | `e5952b1` | 6 sites, `--replicas 5` | 3 | 1 | 137,484 | 5.2 s | 0 |
+| 6 | `e5952b1` | 5 sites | 4 | 2 | 162,439 | 1.6 s | 0 |
+| 9 | `5936067` | 7 sites, `--revive`, TypeScript | 3 | 1 | 119,275 | 1.5 s | 0 |
+| 21 | `c89ec8f` | 4 sites of 2 nodes, TypeScript | 3 | 1 | 134,408 | 1.4 s | 0 |
+| 22 | `c89ec8f` | 3 sites | 3 | 0 | 134,521 | 1.8 s | 0 |
+| 23 | `c89ec8f` | `shared-domains.csv` | 3 | 2 | 105,691 | 6.2 s | 0 |
+
+### Constructed sequences
+
+Ten sequences are new. Nine disturb an upgrade: with repeated crashes, a planned stop, an empty disk, a partition, a revival, an omitted `failure_domain`,
+a node that has been down since before it, and two nodes lost before or during it. The tenth delays two attempts of a snapshot whose client holds the fence.
+The partition's first run ended in its set-up, because the script wrote an invalid fault file.
+
+On `c89ec8f`, 85 of all 88 sequences passed, among them the 24 earlier reproductions. The other three are findings 30 and 33. In each, documents were
+unavailable after losses in two failure domains, and all were intact after `bivane revive`. No sequence had a wrong answer or lost an edit.
+
+| | finding | state |
+|---|---|---|
+| 27 | An old disk after the upgrade | Fixed. Its three sequences pass. |
+| 28 | A paused node applies an abandoned edit of 600 kB | Fixed. An attempt that has already started is excluded only by [the client's rules](../docs/http-api.md#requests-without-an-answer). |
+| 29 | No answer in 8 s | Fixed. A resubmission keeps its deadline, and no run violated `no_hang`. |
+| 30 | Two flipped bits in the catalog | Unchanged. 26 of 108 documents waited for a revival. |
+| 32 | Slow recovery beside an empty disk | Improved to 4.4 and 5.1 s, which meets P5. The first release took 3.2 s in the first round, and was not timed again. |
+| 33 | New: if a home shard has no majority during the upgrade, every document waits, even one with three live replicas. The error suggested declaring a healthy node lost, although that node held surviving replicas of those shards. | The error now names `bivane revive`. **The wait remains**, and is documented: a node's publication ends only when every shard that it writes to has committed. The first release served those documents. |
+| 34 | New: the barrier assumes that some started node knows each node, which only the journal said. | The assumption is in the guarantees. |
+
+### Tests that changed after `cefded3`
+
+| change | verdict |
+|---|---|
+| A quarantine is excused only if the replica's catalog entry was damaged; the leak check no longer excuses orphaned data | Stricter. The first was the open verdict of the first round. |
+| Data of forgotten replicas, and `*.quarantined` files, must be erased after the repair, no longer after a week | Right under the new rule. A new test requires the data to outlast a year without a repair. |
+| `TestPresenceIsRateLimitedAndBounded` has a bound of 4 MiB, not 1 | As strict for the new limit. Each state must now be either visible or refused. |
+| The test of a resumed node sends two appends, one of 600 kB, instead of a deletion, and its client waits 1 s instead of 0.3 | Accepted. It requires the exact error and an empty document. The shorter wait is no longer tested. |
+| The test of a backlog that outlasts a token moved to the conformance suite | Stricter. It runs on both libraries. |
+| `796c400`, `8ed00c4`: the I8 check matches a report to its query by node name, and learns the receiver at the delivery | Accepted. It already counted reporters by name, and a report still counts only for a query of that boot which reached its sender. |
+| `8ed00c4`: the heal repeats a site's removal until all of its nodes are removed | Accepted. It completes the drawn command, and changes no check. |
+| `TestOnlyACatchUpReadWithinAKnownSeqSkipsTheQuorum` | Stricter. It keeps its assertions, and a submitted read must now reach a quorum. |
+
+### Wrong guesses in this round
+
+- A node's own failure domain outranks the routing tables at the upgrade, so omitting it then looked able to give acks from one domain. The node refuses to start.
+- The lists of endpoints and of progress now hold values, so a pointer into them could outlive a change of members. The reading found no caller that keeps one.
