@@ -123,7 +123,7 @@ func (n *node) getStatistics(r *http.Request) (any, error) {
 		cluster := n.fabric.Membership().State()
 		return admin.Statistics{
 			Node: n.self.Name, PID: os.Getpid(), BootID: n.env.BootID, IsJoined: ring.IsJoined(), Coordinate: ring.Coordinate(),
-			RemovedSites: cluster.LostSites, RemovedNodes: cluster.LostNodes,
+			KnownSites: ring.Statistics().KnownSiteCount, RemovedSites: cluster.LostSites, RemovedNodes: cluster.LostNodes,
 			InterSiteBytes: links.InterSiteBytes, MaintenanceBytes: links.MaintenanceBytes,
 		}
 	})

@@ -41,6 +41,10 @@ func (c *Cluster) Start(ctx context.Context) error {
 		if err := forEach(ctx, c.nodes, maxConcurrentRequests, (*Node).waitJoined); err != nil {
 			return err
 		}
+		// Seeds that start together may each form a ring first, and those merge a little later.
+		if err := first.waitForSites(ctx, min(len(c.config.Map.Sites), minKnownSiteCount)); err != nil {
+			return err
+		}
 		c.config.OnProgress("initializing the cluster")
 		if err := first.pollUntil(ctx, "initialize the cluster", func(ctx context.Context) error {
 			return first.Admin().Call(ctx, http.MethodPost, admin.PathInitialize, nil, nil)
@@ -101,6 +105,19 @@ func (n *Node) waitJoined(ctx context.Context) error {
 		statistics, err := n.GetStatistics(ctx)
 		if err == nil && !statistics.IsJoined && !n.IsRemoved() {
 			return errors.New("it has not found its ring neighbours and nearest sites")
+		}
+		return err
+	})
+}
+
+// minKnownSiteCount is below the number of nearest sites that every node of a large cluster knows.
+const minKnownSiteCount = 32
+
+func (n *Node) waitForSites(ctx context.Context, siteCount int) error {
+	return n.pollUntil(ctx, "find the other sites", func(ctx context.Context) error {
+		statistics, err := n.GetStatistics(ctx)
+		if err == nil && statistics.KnownSites < siteCount {
+			return fmt.Errorf("it knows %d sites, expected %d", statistics.KnownSites, siteCount)
 		}
 		return err
 	})

@@ -19,11 +19,12 @@ const (
 
 // Statistics is the state of a node and the counters of its current boot.
 type Statistics struct {
-	Node      string `json:"node"`
-	PID       int    `json:"pid"`
-	BootID    uint64 `json:"boot_id,string"`
-	IsJoined  bool   `json:"joined"`
-	SyncCount uint64 `json:"sync_count"`
+	Node       string `json:"node"`
+	PID        int    `json:"pid"`
+	BootID     uint64 `json:"boot_id,string"`
+	IsJoined   bool   `json:"joined"`
+	KnownSites int    `json:"known_sites"`
+	SyncCount  uint64 `json:"sync_count"`
 	// SyncMicroseconds is a histogram without its empty buckets.
 	SyncMicroseconds []Bucket         `json:"sync_microseconds"`
 	InterSiteBytes   uint64           `json:"inter_site_bytes"`
