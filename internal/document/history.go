@@ -3,11 +3,13 @@ package document
 import (
 	"cmp"
 
-	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-func (s *Split) getHistoryID() uint64 { return location.GetHistoryID(s.log.Configuration()) }
+func (s *Split) getHistoryID() uint64 {
+	historyID, _ := s.log.History()
+	return historyID
+}
 
 // RefuseOtherHistory replies and returns true if historyID is neither 0 nor the document's. The
 // refusal waits for a quorum, because this replica may be the one whose history was replaced.
@@ -22,9 +24,10 @@ func (s *Split) RefuseOtherHistory(historyID uint64, reply func(*wire.Response))
 }
 
 func (s *Split) newPage(epoch uint64, edits []*wire.Edit) *wire.Page {
+	historyID, generation := s.log.History()
 	return &wire.Page{
 		Seq: s.state.Seq, Epoch: epoch, Owner: s.site, Edits: edits,
-		HistoryId: s.getHistoryID(), Generation: s.log.Configuration().Generation,
+		HistoryId: historyID, Generation: generation,
 		Flags: s.state.Flags & wire.FlagKeepDeleted, // Subscribers need no other.
 	}
 }

@@ -27,6 +27,7 @@ const (
 type Log interface {
 	Term() uint64
 	Configuration() *wire.Configuration
+	History() (historyID, generation uint64)
 	Values() replication.Values
 	Propose(command []byte) (index uint64)
 	ScheduleFlush()

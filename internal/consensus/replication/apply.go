@@ -49,6 +49,9 @@ func (a *applier) applyEntries() {
 	if r.leadership != nil {
 		r.leadership.lastCommit.updateVoters(r)
 	}
+	if cap(r.log.Unapplied()) > len(r.inlineEntries) {
+		clear(r.inlineEntries[:]) // The log has moved to a larger array, so these would only retain memory.
+	}
 	for r.core.HasCommittedEntries() && !r.isDamaged {
 		entry := r.core.TakeCommitted()
 		r.engine.handler.HandleApply(r, entry)
@@ -84,6 +87,8 @@ func (a *applier) adoptConfiguration() {
 	r := a.replica
 	a.configuredAt = r.engine.getTime()
 	r.endpoints.updateMembers(r.engine.links, r.Configuration())
+	r.endpoints = append(r.inlineEndpoints[:0], r.endpoints...)
+	r.historyID, r.generation = location.GetHistoryID(r.Configuration()), r.Configuration().Generation
 	r.isInService = !r.Configuration().Deleted && r.endpoints.countOldVoters() > 1
 }
 

@@ -61,7 +61,7 @@ func listConfigurations(entries []*wire.Entry) (configurations []*wire.Configura
 func (l *leadership) handleConfiguration(previous *wire.Configuration) {
 	r := l.replica
 	l.leader.UpdateMembers()
-	l.lastCommit.memberMask = 0
+	l.lastCommit.memberMask, l.lastCommit.previous = 0, voterSet{}
 	l.markChanged()
 	for _, member := range previous.Members {
 		if location.IsRemoved(r.Configuration(), member.ReplicaId) {

@@ -8,11 +8,17 @@ import (
 // lastCommit describes the voters that took part in a leader's last commit. Acks name their sites, and
 // the next append relies on them (spare_appends.go).
 type lastCommit struct {
-	sites []string
-	// memberMask has a bit for each of those voters, by its index in the configuration. It saves building sites again.
-	memberMask uint64
+	voterSet
+	// previous is the last different set. Two followers at a similar RTT alternate in completing the quorum.
+	previous voterSet
 	// nextDeadline is when a spare voter would have committed the last delayed append, or 0.
 	nextDeadline time.Duration
+}
+
+type voterSet struct {
+	sites []string
+	// memberMask has a bit for each voter, by its index in the configuration, or is 0 if sites must be built again.
+	memberMask uint64
 }
 
 // updateVoters finds the voters that have synced the log of the leader r up to its commit index.
@@ -29,6 +35,10 @@ func (c *lastCommit) updateVoters(r *Replica) {
 		}
 	}
 	if mask == c.memberMask {
+		return
+	}
+	c.voterSet, c.previous = c.previous, c.voterSet
+	if mask == c.memberMask && mask != 0 {
 		return
 	}
 	c.sites, c.memberMask = nil, mask

@@ -27,8 +27,9 @@ type Replica struct {
 	isUnloaded              bool
 	// isDamaged is set from a failed TryRead until the quarantine, in the same turn.
 	isDamaged bool
-	// isInService is derived from the configuration, whose read would cost each edit several cache misses.
-	isInService bool
+	// These are derived from the configuration, whose read would cost each edit several cache misses.
+	isInService           bool
+	historyID, generation uint64
 
 	sender    sender
 	endpoints endpointList
@@ -36,6 +37,9 @@ type Replica struct {
 	applier applier
 	log     raft.Log
 	core    raft.Core
+	// These back endpoints and the unapplied entries while those fit, which saves each message two dependent cache misses.
+	inlineEndpoints [3]endpoint
+	inlineEntries   [2]*wire.Entry
 
 	// An edit reads none of the fields below.
 	signaler signaler
@@ -49,7 +53,7 @@ type Replica struct {
 
 func newReplica(e *Engine, key string, state *wire.ReplicaState, tail []*wire.Entry) *Replica {
 	r := &Replica{engine: e, key: key, groupID: state.Record.Configuration.GroupId, state: state}
-	r.log = openLog(logReader{r}, state, tail)
+	r.log = openLog(logReader{r}, state, append(r.inlineEntries[:0], tail...))
 	r.core = raft.NewCore(state, &r.log, &r.sender, &e.outbox)
 	r.applier.replica, r.sender.replica, r.signaler.replica, r.election.replica, r.votes.replica = r, r, r, r, r
 	r.usage = usage{clock: e.env.Clock, lastUsedAt: e.getTime()}
@@ -71,6 +75,9 @@ func (r *Replica) Record() *wire.Record { return r.state.Record }
 
 // Configuration returns the applied configuration.
 func (r *Replica) Configuration() *wire.Configuration { return r.state.Record.Configuration }
+
+// History returns the history ID and the generation of the applied configuration.
+func (r *Replica) History() (historyID, generation uint64) { return r.historyID, r.generation }
 
 // ConfigurationAge returns the time since the replica applied its configuration, or loaded it.
 func (r *Replica) ConfigurationAge() time.Duration {

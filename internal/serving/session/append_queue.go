@@ -21,6 +21,8 @@ type appendQueue struct {
 	unfinished []*queuedAppend
 	// isHeld defers every append while the session's open is queued.
 	isHeld bool
+	// mayHaveDeferred is false only if no unfinished append is deferred. It saves each append a scan.
+	mayHaveDeferred bool
 	// lastFailure is the last retryable error, and failedClientSeq the last edit that got one.
 	lastFailure     *wire.Error
 	failedClientSeq uint64
@@ -39,7 +41,8 @@ type queuedAppend struct {
 func (q *appendQueue) addAppend(edits *wire.Append, done func(*wire.Response)) {
 	added := &queuedAppend{edits: edits, done: done, addedAt: q.manager.env.Clock.Now()}
 	q.unfinished = append(q.unfinished, added)
-	if q.isHeld || slices.ContainsFunc(q.unfinished, func(earlier *queuedAppend) bool { return earlier.isDeferred }) {
+	q.mayHaveDeferred = q.mayHaveDeferred && slices.ContainsFunc(q.unfinished, func(earlier *queuedAppend) bool { return earlier.isDeferred })
+	if q.isHeld || q.mayHaveDeferred {
 		q.deferAppend(added)
 	} else {
 		q.sendAppend(added)
@@ -66,7 +69,7 @@ func (q *appendQueue) sendAppend(queued *queuedAppend) {
 }
 
 func (q *appendQueue) deferAppend(queued *queuedAppend) {
-	queued.isDeferred = true
+	queued.isDeferred, q.mayHaveDeferred = true, true
 	if queued.expiryTimer == nil {
 		clock := q.manager.env.Clock
 		queued.expiryTimer = clock.AfterFunc(queued.addedAt+routing.GetTimeout(queued.edits.SizeVT())-clock.Now(), func() {
