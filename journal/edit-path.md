@@ -30,8 +30,8 @@ alternates the builds before and after one change. The rows ran at different tim
 |---|---|---|---|
 | Appends, commits and reads without `RawNode` (87056ad) | 105, 111, 92 | 72, 70, 72 | kept |
 | No route or call for an append at its owner; fewer allocations in a split (d2425e9, measured with the gateway's 74e584e) | 72, 70, 72 | 58, 57, 63 | kept |
-| A replica's contacts and unapplied entries in its own allocation (219b2e8) | 58, 57, 63 | 63, 61, 61 | no gain shown; [removed later](raft-package.md#removed-optimisations) |
-| Local pages without messages, no configuration read for an edit, small appends tracked together (3bbd95e) | 29.6, 30.3, 29.8 | 25.9, 29.1, 30.3 | within the noise; see the last section |
+| A replica's contacts and unapplied entries in its own allocation (219b2e8) | 58, 57, 63 | 63, 61, 61 | no gain shown; [removed later](raft-package.md#removed-optimisations), then restored |
+| Local pages without messages, no configuration read for an edit, small appends tracked together (3bbd95e) | 29.6, 30.3, 29.8 | 25.9, 29.1, 30.3 | within the noise; [see below](#local-pages-removed-and-restored) |
 | A busy client's window stays in memory after a checkpoint (fbb9db4) | 35.6, 36.7, 36.8 | 37.7, 35.6, 35.2 | kept for the saved read; no gain shown |
 | Pooled Raft messages, for sending and decoding | 35.7, 37.2, 35.7 | 33.9, 35.1, 36.5 | dropped |
 | One entry in flight for each document | 33.9, 35.1, 36.5 | 35.2, 36.0, 34.9 | dropped |
@@ -88,3 +88,34 @@ The table above shows no gain for local pages outside the noise, so they were re
 benchmark then had 153,000 to 161,000 acks/s (61c8131) against 155,000 to 177,000 at 4039bb0, in four alternating runs on an idle machine.
 Restoring only the local pages gave 147, 142, 136, 146, 133 and 127 thousand against 119, 125, 144, 132, 134 and 128 at 573f7ce, on another
 machine. The ranges overlap again, but both comparisons favour them, by 5 and 7%, so they are back.
+
+## The regression since 4039bb0
+
+c89ec8f spent 12% more CPU on an edit than 4039bb0. Profiles for each edit show no single cause: it allocates a fifth more bytes,
+partly for larger wire structs, and has more cache misses, of about 1% each. The repeated `SizeVT`, the deferred call in `TryRead` and
+the checks of subjects and unknown fields were suspected, but none stands out in the profile.
+
+Four changes leave the traces of 150 simulator seeds identical. They were timed only together, so the table gives each one's share of
+the profile before the change, which is an upper bound on its gain.
+
+| change | share |
+|---|---|
+| A replica's endpoints and unapplied entries are in its own allocation again | 1.2% |
+| A session scans its unfinished appends only if one may be deferred | 0.9% |
+| A leader keeps the sites of its last two quorums, because its followers alternate | 0.6% |
+| A replica copies the history ID and generation from its configuration | 0.5% |
+
+Alternating runs on an idle machine did not resolve the gain: 107, 118, 113, 171 and 99 thousand acks/s before, and 106, 117, 139, 127
+and 116 after. Simultaneous runs on separate cores of a busy machine were noisier still, and favoured the old build: a mean of 24.4 µs
+before (19.6 to 28.8) and 28.2 after (21.3 to 42.3) in nine rounds. Running all three builds at once on the *same* three cores gives
+them the same interference, and ratios that repeat. Twelve such rounds gave:
+
+| build | mean µs an edit | range |
+|---|---|---|
+| 4039bb0 | 32.6 | 23.3 to 40.7 |
+| c89ec8f | 36.7 | 26.2 to 45.3 |
+| with the four changes | 35.6 | 26.0 to 43.4 |
+
+The changes won 10 of the 12 rounds and are kept. They save about 3%, so an edit still costs 9% more than at 4039bb0. Every build ran
+under the same load generator, so the Go client is not the cause. Not tried: smaller wire structs, and tracking small appends together
+in the flow control again (0.6% of the profile), which changes when a leader pauses.

@@ -58,7 +58,7 @@ instructions for an edit, over all three replicas.
 
 | optimisation | outcome |
 |---|---|
-| Arrays inside `Replica` for its first members and unapplied entries (219b2e8) | Removed. |
+| Arrays inside `Replica` for its first members and unapplied entries (219b2e8) | Removed, and then [restored](edit-path.md#the-regression-since-4039bb0). |
 | Small appends tracked together in the flow control (3bbd95e) | Removed. |
 | Three fields copied from the configuration (3bbd95e) | Removed, and then restored. Two of them save about 1.5% in the last row above, which the earlier method could not resolve. |
 
