@@ -28,3 +28,18 @@ requires, and clients got `recovery_blocked` with that node's name.
 
 The simulated operator now repeats the command until every node of the removal is recorded as lost.
 `TestHealCompletesRemovalOfSiteWhoseFirstNodeIsAlreadyRemoved` fails without the change.
+
+## The second 200,000 seeds
+
+Seeds 2000001 to 2200000 at e09f176 had two failures.
+
+**2189081, fixed.** The owner's disk was wiped just after it had sent the end of a joint configuration to one incoming voter. That voter had
+the best log, but did not know that the joint configuration was committed, so it took itself for a learner. The others had restarted and
+were behind their minimum. The commit of a configuration travelled only in election messages, and nobody could send one. Signals now
+carry it too. `TestIncomingVoterLearnsItsPromotionWithoutACampaign` fails without that.
+
+**2053387, still failing: the monitor is too strict.** A1 stopped cleanly with B1 as the only token holder of the group, because C1's
+acknowledgement did not arrive. Its next boot was paused with B1's acceptance in flight, and was cloned. When it resumed, it used that acceptance, as
+rule 7 allows. The monitor excuses a resumed replica only if it has kept all its promises, and it counts the clone's later promises too. It
+should compare with the promises at the time of the acceptance. The run ends at the report, so it does not show that the fence then stops the
+process.

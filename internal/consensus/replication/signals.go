@@ -36,6 +36,7 @@ func (e *Engine) SendSignal(key string, state *wire.ReplicaState, member *wire.M
 func newSignal(key string, state *wire.ReplicaState, to uint64, kind wire.SignalKind) *wire.Message {
 	return &wire.Message{Key: key, Body: &wire.Message_Signal{Signal: &wire.Signal{
 		Kind: kind, GroupId: state.Record.Configuration.GroupId, From: state.ReplicaId, To: to, Term: state.Term,
+		Commit: state.Record.Configuration.Index, CommitTerm: state.Record.Configuration.Term,
 	}}}
 }
 
@@ -92,8 +93,15 @@ func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
 		answer.GetSignal().Term = signal.Term
 		sender.peer.Send(answer)
 	default:
+		// Only this replica may be electable, and only the sender may know that it has become a voter.
+		if !r.IsRecovering() && r.core.LearnCommit(raft.Position{Term: signal.CommitTerm, Index: signal.Commit}) {
+			r.finishStep()
+			if r.isUnloaded {
+				return
+			}
+		}
 		// A replica that could campaign would not have asked.
-		r.election.stopAwaiting(sender.replicaID)
+		r.election.stopAwaiting(signal.From)
 		r.election.startAttempt()
 	}
 }

@@ -359,12 +359,15 @@ func (x *RaftMessage) GetUrgent() bool {
 
 // Signal is a message between replicas that replaces what Raft derives from clock ticks.
 type Signal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          SignalKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=bivane.wire.v1.SignalKind" json:"kind,omitempty"`
-	GroupId       uint64                 `protobuf:"fixed64,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    SignalKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=bivane.wire.v1.SignalKind" json:"kind,omitempty"`
+	GroupId uint64                 `protobuf:"fixed64,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	From    uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To      uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	Term    uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// The position of the sender's applied configuration.
+	Commit        uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	CommitTerm    uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +433,20 @@ func (x *Signal) GetTo() uint64 {
 func (x *Signal) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Signal) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Signal) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
 	}
 	return 0
 }
@@ -1131,13 +1148,16 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x06reject\x18\v \x01(\bR\x06reject\x12\x1f\n" +
 	"\vreject_hint\x18\f \x01(\x04R\n" +
 	"rejectHint\x12\x16\n" +
-	"\x06urgent\x18\x0e \x01(\bR\x06urgent\"\x8b\x01\n" +
+	"\x06urgent\x18\x0e \x01(\bR\x06urgent\"\xc4\x01\n" +
 	"\x06Signal\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.SignalKindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"9\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x1f\n" +
+	"\vcommit_term\x18\a \x01(\x04R\n" +
+	"commitTerm\"9\n" +
 	"\aRemoval\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\">\n" +
 	"\aPrepare\x123\n" +
