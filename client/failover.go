@@ -215,7 +215,17 @@ func (c *Client) learnSites(conn *connection) {
 			sites = append(sites, site)
 		}
 	}
-	c.sites, conn.hello.Sites = sites, nil
+	c.sites, conn.hello.Sites = mergeSites(sites, c.sites), nil
+}
+
+// mergeSites never shortens the known list, because a node that has just started may list only itself.
+func mergeSites(listed, known []Site) []Site {
+	for _, site := range known {
+		if len(listed) < len(known) && !slices.ContainsFunc(listed, func(other Site) bool { return other.Name == site.Name }) {
+			listed = append(listed, site)
+		}
+	}
+	return listed
 }
 
 // seekNearerSite replaces the current race with a slow one among the sites before the current one, and

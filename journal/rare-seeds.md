@@ -43,3 +43,6 @@ acknowledgement did not arrive. Its next boot was paused with B1's acceptance in
 rule 7 allows. The monitor excuses a resumed replica only if it has kept all its promises, and it counts the clone's later promises too. It
 should compare with the promises at the time of the acceptance. The run ends at the report, so it does not show that the fence then stops the
 process.
+
+Of seeds 3000001 to 3040000 at f60f6f6, only 3024216 fails. It has the same report, also at the end of a pause of a node whose token had been
+accepted. Its cause is not confirmed.

@@ -4,7 +4,7 @@ import type { Connection } from "./connection.ts";
 import { dialAnyNode } from "./dialer.ts";
 import { BivaneError, createRetryableError } from "./errors.ts";
 import { listAdvertisedSites, waitForNearerSite } from "./nearer-site.ts";
-import { RACE_WIDTH, type SiteRanking, type Site } from "./sites.ts";
+import { mergeSites, RACE_WIDTH, type SiteRanking, type Site } from "./sites.ts";
 
 /** It doubles after each round of attempts that reaches it. */
 const DIAL_TIMEOUT_MS = 5000;
@@ -182,7 +182,9 @@ export class Connector {
   }
 
   private publishConnection(connection: Connection): void {
-    if (this.ranking.seedUrls.length > 0) this.ranking.sites = listAdvertisedSites(connection);
+    if (this.ranking.seedUrls.length > 0) {
+      this.ranking.sites = mergeSites(listAdvertisedSites(connection), this.ranking.sites);
+    }
     connection.liveness!.extendTimeout(
       this.timeoutFactor,
       this.timeoutFactor * REPEATED_SILENCE_MS,

@@ -76,3 +76,9 @@ export class SiteRanking {
 function selectRandomUrl(urls: string[]): string | undefined {
   return urls[Math.floor(Math.random() * urls.length)];
 }
+
+/** Never shortens the known list, because a node that has just started may list only itself. */
+export function mergeSites(listed: readonly Site[], known: readonly Site[]): Site[] {
+  const omitted = known.filter((site) => !listed.some(({ name }) => name === site.name));
+  return [...listed, ...omitted].slice(0, Math.max(listed.length, known.length));
+}
