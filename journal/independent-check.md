@@ -274,7 +274,8 @@ follow renamed packages or shared fixtures, or add assertions. No scenario's bou
 
 ## The repeat after those fixes
 
-The second round repeated the failures of the first on `e5952b1`, and then ran everything on `c89ec8f`. Its reviewer also read the code that was new since
+The second round repeated the failures of the first on `e5952b1`, and then ran everything on `c89ec8f`. Shorter repeats followed later fixes.
+Its reviewer also read the code that was new since
 `aabe1ae`: the upgrade barrier, the faster recovery, the ranks of failure domains, the fences that clients hold, and the changes to Raft's types.
 The load average of the 32 cores was between 10 and 125, so **the times are still noisy**.
 
@@ -292,6 +293,9 @@ Each run was made once, at scale 0.5. The first four are the runs of the first r
 | 21 | `c89ec8f` | 4 sites of 2 nodes, TypeScript | 3 | 1 | 134,408 | 1.4 s | 0 |
 | 22 | `c89ec8f` | 3 sites | 3 | 0 | 134,521 | 1.8 s | 0 |
 | 23 | `c89ec8f` | `shared-domains.csv` | 3 | 2 | 105,691 | 6.2 s | 0 |
+| 31 | `e9f6b65` | 5 sites, TypeScript | 3 | 1 | 125,275 | 1.7 s | **4** `subscription_continues`, all of one client (finding 35) |
+| 32 | `e9f6b65` | `shared-domains.csv` | 3 | 2 | 146,996 | 3.5 s | 0 |
+| 41 | `f60f6f6` | 6 sites | 3 | 1 | 97,357 | 2.9 s | 0 |
 
 ### Constructed sequences
 
@@ -301,6 +305,7 @@ The partition's first run ended in its set-up, because the script wrote an inval
 
 On `c89ec8f`, 85 of all 88 sequences passed, among them the 24 earlier reproductions. The other three are findings 30 and 33. In each, documents were
 unavailable after losses in two failure domains, and all were intact after `bivane revive`. No sequence had a wrong answer or lost an edit.
+The 24 passed again on `e9f6b65`, with the three sequences of late requests, and on `f60f6f6`.
 
 | | finding | state |
 |---|---|---|
@@ -311,6 +316,7 @@ unavailable after losses in two failure domains, and all were intact after `biva
 | 32 | Slow recovery beside an empty disk | Improved to 4.4 and 5.1 s, which meets P5. The first release took 3.2 s in the first round, and was not timed again. |
 | 33 | New: if a home shard has no majority during the upgrade, every document waits, even one with three live replicas. The error suggested declaring a healthy node lost, although that node held surviving replicas of those shards. | The error now names `bivane revive`. **The wait remains**, and is documented: a node's publication ends only when every shard that it writes to has committed. The first release served those documents. |
 | 34 | New: the barrier assumes that some started node knows each node, which only the journal said. | The assumption is in the guarantees. |
+| 35 | New: a TypeScript client stopped for good when a site was removed. It had reconnected 0.1 s after that site's node started. A starting node first lists no site in its Hello, and on an empty disk only its own, and both libraries replaced their known sites with that list. A probe confirmed the short lists. The record does not name the client's node, so the rest is inferred. | Since `b1e4d52` the libraries keep the sites that they know. **Open:** the node still sends the short lists, so a client whose first Hello is one of them knows only its seeds. |
 
 ### Tests that changed after `cefded3`
 
