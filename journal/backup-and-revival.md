@@ -33,3 +33,9 @@ unavailable: one had restarted, and I8 does not let it recover while two others 
 The inspection of a home shard first made one lookup. Right after two of seven nodes had returned with empty disks, that left ten or more shards
 undecided. I suspected timeouts under 1,024 concurrent inspections, but the lookups took about 200 ms and had no error: each emptied node was
 ready with a single ring neighbour, which had no record either. The overlay gives only hints (I1), so the lookup is now repeated for 10 s.
+
+## A second inspection of home shards
+
+With two disks wiped and a third node restarted, `revive` on a busy machine found some home shards intact and then could not list them. Eight
+of eight concurrent runs failed, and a second command always succeeded. Why those shards stop answering is not established. The command now probes
+the shards that it found intact, and inspects again those that do not answer. Eight of eight concurrent runs then succeeded at once.
