@@ -296,6 +296,7 @@ Each run was made once, at scale 0.5. The first four are the runs of the first r
 | 31 | `e9f6b65` | 5 sites, TypeScript | 3 | 1 | 125,275 | 1.7 s | **4** `subscription_continues`, all of one client (finding 35) |
 | 32 | `e9f6b65` | `shared-domains.csv` | 3 | 2 | 146,996 | 3.5 s | 0 |
 | 41 | `f60f6f6` | 6 sites | 3 | 1 | 97,357 | 2.9 s | 0 |
+| 31 | `b1e4d52` | 5 sites, TypeScript | 3 | 1 | 162,460 | 1.8 s | 0, but a seed does not fix the timing that finding 35 needs |
 
 ### Constructed sequences
 
