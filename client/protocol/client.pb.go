@@ -312,7 +312,7 @@ func (*ClientMessage_YjsUpdate) isClientMessage_Body() {}
 // ServerMessage is one event.
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The session or request. 0 for Hello, Pong and GoAway. A client ignores IDs that it has closed.
+	// The session or request. 0 for Hello, Pong, Busy and GoAway. A client ignores IDs that it has closed.
 	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -329,6 +329,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Pong
 	//	*ServerMessage_GoAway
 	//	*ServerMessage_PresenceRefused
+	//	*ServerMessage_Busy
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -495,6 +496,15 @@ func (x *ServerMessage) GetPresenceRefused() *Error {
 	return nil
 }
 
+func (x *ServerMessage) GetBusy() *Busy {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Busy); ok {
+			return x.Busy
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -562,6 +572,10 @@ type ServerMessage_PresenceRefused struct {
 	PresenceRefused *Error `protobuf:"bytes,14,opt,name=presence_refused,json=presenceRefused,proto3,oneof"`
 }
 
+type ServerMessage_Busy struct {
+	Busy *Busy `protobuf:"bytes,15,opt,name=busy,proto3,oneof"`
+}
+
 func (*ServerMessage_Hello) isServerMessage_Body() {}
 
 func (*ServerMessage_Opened) isServerMessage_Body() {}
@@ -587,6 +601,8 @@ func (*ServerMessage_Pong) isServerMessage_Body() {}
 func (*ServerMessage_GoAway) isServerMessage_Body() {}
 
 func (*ServerMessage_PresenceRefused) isServerMessage_Body() {}
+
+func (*ServerMessage_Busy) isServerMessage_Body() {}
 
 // Hello is the first message from a node that can serve. Any other node sends go_away instead, so a
 // client that races several nodes takes the first Hello.
@@ -2813,6 +2829,67 @@ func (x *Pong) GetNonce() uint32 {
 	return 0
 }
 
+// Busy says that the node works, but that its answers are slow. A busy node sends it on each connection
+// that awaits an answer, and repeats it before it expires. A node that has stopped or hangs sends none.
+//
+// Until it expires, the client sends no Ping, does not take silence for a failure, and dials no other
+// node. Each session has at most one unanswered Append, and sends the edits behind it in the next one.
+// A session sends at most one SetPresence a second.
+type Busy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The notice expires this long after its receipt. A later one replaces it. If the client still awaits
+	// an answer then, it pings at once.
+	DurationMs uint32 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// The client sends an Open or a Request only while fewer than this many are unanswered. At least 1.
+	MaxRequests   uint32 `protobuf:"varint,2,opt,name=max_requests,json=maxRequests,proto3" json:"max_requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Busy) Reset() {
+	*x = Busy{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Busy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Busy) ProtoMessage() {}
+
+func (x *Busy) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Busy.ProtoReflect.Descriptor instead.
+func (*Busy) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Busy) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *Busy) GetMaxRequests() uint32 {
+	if x != nil {
+		return x.MaxRequests
+	}
+	return 0
+}
+
 // Error has the same codes as the HTTP API. Wherever "site_isolated" appears, the client moves to
 // another site at once.
 type Error struct {
@@ -2832,7 +2909,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2921,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2934,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Error) GetCode() string {
@@ -2922,7 +2999,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\v2\x16.bivane.client.v1.PingH\x00R\x04ping\x12\x1f\n" +
 	"\n" +
 	"yjs_update\x18\t \x01(\fH\x00R\tyjsUpdateB\x06\n" +
-	"\x04body\"\xf9\x05\n" +
+	"\x04body\"\xa7\x06\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
 	"\x05hello\x18\x02 \x01(\v2\x17.bivane.client.v1.HelloH\x00R\x05hello\x122\n" +
@@ -2939,7 +3016,8 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\bresponse\x18\v \x01(\v2\x1a.bivane.client.v1.ResponseH\x00R\bresponse\x12,\n" +
 	"\x04pong\x18\f \x01(\v2\x16.bivane.client.v1.PongH\x00R\x04pong\x122\n" +
 	"\ago_away\x18\r \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x06goAway\x12D\n" +
-	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefusedB\x06\n" +
+	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
+	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busyB\x06\n" +
 	"\x04body\"\x8f\x01\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
@@ -3098,7 +3176,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"\x1c\n" +
 	"\x04Pong\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"\xb3\x01\n" +
+	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"J\n" +
+	"\x04Busy\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\rR\n" +
+	"durationMs\x12!\n" +
+	"\fmax_requests\x18\x02 \x01(\rR\vmaxRequests\"\xb3\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -3119,7 +3201,7 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 	return file_bivane_client_v1_client_proto_rawDescData
 }
 
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: bivane.client.v1.ClientFrame
 	(*ServerFrame)(nil),        // 1: bivane.client.v1.ServerFrame
@@ -3158,7 +3240,8 @@ var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*Replica)(nil),            // 34: bivane.client.v1.Replica
 	(*Ping)(nil),               // 35: bivane.client.v1.Ping
 	(*Pong)(nil),               // 36: bivane.client.v1.Pong
-	(*Error)(nil),              // 37: bivane.client.v1.Error
+	(*Busy)(nil),               // 37: bivane.client.v1.Busy
+	(*Error)(nil),              // 38: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	2,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
@@ -3175,41 +3258,42 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	11, // 11: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
 	14, // 12: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
 	18, // 13: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	37, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	37, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	38, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	38, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
 	20, // 16: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
 	32, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
 	36, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	37, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	37, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	5,  // 21: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
-	6,  // 22: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
-	9,  // 23: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
-	12, // 24: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	37, // 25: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
-	9,  // 26: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
-	13, // 27: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
-	15, // 28: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
-	16, // 29: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
-	19, // 30: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	26, // 31: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	27, // 32: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	28, // 33: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	29, // 34: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	31, // 35: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	24, // 36: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
-	25, // 37: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
-	30, // 38: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	37, // 39: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	9,  // 40: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	14, // 41: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	33, // 42: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	34, // 43: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	38, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	38, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	37, // 21: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	5,  // 22: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
+	6,  // 23: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
+	9,  // 24: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
+	12, // 25: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
+	38, // 26: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	9,  // 27: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
+	13, // 28: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
+	15, // 29: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
+	16, // 30: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
+	19, // 31: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
+	26, // 32: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	27, // 33: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	28, // 34: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	29, // 35: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	31, // 36: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	24, // 37: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	25, // 38: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	30, // 39: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	38, // 40: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	9,  // 41: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	14, // 42: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	33, // 43: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	34, // 44: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -3241,6 +3325,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ServerMessage_Pong)(nil),
 		(*ServerMessage_GoAway)(nil),
 		(*ServerMessage_PresenceRefused)(nil),
+		(*ServerMessage_Busy)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[10].OneofWrappers = []any{}
@@ -3261,7 +3346,7 @@ func file_bivane_client_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

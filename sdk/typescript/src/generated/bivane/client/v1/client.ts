@@ -48,7 +48,7 @@ export interface ClientMessage {
 
 /** ServerMessage is one event. */
 export interface ServerMessage {
-  /** The session or request. 0 for Hello, Pong and GoAway. A client ignores IDs that it has closed. */
+  /** The session or request. 0 for Hello, Pong, Busy and GoAway. A client ignores IDs that it has closed. */
   id: number;
   hello?: Hello | undefined;
   opened?: Opened | undefined;
@@ -92,6 +92,7 @@ export interface ServerMessage {
     | undefined;
   /** A SetPresence was refused. The session stays open, with its previous state. */
   presenceRefused?: Error | undefined;
+  busy?: Busy | undefined;
 }
 
 /**
@@ -489,6 +490,24 @@ export interface Pong {
 }
 
 /**
+ * Busy says that the node works, but that its answers are slow. A busy node sends it on each connection
+ * that awaits an answer, and repeats it before it expires. A node that has stopped or hangs sends none.
+ *
+ * Until it expires, the client sends no Ping, does not take silence for a failure, and dials no other
+ * node. Each session has at most one unanswered Append, and sends the edits behind it in the next one.
+ * A session sends at most one SetPresence a second.
+ */
+export interface Busy {
+  /**
+   * The notice expires this long after its receipt. A later one replaces it. If the client still awaits
+   * an answer then, it pings at once.
+   */
+  durationMs: number;
+  /** The client sends an Open or a Request only while fewer than this many are unanswered. At least 1. */
+  maxRequests: number;
+}
+
+/**
  * Error has the same codes as the HTTP API. Wherever "site_isolated" appears, the client moves to
  * another site at once.
  */
@@ -756,6 +775,7 @@ function createBaseServerMessage(): ServerMessage {
     pong: undefined,
     goAway: undefined,
     presenceRefused: undefined,
+    busy: undefined,
   };
 }
 
@@ -802,6 +822,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
     }
     if (message.presenceRefused !== undefined) {
       Error.encode(message.presenceRefused, writer.uint32(114).fork()).join();
+    }
+    if (message.busy !== undefined) {
+      Busy.encode(message.busy, writer.uint32(122).fork()).join();
     }
     return writer;
   },
@@ -929,6 +952,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             }
 
             message.presenceRefused = Error.decode(reader, reader.uint32());
+            continue;
+          }
+          case 15: {
+            if (tag !== 122) {
+              break;
+            }
+
+            message.busy = Busy.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -3272,6 +3303,63 @@ export const Pong: MessageFns<Pong> = {
             }
 
             message.nonce = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseBusy(): Busy {
+  return { durationMs: 0, maxRequests: 0 };
+}
+
+export const Busy: MessageFns<Busy> = {
+  encode(message: Busy, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.durationMs !== 0) {
+      writer.uint32(8).uint32(message.durationMs);
+    }
+    if (message.maxRequests !== 0) {
+      writer.uint32(16).uint32(message.maxRequests);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Busy {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseBusy();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.durationMs = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.maxRequests = reader.uint32();
             continue;
           }
         }
