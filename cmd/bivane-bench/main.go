@@ -24,7 +24,8 @@ var errCheckFailed = errors.New("check failed")
 
 func newRootCommand() *cobra.Command {
 	return usage.NewRootCommand("bivane-bench", "Measure and check the Bivane fabric under load and faults",
-		newRunCommand(), newReportCommand(), newGeneratorCommand(), newReplayCommand(), newSimulateCommand())
+		newRunCommand(), newReportCommand(), newGeneratorCommand(), newReplayCommand(), newSimulateCommand(),
+		newOverloadCommand(), newTypistCommand())
 }
 
 func main() {

@@ -32,6 +32,8 @@ type Config struct {
 	EmulateDisk            bool
 	Placement, CentralSite string
 	ReplicaCount           int
+	// Processors is the GOMAXPROCS of each node. 0 divides the machine among the nodes.
+	Processors int
 	// BasePort is the first of PortsPerNode ports for each node. 0 selects free ports on one host.
 	BasePort int
 

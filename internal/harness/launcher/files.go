@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -36,7 +37,8 @@ func (c *Cluster) writeNodeFiles() error {
 	localNodes := c.listLocalNodes()
 	world := emulation.Config{
 		Jitter: c.config.Jitter, NodeMbit: c.config.NodeMbit, FaultsFile: c.getFaultsFile(), EventDirectory: c.getEventDirectory(),
-		Processors: min(max(runtime.GOMAXPROCS(0)/max(len(localNodes), 1), 1), maxNodeProcessors), HostRTT: c.config.HostRTT,
+		Processors: cmp.Or(c.config.Processors, min(max(runtime.GOMAXPROCS(0)/max(len(localNodes), 1), 1), maxNodeProcessors)),
+		HostRTT:    c.config.HostRTT,
 	}
 	if c.config.EmulateDisk {
 		world.SyncDuration = emulatedSyncDuration
