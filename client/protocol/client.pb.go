@@ -312,7 +312,7 @@ func (*ClientMessage_YjsUpdate) isClientMessage_Body() {}
 // ServerMessage is one event.
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The session or request. 0 for Hello, Pong, Busy and GoAway. A client ignores IDs that it has closed.
+	// The session or request. 0 for a message about the whole connection. A client ignores IDs that it has closed.
 	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -330,6 +330,7 @@ type ServerMessage struct {
 	//	*ServerMessage_GoAway
 	//	*ServerMessage_PresenceRefused
 	//	*ServerMessage_Busy
+	//	*ServerMessage_AvoidSiteMs
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -505,6 +506,15 @@ func (x *ServerMessage) GetBusy() *Busy {
 	return nil
 }
 
+func (x *ServerMessage) GetAvoidSiteMs() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_AvoidSiteMs); ok {
+			return x.AvoidSiteMs
+		}
+	}
+	return 0
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -576,6 +586,12 @@ type ServerMessage_Busy struct {
 	Busy *Busy `protobuf:"bytes,15,opt,name=busy,proto3,oneof"`
 }
 
+type ServerMessage_AvoidSiteMs struct {
+	// The site stays busy, and asks the client to use a nearby one for this long. The connection keeps
+	// working, so a client that knows no nearby site stays. It is sent at most once.
+	AvoidSiteMs uint32 `protobuf:"varint,16,opt,name=avoid_site_ms,json=avoidSiteMs,proto3,oneof"`
+}
+
 func (*ServerMessage_Hello) isServerMessage_Body() {}
 
 func (*ServerMessage_Opened) isServerMessage_Body() {}
@@ -603,6 +619,8 @@ func (*ServerMessage_GoAway) isServerMessage_Body() {}
 func (*ServerMessage_PresenceRefused) isServerMessage_Body() {}
 
 func (*ServerMessage_Busy) isServerMessage_Body() {}
+
+func (*ServerMessage_AvoidSiteMs) isServerMessage_Body() {}
 
 // Hello is the first message from a node that can serve. Any other node sends go_away instead, so a
 // client that races several nodes takes the first Hello.
@@ -2999,7 +3017,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\v2\x16.bivane.client.v1.PingH\x00R\x04ping\x12\x1f\n" +
 	"\n" +
 	"yjs_update\x18\t \x01(\fH\x00R\tyjsUpdateB\x06\n" +
-	"\x04body\"\xa7\x06\n" +
+	"\x04body\"\xcd\x06\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
 	"\x05hello\x18\x02 \x01(\v2\x17.bivane.client.v1.HelloH\x00R\x05hello\x122\n" +
@@ -3017,7 +3035,8 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x04pong\x18\f \x01(\v2\x16.bivane.client.v1.PongH\x00R\x04pong\x122\n" +
 	"\ago_away\x18\r \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x06goAway\x12D\n" +
 	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
-	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busyB\x06\n" +
+	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busy\x12$\n" +
+	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMsB\x06\n" +
 	"\x04body\"\x8f\x01\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
@@ -3326,6 +3345,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ServerMessage_GoAway)(nil),
 		(*ServerMessage_PresenceRefused)(nil),
 		(*ServerMessage_Busy)(nil),
+		(*ServerMessage_AvoidSiteMs)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[10].OneofWrappers = []any{}

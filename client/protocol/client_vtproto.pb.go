@@ -313,6 +313,15 @@ func (m *ServerMessage_Busy) CloneVT() isServerMessage_Body {
 	return r
 }
 
+func (m *ServerMessage_AvoidSiteMs) CloneVT() isServerMessage_Body {
+	if m == nil {
+		return (*ServerMessage_AvoidSiteMs)(nil)
+	}
+	r := new(ServerMessage_AvoidSiteMs)
+	r.AvoidSiteMs = m.AvoidSiteMs
+	return r
+}
+
 func (m *Hello) CloneVT() *Hello {
 	if m == nil {
 		return (*Hello)(nil)
@@ -1718,6 +1727,20 @@ func (m *ServerMessage_Busy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *ServerMessage_AvoidSiteMs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ServerMessage_AvoidSiteMs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvoidSiteMs))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
 func (m *Hello) MarshalVT() (dAtA []byte, err error) {
@@ -4098,6 +4121,15 @@ func (m *ServerMessage_Busy) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ServerMessage_AvoidSiteMs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.AvoidSiteMs))
+	return n
+}
 func (m *Hello) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6101,6 +6133,26 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 				m.Body = &ServerMessage_Busy{Busy: v}
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidSiteMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &ServerMessage_AvoidSiteMs{AvoidSiteMs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,7 +48,7 @@ export interface ClientMessage {
 
 /** ServerMessage is one event. */
 export interface ServerMessage {
-  /** The session or request. 0 for Hello, Pong, Busy and GoAway. A client ignores IDs that it has closed. */
+  /** The session or request. 0 for a message about the whole connection. A client ignores IDs that it has closed. */
   id: number;
   hello?: Hello | undefined;
   opened?: Opened | undefined;
@@ -92,7 +92,14 @@ export interface ServerMessage {
     | undefined;
   /** A SetPresence was refused. The session stays open, with its previous state. */
   presenceRefused?: Error | undefined;
-  busy?: Busy | undefined;
+  busy?:
+    | Busy
+    | undefined;
+  /**
+   * The site stays busy, and asks the client to use a nearby one for this long. The connection keeps
+   * working, so a client that knows no nearby site stays. It is sent at most once.
+   */
+  avoidSiteMs?: number | undefined;
 }
 
 /**
@@ -776,6 +783,7 @@ function createBaseServerMessage(): ServerMessage {
     goAway: undefined,
     presenceRefused: undefined,
     busy: undefined,
+    avoidSiteMs: undefined,
   };
 }
 
@@ -825,6 +833,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
     }
     if (message.busy !== undefined) {
       Busy.encode(message.busy, writer.uint32(122).fork()).join();
+    }
+    if (message.avoidSiteMs !== undefined) {
+      writer.uint32(128).uint32(message.avoidSiteMs);
     }
     return writer;
   },
@@ -960,6 +971,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             }
 
             message.busy = Busy.decode(reader, reader.uint32());
+            continue;
+          }
+          case 16: {
+            if (tag !== 128) {
+              break;
+            }
+
+            message.avoidSiteMs = reader.uint32();
             continue;
           }
         }
