@@ -26,9 +26,8 @@ type Directory struct {
 	// publications holds the unsent updates of each home shard that has some, or a command in flight.
 	publications map[string]*publication
 	isQueued     map[*replication.Replica]bool
-	// isDeferred holds the replicas that wait in deferredPublications.
-	isDeferred           map[*replication.Replica]bool
-	deferredPublications *host.Pacer
+	// isDeferred holds the replicas whose publication is a deferred step.
+	isDeferred map[*replication.Replica]bool
 }
 
 // New returns a directory, which soon resolves the dormant replicas that the store holds.
@@ -38,7 +37,7 @@ func New(
 	d := &Directory{
 		env: env, links: links, engine: engine, router: router, chooseMembers: chooseMembers,
 		publications: map[string]*publication{}, isQueued: map[*replication.Replica]bool{},
-		isDeferred: map[*replication.Replica]bool{}, deferredPublications: env.Clock.NewBackgroundPacer(1),
+		isDeferred: map[*replication.Replica]bool{},
 	}
 	d.dormantTimer = env.Clock.AfterFunc(0, d.reviewDormant)
 	return d

@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
@@ -70,7 +71,7 @@ func (d *Directory) DeferPublication(replica *replication.Replica) {
 		return
 	}
 	d.isDeferred[replica] = true
-	d.deferredPublications.Add(func() {
+	d.env.Admission.Defer(admission.Move, time.Millisecond, func() {
 		delete(d.isDeferred, replica)
 		switch {
 		case !replica.IsOwner():

@@ -68,6 +68,9 @@ func (c *Clock) AfterFunc(delay time.Duration, callback func()) *Timer {
 	return timer
 }
 
+// Schedule is AfterFunc for a callback that is never cancelled.
+func (c *Clock) Schedule(delay time.Duration, callback func()) { c.AfterFunc(delay, callback) }
+
 // Timer runs a callback once for each time that it is scheduled.
 type Timer struct {
 	clock     *Clock

@@ -9,18 +9,21 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // Environment is the injected world of one boot of one node.
 type Environment struct {
 	Self *wire.Node
 	// BootID is random, not 0, and different on each start.
-	BootID  uint64
-	Clock   *Clock
-	Random  *rand.Rand
-	Network Network
-	Disk    *Disk
-	Logger  *slog.Logger
+	BootID uint64
+	Clock  *Clock
+	// Admission orders and paces the work of the event loop. It alone is safe for concurrent use.
+	Admission *admission.Controller
+	Random    *rand.Rand
+	Network   Network
+	Disk      *Disk
+	Logger    *slog.Logger
 	// Restart ends this boot soon after the current turn, as a crash does, and starts a new one from the same disk.
 	Restart func()
 }

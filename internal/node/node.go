@@ -21,6 +21,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/network/transport"
@@ -152,7 +153,7 @@ func (n *node) startFabric(context.Context) error {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	n.env = &host.Environment{
-		Self: n.self, Clock: n.loop.Clock(), Random: rand.New(rand.NewChaCha8(seed)),
+		Self: n.self, Clock: n.loop.Clock(), Admission: n.loop.Admission(), Random: rand.New(rand.NewChaCha8(seed)),
 		Network: n.transport, Disk: host.NewDisk(n.store, n.loop.Clock()), Logger: n.logger,
 		Restart: func() { n.reportFailure(errSuperseded) },
 	}
@@ -177,7 +178,7 @@ func (n *node) endTurn() {
 func (n *node) buildTransportConfig() transport.Config {
 	return transport.Config{
 		Listener: n.platform.WrapListener(n.peerListener), Credentials: n.secrets.credentials,
-		Now: n.loop.Now, Post: n.loop.PostBlocking, Logger: n.logger,
+		Now: n.loop.Now, Logger: n.logger, Post: func(event func()) { n.loop.Admission().PostBlocking(admission.Control, event) },
 		Dial: n.platform.Dial, MaxInboundHandshakes: n.descriptors.peerHandshakes,
 	}
 }

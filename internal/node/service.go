@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/node/eventloop"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -20,12 +21,12 @@ func (s *concurrentService) Submit(documentID string, request *wire.Request, don
 	if request.GetAppend() != nil {
 		done = s.measureAck(done)
 	}
-	s.loop.Post(func() { s.service.Submit(documentID, request, done) })
+	s.loop.Admission().Post(admission.Edit, func() { s.service.Submit(documentID, request, done) })
 }
 
 func (s *concurrentService) Open(options service.OpenOptions, listener service.Listener) service.Session {
 	session := &concurrentSession{parent: s}
-	s.loop.Post(func() { session.session = s.service.Open(options, listener) })
+	s.loop.Admission().Post(admission.Edit, func() { session.session = s.service.Open(options, listener) })
 	return session
 }
 
@@ -47,13 +48,17 @@ type concurrentSession struct {
 
 func (s *concurrentSession) Append(edits *wire.Append, done func(*wire.Response)) {
 	measured := s.parent.measureAck(done)
-	s.parent.loop.Post(func() { s.session.Append(edits, measured) })
+	s.parent.loop.Admission().Post(admission.Edit, func() { s.session.Append(edits, measured) })
 }
 
 func (s *concurrentSession) SetPresence(data []byte) {
-	s.parent.loop.Post(func() { s.session.SetPresence(data) })
+	s.parent.loop.Admission().Post(admission.Edit, func() { s.session.SetPresence(data) })
 }
 
-func (s *concurrentSession) Resume() { s.parent.loop.Post(func() { s.session.Resume() }) }
+func (s *concurrentSession) Resume() {
+	s.parent.loop.Admission().Post(admission.Edit, func() { s.session.Resume() })
+}
 
-func (s *concurrentSession) Close() { s.parent.loop.Post(func() { s.session.Close() }) }
+func (s *concurrentSession) Close() {
+	s.parent.loop.Admission().Post(admission.Edit, func() { s.session.Close() })
+}

@@ -60,7 +60,7 @@ func (n *node) waitForDiskSpace(ctx context.Context) {
 }
 
 func (n *node) handleSync(syncID uint64, duration time.Duration) {
-	n.loop.PostUrgent(func() { n.env.Disk.HandleSynced(syncID) })
+	n.loop.Post(func() { n.env.Disk.HandleSynced(syncID) })
 	if duration > 0 {
 		n.metrics.recordSync(duration)
 		n.idleMemory.syncCount.Add(1)

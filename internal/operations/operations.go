@@ -42,7 +42,6 @@ type Manager struct {
 	census     resultCache[repair.Census]
 	report     resultCache[*wire.ClusterStatus]
 	lastAudit  *auditResult
-	auditSteps *host.Pacer
 	drainTimer *host.Timer
 	activity   activity
 	// statusWaiters share the collection of a cluster status that need not be fresh.
@@ -52,7 +51,7 @@ type Manager struct {
 // NewManager returns a manager, which is idle until a command arrives.
 func NewManager(dependencies Dependencies) *Manager {
 	clock := dependencies.Env.Clock
-	m := &Manager{Dependencies: dependencies, auditSteps: clock.NewBackgroundPacer(auditStepsPerMillisecond)}
+	m := &Manager{Dependencies: dependencies}
 	m.census.clock, m.report.clock = clock, clock
 	// With a result to fall back on, no scrape waits for a whole collection.
 	m.report.storeResult(nil, 0)

@@ -2,17 +2,19 @@ package operations
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/placement/repair"
 )
 
-// One turn reads at most auditStepsPerMillisecond * auditStepSize records. The steps are small so that a
+// A step reads at most auditStepSize records, which takes about auditStepCost. The steps are small so that a
 // node with hundreds of nearly empty shards does not spend a millisecond on each.
 const (
-	auditStepSize            = 32
-	auditStepsPerMillisecond = 8
+	auditStepSize = 32
+	auditStepCost = 125 * time.Microsecond
 )
 
 // shardAuditor answers one AuditQuery from this node's replicas of home shards, one after the other.
@@ -58,7 +60,7 @@ func makeSet(names []string) map[string]bool {
 
 func (a *shardAuditor) scheduleStep() {
 	if len(a.remaining) > 0 {
-		a.manager.auditSteps.Add(a.auditNextRecords)
+		a.manager.Env.Admission.Defer(admission.Background, auditStepCost, a.auditNextRecords)
 		return
 	}
 	a.result.Unavailable = repair.SelectWorst(a.result.Unavailable)

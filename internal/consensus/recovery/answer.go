@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -22,7 +23,7 @@ func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.M
 	for _, query := range request.GetQueryBatch().Queries[len(batch.Reports):] {
 		if r.engine.NeedsNewTerm(from, query) {
 			if !mayElect && !request.GetQueryBatch().Urgent {
-				r.elections.Add(func() { r.answerQueries(from, bootID, request, batch, true) })
+				r.env.Admission.Defer(admission.Read, electionCost, func() { r.answerQueries(from, bootID, request, batch, true) })
 				return
 			}
 			mayElect = false

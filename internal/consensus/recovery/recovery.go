@@ -21,10 +21,10 @@ import (
 )
 
 const (
-	sweepConcurrency        = 1024
-	electionsPerMillisecond = 1
-	minRetryDelay           = time.Second
-	maxRetryDelay           = 30 * time.Second
+	sweepConcurrency = 1024
+	electionCost     = time.Millisecond
+	minRetryDelay    = time.Second
+	maxRetryDelay    = 30 * time.Second
 	// demandRetryDelay separates the surveys of one replica that a request waits for.
 	demandRetryDelay = 100 * time.Millisecond
 	// removalCheckDelay lets the replicas that are unloaded together share a pass.
@@ -59,7 +59,6 @@ type Recovery struct {
 	obstacles    obstacles
 	cutLinks     *cutLinks
 	findings     findings
-	elections    *host.Pacer
 	sweep        *replication.Sweep
 	passTimer    *host.Timer
 
@@ -93,7 +92,6 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
 	r.obstacles, r.cutLinks = newObstacles(), newCutLinks(env.Clock, links, engine)
-	r.elections = env.Clock.NewPacer(electionsPerMillisecond)
 	r.passTimer = env.Clock.NewTimer(func() {
 		if r.hasUnsurveyedReplica() {
 			r.sweep.RequestPass(0)

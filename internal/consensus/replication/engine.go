@@ -98,7 +98,6 @@ type Engine struct {
 	unloadTimer   *host.Timer
 	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
 	unloadCursor int
-	linkEvents   *host.Pacer
 	// sharedCounts is the number of stored replicas that have a member on each peer.
 	sharedCounts link.WatchCounts
 	spareQueues  map[*link.Peer]*spareQueue
@@ -120,7 +119,6 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 	engine.retransmitter.timer = env.Clock.NewTimer(engine.retransmitter.checkLeaders)
 	engine.tails = newTailCache(env)
 	engine.states = newStateCache(env.Clock)
-	engine.linkEvents = env.Clock.NewPacer(linkStepsPerMillisecond)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
 	engine.applyStoredDamage()
 	engine.discardIncompleteTransfers()

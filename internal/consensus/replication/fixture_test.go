@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/storage/memory"
 )
@@ -77,7 +78,8 @@ func newFixture(t *testing.T) fixture {
 		configuration.Members = append(configuration.Members, newMember(replicaID+1, wire.Role_ROLE_VOTER))
 	}
 	env := &host.Environment{
-		Self: configuration.Members[0].Node, BootID: 1, Clock: clock, Random: rand.New(rand.NewPCG(1, 1)), Network: h,
+		Admission: admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}}),
+		Self:      configuration.Members[0].Node, BootID: 1, Clock: clock, Random: rand.New(rand.NewPCG(1, 1)), Network: h,
 		Disk: host.NewDisk(memory.New(func(syncID uint64) { h.lastSyncID = syncID }), clock), Logger: slog.New(slog.DiscardHandler),
 	}
 	engine := NewEngine(env, link.NewManager(env, fixtureLinkHandler{}), h)

@@ -1,8 +1,14 @@
 package replication
 
-import "github.com/bivane/fabric/internal/network/link"
+import (
+	"time"
 
-const linkStepsPerMillisecond = 8
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// linkStepCost is the CPU time that a link event causes for one group.
+const linkStepCost = 125 * time.Microsecond
 
 // linkEvent is what a group has yet to learn about the link to one member. Idle groups learn it at a
 // limited rate, because thousands share a link. Each value includes the work of the lower ones.
@@ -42,7 +48,7 @@ func (e *Engine) queueLinkEvent(replica *Replica, changed *endpoint, event linkE
 		return
 	}
 	replicaID := changed.replicaID
-	e.linkEvents.Add(func() {
+	e.env.Admission.Defer(admission.Control, linkStepCost, func() {
 		member := replica.endpoints.findByID(replicaID)
 		if replica.isUnloaded || member == nil {
 			return

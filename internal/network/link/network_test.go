@@ -14,6 +14,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/storage/memory"
 )
@@ -112,8 +113,9 @@ func (n *network) startProcess(name, address string, image *memory.Store) *proce
 	clock := host.NewClock(time.Time{})
 	clock.SetNow(n.clock.Now())
 	p.env = &host.Environment{
-		Self:   &wire.Node{Name: name, Site: name, FailureDomain: name, Address: address},
-		BootID: n.random.Uint64() | 1, Clock: clock, Random: n.random, Network: p,
+		Admission: admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}}),
+		Self:      &wire.Node{Name: name, Site: name, FailureDomain: name, Address: address},
+		BootID:    n.random.Uint64() | 1, Clock: clock, Random: n.random, Network: p,
 		Disk: host.NewDisk(p.store, clock), Logger: slog.New(slog.NewTextHandler(&p.log, nil)),
 		Restart: func() {
 			p.crash()

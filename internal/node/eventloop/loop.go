@@ -5,24 +5,14 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
-const (
-	// maxTurnDuration bounds how long the first event of a turn waits for the flush.
-	maxTurnDuration = 4 * time.Millisecond
-	// A turn checks its duration after each slice of this many peer events and client events. Under
-	// overload, work in progress so goes before new work, and peers do not wait long enough to
-	// suspect the node.
-	peerSliceSize, clientSliceSize = 16, 8
-	// maxPeerEvents is the queue length at which PostBlocking waits.
-	maxPeerEvents = 4096
-	never         = time.Duration(math.MaxInt64)
-)
+const never = time.Duration(math.MaxInt64)
 
 // ErrStopped is the result of a Call to a loop that has stopped.
 var ErrStopped = errors.New("the event loop has stopped")
@@ -32,23 +22,20 @@ type Alarm interface{ Reset(delay time.Duration) }
 
 // Loop is an event loop. Its methods are safe for concurrent use.
 type Loop struct {
-	clock     *host.Clock
-	startedAt time.Time
-	alarm     Alarm
-	wakeup    chan struct{}
-	stopped   chan struct{}
-
-	mutex                    sync.Mutex
-	hasCapacity              sync.Cond
-	clientEvents, peerEvents eventQueue
-	isStopping               bool
+	clock      *host.Clock
+	startedAt  time.Time
+	alarm      Alarm
+	wakeup     chan struct{}
+	stopped    chan struct{}
+	admission  *admission.Controller
+	isStopping atomic.Bool
 }
 
 // New returns a loop that queues events until Run.
 func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	now := time.Now()
 	l := &Loop{clock: host.NewClock(now), startedAt: now, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
-	l.hasCapacity.L, l.alarm = &l.mutex, newAlarm(l.wake)
+	l.alarm, l.admission = newAlarm(l.wake), admission.New(admission.Config{Clock: l.clock, Now: l.Now, Wake: l.wake})
 	return l
 }
 
@@ -58,49 +45,11 @@ func (l *Loop) Clock() *host.Clock { return l.clock }
 // Now returns the current time on the scale of Clock.
 func (l *Loop) Now() time.Duration { return time.Since(l.startedAt) }
 
-// Post queues a client's event and never blocks. The caller bounds its own unfinished events.
-func (l *Loop) Post(event func()) { l.enqueue(&l.clientEvents, event, math.MaxInt) }
+// Admission returns the loop's scheduler, which takes its events.
+func (l *Loop) Admission() *admission.Controller { return l.admission }
 
-// PostBlocking queues an event from a peer, and waits while that queue is full. The loop itself must
-// not call it.
-func (l *Loop) PostBlocking(event func()) { l.enqueue(&l.peerEvents, event, maxPeerEvents) }
-
-// PostUrgent is Post with the priority of a peer's event.
-func (l *Loop) PostUrgent(event func()) { l.enqueue(&l.peerEvents, event, math.MaxInt) }
-
-func (l *Loop) enqueue(queue *eventQueue, event func(), capacity int) {
-	l.mutex.Lock()
-	for queue.countEvents() >= capacity && !l.isStopping {
-		l.hasCapacity.Wait()
-	}
-	wasEmpty := queue.countEvents() == 0
-	if !l.isStopping {
-		queue.events = append(queue.events, event)
-	}
-	l.mutex.Unlock()
-	if wasEmpty {
-		l.wake()
-	}
-}
-
-// eventQueue is a FIFO queue that reuses its array.
-type eventQueue struct {
-	events []func()
-	head   int
-}
-
-func (q *eventQueue) countEvents() int { return len(q.events) - q.head }
-
-// moveEvents appends up to count events to batch and removes them from the queue.
-func (q *eventQueue) moveEvents(batch []func(), count int) []func() {
-	moved := q.events[q.head:][:min(count, q.countEvents())]
-	batch = append(batch, moved...)
-	clear(moved)
-	if q.head += len(moved); q.head >= q.countEvents() {
-		q.events, q.head = slices.Delete(q.events, 0, q.head), 0
-	}
-	return batch
-}
+// Post queues an event of the class Control, and never blocks. The caller bounds its own unfinished events.
+func (l *Loop) Post(event func()) { l.admission.Post(admission.Control, event) }
 
 func (l *Loop) wake() {
 	select {
@@ -114,12 +63,11 @@ func (l *Loop) Run(beginTurn, endTurn func()) {
 	defer close(l.stopped)
 	alarmAt := never
 	for {
+		isStopping := l.isStopping.Load()
 		beginTurn()
-		isDrained, isStopping := l.runEvents()
-		l.clock.RunTimers()
-		endTurn()
+		hasEvents := l.admission.RunTurn(endTurn)
 		deadline, hasDeadline := l.clock.NextDeadline()
-		if !isDrained {
+		if hasEvents {
 			// Waiting for the alarm makes Go poll the network, which it does not while a goroutine is runnable.
 			deadline, hasDeadline = l.clock.Now(), true
 		} else if isStopping {
@@ -134,29 +82,10 @@ func (l *Loop) Run(beginTurn, endTurn func()) {
 	}
 }
 
-func (l *Loop) runEvents() (isDrained, isStopping bool) {
-	var storage [peerSliceSize + clientSliceSize]func()
-	for endAt := never; !isDrained && l.clock.Now() < endAt; {
-		l.mutex.Lock()
-		batch := l.clientEvents.moveEvents(l.peerEvents.moveEvents(storage[:0], peerSliceSize), clientSliceSize)
-		isDrained, isStopping = l.peerEvents.countEvents()+l.clientEvents.countEvents() == 0, l.isStopping
-		l.mutex.Unlock()
-		l.hasCapacity.Broadcast()
-		// The clock is read after the events are taken, or an RTT sample could be too low.
-		l.clock.SetNow(l.Now())
-		endAt = min(endAt, l.clock.Now()+maxTurnDuration)
-		for _, event := range batch {
-			event()
-		}
-	}
-	return isDrained, isStopping
-}
-
 // Stop runs the queued events and waits for Run to return. Later events are discarded.
 func (l *Loop) Stop() {
-	l.mutex.Lock()
-	l.isStopping = true
-	l.mutex.Unlock()
+	l.admission.Close()
+	l.isStopping.Store(true)
 	l.wake()
 	<-l.stopped
 }

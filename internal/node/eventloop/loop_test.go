@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // testAlarm follows the clock of synctest.
@@ -45,9 +47,9 @@ func TestEventsRunInOrderInBoundedTurns(t *testing.T) {
 		var order, turnSizes []int
 		postedCount := 0
 		go func() {
-			for index := range 2 * maxPeerEvents {
-				loop.PostBlocking(func() {
-					time.Sleep(maxTurnDuration / (2 * peerSliceSize))
+			for index := range 2 * admission.MaxBlockingEvents {
+				loop.Admission().PostBlocking(admission.Control, func() {
+					time.Sleep(time.Millisecond)
 					order = append(order, index)
 					turnSizes[len(turnSizes)-1]++
 				})
@@ -55,15 +57,15 @@ func TestEventsRunInOrderInBoundedTurns(t *testing.T) {
 			}
 		}()
 		synctest.Wait()
-		require.Equal(t, maxPeerEvents, postedCount)
+		require.Equal(t, admission.MaxBlockingEvents, postedCount)
 
 		go loop.Run(func() { turnSizes = append(turnSizes, 0) }, func() {})
 		time.Sleep(time.Minute)
 		loop.Stop()
-		require.Len(t, order, 2*maxPeerEvents)
+		require.Len(t, order, 2*admission.MaxBlockingEvents)
 		require.True(t, slices.IsSorted(order))
-		// The slice that finds the duration used up is the last of its turn.
-		require.Equal(t, 3*peerSliceSize, slices.Max(turnSizes))
+		// The events wait for seconds, so the turns have their greatest duration.
+		require.Equal(t, 25, slices.Max(turnSizes))
 	})
 }
 
@@ -84,17 +86,4 @@ func TestCallEndsWithItsResultItsContextOrTheLoop(t *testing.T) {
 		_, err = Call(t.Context(), loop, replyLater)
 		require.ErrorIs(t, err, ErrStopped)
 	})
-}
-
-func TestPeerEventOvertakesQueuedClientEvents(t *testing.T) {
-	loop := New(newTestAlarm)
-	clientEventCount, countBeforePeer := 0, -1
-	for range 1000 {
-		loop.Post(func() { clientEventCount++ })
-	}
-	loop.PostBlocking(func() { countBeforePeer = clientEventCount })
-	go loop.Run(func() {}, func() {})
-	loop.Stop()
-	require.Zero(t, countBeforePeer)
-	require.Equal(t, 1000, clientEventCount)
 }

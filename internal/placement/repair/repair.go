@@ -82,7 +82,7 @@ func New(dependencies Dependencies) *Repairer {
 	r.closed.sweep = r.Engine.NewSweep(maxRepairCount, &r.closed)
 	r.census = censusSweep{repairer: r}
 	r.census.sweep = r.Engine.NewSweep(1, &r.census)
-	r.shards = shardKeeper{repairer: r, reviews: r.Env.Clock.NewBackgroundPacer(1)}
+	r.shards = shardKeeper{repairer: r}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
 	r.obsolete = obsoleteSweep{repairer: r}
 	r.obsolete.sweep = r.Engine.NewSweep(maxRepairCount, &r.obsolete)

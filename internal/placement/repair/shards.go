@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -23,7 +24,6 @@ const (
 type shardKeeper struct {
 	repairer    *Repairer
 	timer       *host.Timer
-	reviews     *host.Pacer
 	queuedCount int
 }
 
@@ -41,7 +41,7 @@ func (k *shardKeeper) reviewShards() {
 	})
 	k.queuedCount = len(shardKeys)
 	for _, key := range shardKeys {
-		k.reviews.Add(func() {
+		k.repairer.Env.Admission.Defer(admission.Repair, time.Millisecond, func() {
 			k.queuedCount--
 			k.reviewShard(engine.Load(key))
 		})

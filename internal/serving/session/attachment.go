@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -14,8 +15,8 @@ import (
 // the owner only through a relay, since subscriptions are not relayed.
 const reattachDelay = 200 * time.Millisecond
 
-// attachmentsPerMillisecond spreads the feeds that one failure detaches, so that edits go first.
-const attachmentsPerMillisecond = 4
+// attachmentCost is the CPU time that a detached feed needs to subscribe again.
+const attachmentCost = 250 * time.Microsecond
 
 // attachment is a feed's subscription to the tier above.
 type attachment struct {
@@ -158,7 +159,7 @@ func (f *feed) scheduleAttach() {
 
 // scheduleRead runs a repeated read after delay, at the pace that all such reads share.
 func (m *Manager) scheduleRead(delay time.Duration, read func()) *host.Timer {
-	return m.env.Clock.AfterFunc(delay, func() { m.attachments.Add(read) })
+	return m.env.Clock.AfterFunc(delay, func() { m.env.Admission.Defer(admission.Edit, attachmentCost, read) })
 }
 
 func (f *feed) reattachUpstream() {

@@ -45,7 +45,6 @@ type Manager struct {
 	// linkCounts is the number of subscriptions, in either direction, on the link to each peer.
 	linkCounts      link.WatchCounts
 	interestVersion uint64
-	attachments     *host.Pacer
 	opens           openQueue
 	presenceVersion uint64
 	sessionCount    int
@@ -55,7 +54,7 @@ type Manager struct {
 func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overlay, router *routing.Router, handler Handler) *Manager {
 	m := &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
-		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, attachments: env.Clock.NewPacer(attachmentsPerMillisecond),
+		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{},
 		opens: openQueue{clock: env.Clock}, fenceCounts: map[fenceID]uint64{},
 	}
 	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)

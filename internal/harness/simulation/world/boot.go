@@ -90,12 +90,9 @@ func (b *boot) runEvents() {
 		b.inbox[index]()
 	}
 	b.inbox = slices.Delete(b.inbox, 0, eventCount)
-	if b.isAlive() {
-		clock.RunTimers()
-		b.program.Flush()
-	}
+	hasEvents := b.isAlive() && b.environment.Admission.RunTurn(b.program.Flush)
 	w.isInTurn = false
-	if len(b.inbox) > 0 {
+	if hasEvents || len(b.inbox) > 0 {
 		b.scheduleTurn(w.now)
 	} else if deadline, found := clock.NextDeadline(); found {
 		b.scheduleTurn(b.startedAt + deadline)

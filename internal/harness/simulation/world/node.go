@@ -7,6 +7,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/storage/memory"
 )
 
@@ -86,14 +87,15 @@ func (n *Node) Start() {
 	b.wakeCallback = b.handleWake
 	clock := host.NewClock(calendarStart.Add(w.now + n.clockOffset))
 	b.environment = &host.Environment{
-		Self:    n.Self,
-		BootID:  w.Random.Uint64() | 1,
-		Clock:   clock,
-		Random:  rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
-		Network: b,
-		Disk:    host.NewDisk(n.Disk.openStore(b), clock),
-		Logger:  w.newLogger(n),
-		Restart: b.scheduleRestart,
+		Self:      n.Self,
+		BootID:    w.Random.Uint64() | 1,
+		Clock:     clock,
+		Admission: admission.New(admission.Config{Clock: clock, Now: func() time.Duration { return w.now - b.startedAt }, Wake: func() { b.scheduleTurn(w.now) }}),
+		Random:    rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
+		Network:   b,
+		Disk:      host.NewDisk(n.Disk.openStore(b), clock),
+		Logger:    w.newLogger(n),
+		Restart:   b.scheduleRestart,
 	}
 	n.boot, n.isPoweredOff = b, false
 	b.restartOnDamage(func() {

@@ -1,0 +1,79 @@
+// Package admission is a node's one model of load (I10). It orders the event loop's work by class,
+// measures how long that work waits, and derives from that delay whether the node is busy, which
+// requests it admits, and how fast it does the work that it gives itself. It also holds the node's
+// memory budget.
+//
+// The package does no I/O and starts no goroutine, so the simulator runs the same scheduler as a node.
+package admission
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// BusyDelay is the delay at which the node is busy.
+	BusyDelay = 100 * time.Millisecond
+	// MaxDelay is the delay of a class at which its new requests are refused. A request waits at several
+	// nodes, and must get an answer or a refusal within 5 s.
+	MaxDelay = time.Second
+)
+
+// Clock is the event loop's clock and timers.
+type Clock interface {
+	Now() time.Duration
+	SetNow(now time.Duration)
+	NextDeadline() (time.Duration, bool)
+	RunTimers()
+	// Schedule runs callback on the loop after delay.
+	Schedule(delay time.Duration, callback func())
+}
+
+// Config connects a Controller to an event loop.
+type Config struct {
+	Clock Clock
+	// Now returns the time on the scale of Clock. It advances during an event, and is safe for concurrent use.
+	Now func() time.Duration
+	// Wake makes the loop call RunTurn soon. It does not block.
+	Wake func()
+}
+
+// Controller schedules and admits the work of one node. Its methods are safe for concurrent use,
+// except those that belong to the event loop.
+type Controller struct {
+	config Config
+	// pacers belongs to the event loop.
+	pacers [ClassCount]pacer
+
+	mutex       sync.Mutex
+	hasCapacity sync.Cond
+	events      *Queue[event]
+	// isIdle is true from the end of a turn that emptied the queue until the next event or turn.
+	isIdle, isClosed bool
+	// progressedAt is when the loop last finished an event or stopped being idle.
+	progressedAt time.Duration
+	meanDelay    meanDelay
+	memory       memoryBudget
+}
+
+// New returns an idle controller with no limit on memory.
+func New(config Config) *Controller {
+	c := &Controller{config: config, events: NewQueue[event](int64(editTurnDuration)), isIdle: true, memory: newMemoryBudget()}
+	c.hasCapacity.L = &c.mutex
+	return c
+}
+
+// Admit decides on a new request that will hold sizeBytes of memory. If it is admitted, the caller
+// must Release those bytes. Otherwise the sender should wait for retryAfter.
+func (c *Controller) Admit(class Class, sizeBytes int) (retryAfter time.Duration, isAdmitted bool) {
+	now := c.config.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// An admitted request first waits in its own class, and its commit or confirmation then waits in Control.
+	wait := c.getWait(class, now) + c.getWait(Control, now)
+	if class != Control && (wait >= MaxDelay || !c.memory.canHold(class, sizeBytes)) {
+		return min(max(c.getDelay(class, now), BusyDelay), MaxDelay), false
+	}
+	c.memory.addBytes(class, sizeBytes)
+	return 0, true
+}

@@ -1,0 +1,186 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+// testLoop is an event loop on virtual time.
+type testLoop struct {
+	*admission.Controller
+	clock *host.Clock
+	now   time.Duration
+}
+
+func newTestLoop() *testLoop {
+	l := &testLoop{clock: host.NewClock(time.Time{})}
+	l.Controller = admission.New(admission.Config{Clock: l.clock, Now: func() time.Duration { return l.now }, Wake: func() {}})
+	return l
+}
+
+// runFor runs turns for duration, and each timer lateness after its deadline.
+func (l *testLoop) runFor(duration, lateness time.Duration) {
+	for endAt := l.now + duration; l.now < endAt; {
+		if l.RunTurn(func() {}) {
+			continue
+		}
+		if deadline, found := l.clock.NextDeadline(); found {
+			l.now = max(l.now, deadline+lateness)
+		} else {
+			l.now = endAt
+			l.clock.SetNow(endAt)
+		}
+	}
+}
+
+// saturateClass keeps eventCount events of class queued, and returns the CPU time that they have used.
+func (l *testLoop) saturateClass(class admission.Class, eventCount int, cost time.Duration) *time.Duration {
+	var used time.Duration
+	var event func()
+	event = func() {
+		l.now, used = l.now+cost, used+cost
+		l.Post(class, event)
+	}
+	for range eventCount {
+		l.Post(class, event)
+	}
+	return &used
+}
+
+func (l *testLoop) isAdmitted(class admission.Class, sizeBytes int) bool {
+	_, isAdmitted := l.Admit(class, sizeBytes)
+	return isAdmitted
+}
+
+func TestEachClassGetsHalfTheTimeOfTheClassBeforeIt(t *testing.T) {
+	loop := newTestLoop()
+	var used [admission.ClassCount]*time.Duration
+	for class := range admission.ClassCount {
+		used[class] = loop.saturateClass(class, 2, time.Duration(1+20*int(class))*10*time.Microsecond)
+	}
+	loop.runFor(10*time.Second, 0)
+	for class := admission.Edit; class < admission.ClassCount; class++ {
+		require.InEpsilon(t, *used[class-1]/2, *used[class], 0.05, "class %s", class)
+	}
+}
+
+func TestBurstOfEditsOvertakesReadsAndIsFlushedSoon(t *testing.T) {
+	loop := newTestLoop()
+	readTime := loop.saturateClass(admission.Read, 1000, 100*time.Microsecond)
+	loop.runFor(time.Second, 0)
+
+	startedAt := loop.now
+	loop.RunTurn(func() {})
+	require.LessOrEqual(t, loop.now-startedAt, 500*time.Microsecond, "a turn of reads")
+
+	editCount, earlierReadTime := 0, *readTime
+	for range 20 {
+		loop.Post(admission.Edit, func() { loop.now, editCount = loop.now+100*time.Microsecond, editCount+1 })
+	}
+	loop.RunTurn(func() {})
+	require.Equal(t, 20, editCount)
+	require.Equal(t, earlierReadTime, *readTime)
+}
+
+func TestOnlyTheClassWithALongQueueIsRefused(t *testing.T) {
+	loop := newTestLoop()
+	for range 3000 {
+		loop.Post(admission.Read, func() { loop.now += time.Millisecond })
+	}
+	loop.runFor(admission.MaxDelay/2, 0)
+	require.True(t, loop.IsBusy())
+	require.True(t, loop.isAdmitted(admission.Read, 0))
+
+	loop.runFor(admission.MaxDelay, 0)
+	retryAfter, isAdmitted := loop.Admit(admission.Read, 0)
+	require.False(t, isAdmitted)
+	require.Equal(t, admission.MaxDelay, retryAfter)
+	require.True(t, loop.isAdmitted(admission.Edit, 0))
+
+	loop.runFor(2*time.Second, 0)
+	require.False(t, loop.IsBusy())
+	require.True(t, loop.isAdmitted(admission.Read, 0))
+}
+
+func TestLateTimersMakeANodeBusyButOnePauseDoesNot(t *testing.T) {
+	loop := newTestLoop()
+	var timer *host.Timer
+	timer = loop.clock.AfterFunc(time.Millisecond, func() { timer.Reset(time.Millisecond) })
+	loop.now += time.Minute
+	loop.runFor(time.Millisecond, 0)
+	require.False(t, loop.IsBusy())
+
+	loop.runFor(2*time.Second, 3*admission.BusyDelay/2)
+	loop.RunTurn(func() {})
+	require.True(t, loop.IsBusy())
+
+	loop.runFor(time.Second, 0)
+	require.False(t, loop.IsBusy())
+}
+
+func TestStallDurationCountsOnlyTimeWithoutProgress(t *testing.T) {
+	loop := newTestLoop()
+	loop.runFor(time.Minute, 0)
+	require.Zero(t, loop.GetStallDuration())
+
+	loop.saturateClass(admission.Edit, 5000, time.Millisecond)
+	require.Zero(t, loop.GetStallDuration())
+	loop.runFor(10*time.Second, 0)
+	require.Zero(t, loop.GetStallDuration())
+
+	loop.now += time.Second
+	require.Equal(t, time.Second, loop.GetStallDuration())
+}
+
+func TestDeferredStepsYieldInOrderOfClassAndNeverStop(t *testing.T) {
+	countSteps := func(class admission.Class, editCount int) (stepCount int) {
+		loop := newTestLoop()
+		loop.saturateClass(admission.Edit, editCount, 100*time.Microsecond)
+		loop.runFor(3*time.Second, 0)
+		for index := range 10_000 {
+			loop.Defer(class, 250*time.Microsecond, func() {
+				require.Equal(t, stepCount, index)
+				stepCount++
+			})
+		}
+		require.Zero(t, stepCount)
+		loop.runFor(time.Second, 0)
+		return stepCount
+	}
+	require.Equal(t, 4000, countSteps(admission.Background, 0))
+	require.Greater(t, countSteps(admission.Repair, 50), 2*countSteps(admission.Background, 50))
+	require.InDelta(t, 55, countSteps(admission.Background, 20_000), 10)
+}
+
+func TestMemoryRunsOutForLaterClassesFirst(t *testing.T) {
+	const capacityBytes = 64 << 20
+	loop := newTestLoop()
+	loop.SetMemory(capacityBytes, 20<<20)
+	fillClass := func(class admission.Class) (megabytes int) {
+		for loop.isAdmitted(class, 1<<20) {
+			megabytes++
+		}
+		return megabytes
+	}
+	require.Equal(t, 36, fillClass(admission.Read))
+	require.Equal(t, 1, fillClass(admission.Background), "the minimum share")
+	require.Equal(t, 3, fillClass(admission.Edit))
+	require.True(t, loop.isAdmitted(admission.Control, 1<<20))
+
+	loop.SetMemory(capacityBytes, 61<<20)
+	loop.Release(admission.Read, 36<<20)
+	require.Equal(t, 31, fillClass(admission.Read), "a measurement counts no reserved byte twice")
+}
+
+func TestFullNodeAdmitsOnlyEdits(t *testing.T) {
+	loop := newTestLoop()
+	loop.SetMemory(64<<20, 0)
+	require.True(t, loop.isAdmitted(admission.Read, 128<<20), "a request above the capacity")
+	require.False(t, loop.isAdmitted(admission.Repair, 1))
+	require.True(t, loop.isAdmitted(admission.Edit, 1))
+}

@@ -1,0 +1,79 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// idleDelay is how late the timers of an idle process run.
+	idleDelay = 2 * time.Millisecond
+	// averagingPeriod is the time constant of meanDelay.
+	averagingPeriod = 500 * time.Millisecond
+)
+
+// meanDelay averages the delay of edits over time and not over turns, because a long stall delays more
+// edits than a short one.
+type meanDelay struct{ value, sampledAt time.Duration }
+
+func (m *meanDelay) getValue(now time.Duration) time.Duration {
+	return time.Duration(float64(m.value) * math.Exp(float64(min(0, m.sampledAt-now))/float64(averagingPeriod)))
+}
+
+// recordSample counts one stall for at most BusyDelay: a process that was paused is not short of CPU.
+func (m *meanDelay) recordSample(now, delay time.Duration) {
+	if delay > idleDelay {
+		duration := min(delay, now-m.sampledAt, BusyDelay)
+		m.value, m.sampledAt = m.getValue(now)+min(delay-idleDelay, 2*BusyDelay)*duration/averagingPeriod, now
+	}
+}
+
+// sampleDelay includes the lateness of timers. The work of a process that gets little CPU waits in its
+// sockets and not in the queue, so only its timers show the shortage.
+func (c *Controller) sampleDelay(now time.Duration) {
+	delay := max(c.getWait(Control, now), c.getWait(Edit, now))
+	if deadline, found := c.config.Clock.NextDeadline(); found {
+		delay = max(delay, now-deadline)
+	}
+	c.meanDelay.recordSample(now, delay)
+}
+
+// getWait returns the age of the oldest queued event of class.
+func (c *Controller) getWait(class Class, now time.Duration) time.Duration {
+	if c.events.Len(class) == 0 {
+		return 0
+	}
+	return max(0, now-c.events.Peek(class).postedAt)
+}
+
+func (c *Controller) getDelay(class Class, now time.Duration) time.Duration {
+	delay := c.meanDelay.getValue(now)
+	for other := range class + 1 {
+		delay = max(delay, c.getWait(other, now))
+	}
+	return delay
+}
+
+// GetDelay returns how long the work of class, or of a class before it, waits for the event loop. It is
+// the node's one signal of load, and is near 0 while the node has CPU to spare.
+func (c *Controller) GetDelay(class Class) time.Duration {
+	now := c.config.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getDelay(class, now)
+}
+
+// IsBusy reports that requests wait long enough for their senders to mistake the delay for a failure.
+func (c *Controller) IsBusy() bool { return c.GetDelay(Read) >= BusyDelay }
+
+// GetStallDuration returns how long the loop has had work without finishing an event. It tells a hung
+// loop from a busy one.
+func (c *Controller) GetStallDuration() time.Duration {
+	now := c.config.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isIdle {
+		return 0
+	}
+	return max(0, now-c.progressedAt)
+}

@@ -1,0 +1,105 @@
+package admission
+
+import "time"
+
+const (
+	// editTurnDuration is how long a turn goes on to events of the classes Control and Edit. The turn's
+	// writes and messages leave at its end, so a longer turn makes larger batches, but later ones.
+	editTurnDuration = 4 * time.Millisecond
+	// otherTurnDuration is the same for the other classes. It is what they add to each hop of an edit.
+	otherTurnDuration = 500 * time.Microsecond
+	// Once edits wait anyway, a turn may last 1/turnsPerDelay of their delay, because batches save CPU.
+	turnsPerDelay = 4
+	// MaxBlockingEvents is the length of a class's queue at which PostBlocking waits.
+	MaxBlockingEvents = 4096
+)
+
+type event struct {
+	run      func()
+	postedAt time.Duration
+}
+
+// Post queues an event for the loop, and never blocks. Events of one class run in order. The caller
+// bounds its own unfinished events.
+func (c *Controller) Post(class Class, run func()) { c.postEvent(class, run, false) }
+
+// PostBlocking is Post, but waits while the queue of class is full. The loop itself must not call it.
+func (c *Controller) PostBlocking(class Class, run func()) { c.postEvent(class, run, true) }
+
+func (c *Controller) postEvent(class Class, run func(), mayBlock bool) {
+	now := c.config.Now()
+	c.mutex.Lock()
+	for mayBlock && c.events.Len(class) >= MaxBlockingEvents && !c.isClosed {
+		c.hasCapacity.Wait()
+	}
+	wasIdle := c.isIdle
+	if !c.isClosed {
+		c.events.Push(class, event{run, now})
+		if wasIdle {
+			c.isIdle, c.progressedAt = false, now
+		}
+	}
+	c.mutex.Unlock()
+	if wasIdle {
+		c.config.Wake()
+	}
+}
+
+// Close discards the events that are posted from now on.
+func (c *Controller) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	c.hasCapacity.Broadcast()
+}
+
+// RunTurn runs queued events for a bounded time, then the due timers, and then endTurn. If it returns
+// true, events remain, and the loop must call it again without waiting for Config.Wake.
+func (c *Controller) RunTurn(endTurn func()) (hasEvents bool) {
+	c.runEvents()
+	c.config.Clock.RunTimers()
+	endTurn()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, hasEvents = c.events.SelectClass()
+	c.isIdle = !hasEvents
+	return hasEvents
+}
+
+// runEvents does not hold the mutex during an event, which may post others or panic.
+func (c *Controller) runEvents() {
+	clock, startedAt := c.config.Clock, c.config.Now()
+	clock.SetNow(startedAt)
+	c.mutex.Lock()
+	c.isIdle, c.progressedAt = false, startedAt
+	c.sampleDelay(startedAt)
+	batchDuration := min(c.getDelay(Edit, startedAt), BusyDelay) / turnsPerDelay
+	for {
+		class, found := c.events.SelectClass()
+		if !found || clock.Now()-startedAt >= max(class.getTurnDuration(), batchDuration) {
+			break
+		}
+		next := c.events.Pop(class)
+		hasCapacity := c.events.Len(class) == MaxBlockingEvents/2
+		c.mutex.Unlock()
+		if hasCapacity {
+			c.hasCapacity.Broadcast()
+		}
+		// An event never sees a time before its arrival, or an RTT sample could be too low.
+		clock.SetNow(next.postedAt)
+		eventStartedAt := clock.Now()
+		next.run()
+		clock.SetNow(c.config.Now())
+		c.mutex.Lock()
+		c.progressedAt = clock.Now()
+		c.events.Charge(class, int64(c.progressedAt-eventStartedAt))
+	}
+	c.mutex.Unlock()
+}
+
+func (c Class) getTurnDuration() time.Duration {
+	if c <= Edit {
+		return editTurnDuration
+	}
+	return otherTurnDuration
+}

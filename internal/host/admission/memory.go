@@ -1,0 +1,65 @@
+package admission
+
+import "math"
+
+// The capacity is divided into shareCount shares. Each class leaves one more share free than the class
+// before it, and may always hold a quarter of a share of what is free.
+const shareCount = 16
+
+// memoryBudget estimates the node's live memory: the bytes that are reserved now, and the rest of the
+// last measurement. Reservations stop a burst before it allocates, and the measurement covers what
+// nobody reserves, such as open documents.
+type memoryBudget struct {
+	capacityBytes, unreservedBytes, reservedBytes int
+	classBytes                                    [ClassCount]int
+}
+
+func newMemoryBudget() memoryBudget { return memoryBudget{capacityBytes: math.MaxInt} }
+
+func (m *memoryBudget) addBytes(class Class, sizeBytes int) {
+	m.reservedBytes += sizeBytes
+	m.classBytes[class] += sizeBytes
+}
+
+func (m *memoryBudget) getFreeBytes(class Class) int {
+	return m.capacityBytes - m.capacityBytes/shareCount*int(class) - m.unreservedBytes - m.reservedBytes
+}
+
+// canHold lets a class that is below its minimum take one request of any size, so that no valid request
+// is refused for ever. On a full node only edits have a minimum, because the other classes open documents.
+func (m *memoryBudget) canHold(class Class, sizeBytes int) bool {
+	isBelowMinimum := m.classBytes[class] < m.capacityBytes/shareCount/4
+	return sizeBytes <= m.getFreeBytes(class) || isBelowMinimum && (class <= Edit || m.getFreeBytes(Control) > 0)
+}
+
+// SetMemory records that the node may have capacityBytes of live memory, and has liveBytes now.
+func (c *Controller) SetMemory(capacityBytes, liveBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.memory.capacityBytes, c.memory.unreservedBytes = capacityBytes, max(0, liveBytes-c.memory.reservedBytes)
+}
+
+// Reserve accounts for bytes that the node holds whether or not it has the capacity. The caller must Release them.
+func (c *Controller) Reserve(class Class, sizeBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.memory.addBytes(class, sizeBytes)
+}
+
+// Release returns bytes that Admit or Reserve took for class.
+func (c *Controller) Release(class Class, sizeBytes int) { c.Reserve(class, -sizeBytes) }
+
+// GetReservedBytes returns the bytes that class holds.
+func (c *Controller) GetReservedBytes(class Class) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.memory.classBytes[class]
+}
+
+// GetFreeBytes returns how many more bytes class may hold, apart from its minimum. While the result for
+// Background is negative, whatever can be recomputed should be dropped.
+func (c *Controller) GetFreeBytes(class Class) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.memory.getFreeBytes(class)
+}

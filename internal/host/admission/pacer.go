@@ -1,0 +1,62 @@
+package admission
+
+import "time"
+
+const (
+	// sliceCost is the cost of the deferred steps of one class that run together.
+	sliceCost = time.Millisecond
+	// halfSpeedDelay is the delay at which deferred work of the class Control runs at half speed. Each
+	// later class yields at half the delay of the one before it.
+	halfSpeedDelay = 4 * time.Millisecond
+	// maxSlowdown gives each class its minimum share of a node that is always short of CPU.
+	maxSlowdown = 64
+)
+
+// pacer holds the deferred steps of one class. Its timer is pending while it has steps.
+type pacer struct {
+	steps []deferredStep
+	// Steps that cost usedCost have run since sliceStartedAt.
+	sliceStartedAt, usedCost time.Duration
+}
+
+type deferredStep struct {
+	run  func()
+	cost time.Duration
+}
+
+// GetInterval returns the time from the start of one step of the node's own work to the start of the
+// next, if each costs the node cost of CPU. That is cost on an idle node, and grows with the delay.
+func (c *Controller) GetInterval(class Class, cost time.Duration) time.Duration {
+	slowdown := 1 + float64(class.getCostFactor())*float64(c.GetDelay(class))/float64(halfSpeedDelay)
+	return time.Duration(float64(cost) * min(slowdown, maxSlowdown))
+}
+
+// Defer runs the steps of each class in order, at the pace of GetInterval, and never before it returns.
+// Only the event loop calls it, and the caller bounds the number of its steps.
+//
+// One failure concerns thousands of groups. The step for a group is cheap, because it only sends a
+// message, and most of its cost comes with the replies. Post would start all the steps before the first
+// reply arrives, so cost is an estimate that includes the replies, and is charged in advance.
+func (c *Controller) Defer(class Class, cost time.Duration, step func()) {
+	p := &c.pacers[class]
+	if p.steps = append(p.steps, deferredStep{step, cost}); len(p.steps) == 1 {
+		c.config.Clock.Schedule(0, func() { c.runSteps(class) })
+	}
+}
+
+func (c *Controller) runSteps(class Class) {
+	p, now := &c.pacers[class], c.config.Clock.Now()
+	if now >= p.sliceStartedAt+c.GetInterval(class, p.usedCost) {
+		p.sliceStartedAt, p.usedCost = now, 0
+	}
+	for len(p.steps) > 0 && p.usedCost < sliceCost {
+		// The step stays queued while it runs, so that one which defers another starts no second timer.
+		p.usedCost += p.steps[0].cost
+		p.steps[0].run()
+		p.steps[0], p.steps = deferredStep{}, p.steps[1:]
+	}
+	if len(p.steps) > 0 {
+		remaining := p.sliceStartedAt + c.GetInterval(class, p.usedCost) - now
+		c.config.Clock.Schedule(max(remaining, time.Microsecond), func() { c.runSteps(class) })
+	}
+}
