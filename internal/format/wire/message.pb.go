@@ -64,6 +64,7 @@ type Message struct {
 	//	*Message_Survey
 	//	*Message_SurveyResult
 	//	*Message_LargeResponse
+	//	*Message_ContentChunk
 	//	*Message_WallTime
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -425,6 +426,15 @@ func (x *Message) GetLargeResponse() *LargeResponse {
 	return nil
 }
 
+func (x *Message) GetContentChunk() *ContentChunk {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ContentChunk); ok {
+			return x.ContentChunk
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetWallTime() *WallTime {
 	if x != nil {
 		if x, ok := x.Body.(*Message_WallTime); ok {
@@ -570,6 +580,10 @@ type Message_LargeResponse struct {
 	LargeResponse *LargeResponse `protobuf:"bytes,40,opt,name=large_response,json=largeResponse,proto3,oneof"`
 }
 
+type Message_ContentChunk struct {
+	ContentChunk *ContentChunk `protobuf:"bytes,42,opt,name=content_chunk,json=contentChunk,proto3,oneof"`
+}
+
 type Message_WallTime struct {
 	WallTime *WallTime `protobuf:"bytes,90,opt,name=wall_time,json=wallTime,proto3,oneof"`
 }
@@ -639,6 +653,8 @@ func (*Message_Survey) isMessage_Body() {}
 func (*Message_SurveyResult) isMessage_Body() {}
 
 func (*Message_LargeResponse) isMessage_Body() {}
+
+func (*Message_ContentChunk) isMessage_Body() {}
 
 func (*Message_WallTime) isMessage_Body() {}
 
@@ -988,7 +1004,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xce\x10\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x93\x11\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1031,7 +1047,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"siteStatus\x120\n" +
 	"\x06survey\x18< \x01(\v2\x16.bivane.wire.v1.SurveyH\x00R\x06survey\x12C\n" +
 	"\rsurvey_result\x18= \x01(\v2\x1c.bivane.wire.v1.SurveyResultH\x00R\fsurveyResult\x12F\n" +
-	"\x0elarge_response\x18( \x01(\v2\x1d.bivane.wire.v1.LargeResponseH\x00R\rlargeResponse\x127\n" +
+	"\x0elarge_response\x18( \x01(\v2\x1d.bivane.wire.v1.LargeResponseH\x00R\rlargeResponse\x12C\n" +
+	"\rcontent_chunk\x18* \x01(\v2\x1c.bivane.wire.v1.ContentChunkH\x00R\fcontentChunk\x127\n" +
 	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTimeB\x06\n" +
 	"\x04body\"\x84\x02\n" +
 	"\x06Routed\x12\x1a\n" +
@@ -1107,7 +1124,8 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*SiteStatus)(nil),        // 32: bivane.wire.v1.SiteStatus
 	(*Survey)(nil),            // 33: bivane.wire.v1.Survey
 	(*SurveyResult)(nil),      // 34: bivane.wire.v1.SurveyResult
-	(*Node)(nil),              // 35: bivane.wire.v1.Node
+	(*ContentChunk)(nil),      // 35: bivane.wire.v1.ContentChunk
+	(*Node)(nil),              // 36: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	7,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1143,15 +1161,16 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	33, // 30: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
 	34, // 31: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
 	6,  // 32: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	2,  // 33: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 34: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	35, // 35: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	4,  // 36: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	35, // 33: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	2,  // 34: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 35: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	36, // 36: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	4,  // 37: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1202,6 +1221,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Survey)(nil),
 		(*Message_SurveyResult)(nil),
 		(*Message_LargeResponse)(nil),
+		(*Message_ContentChunk)(nil),
 		(*Message_WallTime)(nil),
 	}
 	type x struct{}

@@ -339,6 +339,15 @@ func (m *Message_LargeResponse) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_ContentChunk) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_ContentChunk)(nil)
+	}
+	r := new(Message_ContentChunk)
+	r.ContentChunk = m.ContentChunk.CloneVT()
+	return r
+}
+
 func (m *Message_WallTime) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_WallTime)(nil)
@@ -1057,6 +1066,27 @@ func (m *Message_ReachabilityCheck) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_ContentChunk) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_ContentChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ContentChunk != nil {
+		size, err := m.ContentChunk.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -1850,6 +1880,18 @@ func (m *Message_ReachabilityCheck) SizeVT() (n int) {
 	_ = l
 	if m.ReachabilityCheck != nil {
 		l = m.ReachabilityCheck.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Message_ContentChunk) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ContentChunk != nil {
+		l = m.ContentChunk.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3250,6 +3292,47 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_ReachabilityCheck{ReachabilityCheck: v}
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentChunk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_ContentChunk); ok {
+				if err := oneof.ContentChunk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ContentChunk{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_ContentChunk{ContentChunk: v}
 			}
 			iNdEx = postIndex
 		case 50:

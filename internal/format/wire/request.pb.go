@@ -832,7 +832,13 @@ type Read struct {
 	// The limit is 0 if the stored snapshot is opaque.
 	SkipOpaque bool `protobuf:"varint,14,opt,name=skip_opaque,json=skipOpaque,proto3" json:"skip_opaque,omitempty"`
 	// DOCUMENT_FLAG_KEEP_DELETED is committed before the read.
-	KeepDeleted   bool `protobuf:"varint,20,opt,name=keep_deleted,json=keepDeleted,proto3" json:"keep_deleted,omitempty"`
+	KeepDeleted bool `protobuf:"varint,20,opt,name=keep_deleted,json=keepDeleted,proto3" json:"keep_deleted,omitempty"`
+	// If not 0, content that does not fit the response follows in ContentChunks with this ID.
+	TransferId uint64 `protobuf:"varint,21,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// What the sender has already of the requested content.
+	Cached *CachedContent `protobuf:"bytes,22,opt,name=cached,proto3" json:"cached,omitempty"`
+	// If set, the response also has client windows.
+	Backup        *Backup `protobuf:"bytes,23,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +922,276 @@ func (x *Read) GetKeepDeleted() bool {
 	return false
 }
 
+func (x *Read) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *Read) GetCached() *CachedContent {
+	if x != nil {
+		return x.Cached
+	}
+	return nil
+}
+
+func (x *Read) GetBackup() *Backup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+// CachedContent locates the first gap in the cache of a reader. It only saves transfers, so the receiver
+// ignores it unless the document has this history and this snapshot.
+type CachedContent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId     uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	SnapshotIndex uint64                 `protobuf:"varint,2,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	SnapshotSeq   uint64                 `protobuf:"varint,3,opt,name=snapshot_seq,json=snapshotSeq,proto3" json:"snapshot_seq,omitempty"`
+	// The gap starts after this seq and offset bytes of what follows: the snapshot if seq is below
+	// snapshot_seq, and otherwise the next edit.
+	Seq    uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Offset uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The last seq of the gap, or 0 if nothing after it is cached.
+	GapEndSeq     uint64 `protobuf:"varint,6,opt,name=gap_end_seq,json=gapEndSeq,proto3" json:"gap_end_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedContent) Reset() {
+	*x = CachedContent{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedContent) ProtoMessage() {}
+
+func (x *CachedContent) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
+func (*CachedContent) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CachedContent) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *CachedContent) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *CachedContent) GetSnapshotSeq() uint64 {
+	if x != nil {
+		return x.SnapshotSeq
+	}
+	return 0
+}
+
+func (x *CachedContent) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *CachedContent) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *CachedContent) GetGapEndSeq() uint64 {
+	if x != nil {
+		return x.GapEndSeq
+	}
+	return 0
+}
+
+// Fragment says that the snapshot of a page, or else its only edit, has just a range of its data.
+type Fragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	TotalBytes    uint64                 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Fragment) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Fragment) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+// ContentChunk is a call that carries part of the content for a Read. An Outcome answers it, and a
+// refusal ends the stream. Chunks may arrive in any order, also before the response to their Read.
+type ContentChunk struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// Tells apart the streams for the attempts of one Read.
+	StreamId uint64 `protobuf:"varint,2,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// Counts the stream's chunks from 0.
+	Index uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Has only history_id, snapshot_index and content.
+	Page     *Page     `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	Fragment *Fragment `protobuf:"bytes,5,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	IsLast   bool      `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// With is_last: why the sender could not get the rest.
+	Error *Error `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	// An earlier chunk may be lost, so the stream ends whatever the index.
+	IsAborted     bool `protobuf:"varint,8,opt,name=is_aborted,json=isAborted,proto3" json:"is_aborted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContentChunk) Reset() {
+	*x = ContentChunk{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentChunk) ProtoMessage() {}
+
+func (x *ContentChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
+func (*ContentChunk) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ContentChunk) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *ContentChunk) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *ContentChunk) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ContentChunk) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ContentChunk) GetFragment() *Fragment {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *ContentChunk) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *ContentChunk) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *ContentChunk) GetIsAborted() bool {
+	if x != nil {
+		return x.IsAborted
+	}
+	return false
+}
+
 // Snapshot is the application's replacement for the edits up to seq.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -931,7 +1207,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1219,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1232,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -999,7 +1275,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1287,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1300,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -1050,7 +1326,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1338,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1351,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 // Delete erases the document for good.
@@ -1087,7 +1363,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1375,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1388,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -1124,7 +1400,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1412,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1425,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -1162,7 +1438,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1450,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1463,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetSite() string {
@@ -1208,7 +1484,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1496,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1509,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -1267,7 +1543,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1555,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1568,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -1333,7 +1609,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1621,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1634,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -1380,7 +1656,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1668,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1681,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -1427,7 +1703,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1715,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1728,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -1486,7 +1762,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1774,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1787,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -1532,7 +1808,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1820,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1833,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -1586,7 +1862,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1874,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1887,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -1635,7 +1911,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1923,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1936,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -1713,7 +1989,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +2001,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +2014,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -1784,7 +2060,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +2072,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +2085,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -1873,6 +2149,13 @@ type Response struct {
 	SnapshotIndex uint64 `protobuf:"varint,42,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// For ERROR_CODE_FENCED, the fence count for the operation. For Read, that for appends.
 	FenceCount uint64 `protobuf:"varint,43,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
+	// For Read: the seq of the current snapshot, and its Snapshot.is_opaque.
+	SnapshotSeq      uint64 `protobuf:"varint,60,opt,name=snapshot_seq,json=snapshotSeq,proto3" json:"snapshot_seq,omitempty"`
+	IsSnapshotOpaque bool   `protobuf:"varint,61,opt,name=is_snapshot_opaque,json=isSnapshotOpaque,proto3" json:"is_snapshot_opaque,omitempty"`
+	// For Read, between nodes: set if the page's content is incomplete.
+	Fragment *Fragment `protobuf:"bytes,62,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	// For Read, between nodes: if not 0, ContentChunks with this stream_id follow.
+	StreamId uint64 `protobuf:"varint,63,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// For ShardList.
 	Listing *ShardListing `protobuf:"bytes,50,opt,name=listing,proto3" json:"listing,omitempty"`
 	// For Backup.
@@ -1884,7 +2167,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2179,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2192,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Response) GetError() *Error {
@@ -2017,6 +2300,34 @@ func (x *Response) GetFenceCount() uint64 {
 	return 0
 }
 
+func (x *Response) GetSnapshotSeq() uint64 {
+	if x != nil {
+		return x.SnapshotSeq
+	}
+	return 0
+}
+
+func (x *Response) GetIsSnapshotOpaque() bool {
+	if x != nil {
+		return x.IsSnapshotOpaque
+	}
+	return false
+}
+
+func (x *Response) GetFragment() *Fragment {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Response) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
 func (x *Response) GetListing() *ShardListing {
 	if x != nil {
 		return x.Listing
@@ -2054,7 +2365,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2377,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2390,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -2138,7 +2449,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2461,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2474,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -2226,7 +2537,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2549,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2562,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -2341,7 +2652,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2664,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2677,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -2421,7 +2732,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2744,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2757,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2501,7 +2812,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2824,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2837,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -2580,7 +2891,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2903,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2916,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -2697,7 +3008,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\rCompactedSize\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xf2\x01\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xfa\x02\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x16\n" +
@@ -2706,8 +3017,35 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tknown_seq\x18\x0f \x01(\x04R\bknownSeq\x12\x1f\n" +
 	"\vskip_opaque\x18\x0e \x01(\bR\n" +
 	"skipOpaque\x12!\n" +
-	"\fkeep_deleted\x18\x14 \x01(\bR\vkeepDeletedB\b\n" +
-	"\x06_limit\"\x87\x01\n" +
+	"\fkeep_deleted\x18\x14 \x01(\bR\vkeepDeleted\x12\x1f\n" +
+	"\vtransfer_id\x18\x15 \x01(\x04R\n" +
+	"transferId\x125\n" +
+	"\x06cached\x18\x16 \x01(\v2\x1d.bivane.wire.v1.CachedContentR\x06cached\x12.\n" +
+	"\x06backup\x18\x17 \x01(\v2\x16.bivane.wire.v1.BackupR\x06backupB\b\n" +
+	"\x06_limit\"\xc2\x01\n" +
+	"\rCachedContent\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x04R\thistoryId\x12%\n" +
+	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x12!\n" +
+	"\fsnapshot_seq\x18\x03 \x01(\x04R\vsnapshotSeq\x12\x10\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x1e\n" +
+	"\vgap_end_seq\x18\x06 \x01(\x04R\tgapEndSeq\"C\n" +
+	"\bFragment\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
+	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
+	"totalBytes\"\xa7\x02\n" +
+	"\fContentChunk\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
+	"transferId\x12\x1b\n" +
+	"\tstream_id\x18\x02 \x01(\x04R\bstreamId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12(\n" +
+	"\x04page\x18\x04 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x124\n" +
+	"\bfragment\x18\x05 \x01(\v2\x18.bivane.wire.v1.FragmentR\bfragment\x12\x17\n" +
+	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12+\n" +
+	"\x05error\x18\a \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12\x1d\n" +
+	"\n" +
+	"is_aborted\x18\b \x01(\bR\tisAborted\"\x87\x01\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
@@ -2766,7 +3104,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xf4\x05\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\x98\a\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -2790,7 +3128,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x10repeats_snapshot\x18) \x01(\bR\x0frepeatsSnapshot\x12%\n" +
 	"\x0esnapshot_index\x18* \x01(\x04R\rsnapshotIndex\x12\x1f\n" +
 	"\vfence_count\x18+ \x01(\x04R\n" +
-	"fenceCount\x126\n" +
+	"fenceCount\x12!\n" +
+	"\fsnapshot_seq\x18< \x01(\x04R\vsnapshotSeq\x12,\n" +
+	"\x12is_snapshot_opaque\x18= \x01(\bR\x10isSnapshotOpaque\x124\n" +
+	"\bfragment\x18> \x01(\v2\x18.bivane.wire.v1.FragmentR\bfragment\x12\x1b\n" +
+	"\tstream_id\x18? \x01(\x04R\bstreamId\x126\n" +
 	"\alisting\x182 \x01(\v2\x1c.bivane.wire.v1.ShardListingR\alisting\x127\n" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\"\xa0\x01\n" +
@@ -2896,7 +3238,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),          // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),             // 1: bivane.wire.v1.ErrorCode
@@ -2905,85 +3247,94 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Append)(nil),             // 4: bivane.wire.v1.Append
 	(*CompactedSize)(nil),      // 5: bivane.wire.v1.CompactedSize
 	(*Read)(nil),               // 6: bivane.wire.v1.Read
-	(*Snapshot)(nil),           // 7: bivane.wire.v1.Snapshot
-	(*CompactionSource)(nil),   // 8: bivane.wire.v1.CompactionSource
-	(*Create)(nil),             // 9: bivane.wire.v1.Create
-	(*Delete)(nil),             // 10: bivane.wire.v1.Delete
-	(*Locate)(nil),             // 11: bivane.wire.v1.Locate
-	(*Move)(nil),               // 12: bivane.wire.v1.Move
-	(*Relocate)(nil),           // 13: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),       // 14: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),          // 15: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),     // 16: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil), // 17: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),          // 18: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),       // 19: bivane.wire.v1.ShardListing
-	(*Backup)(nil),             // 20: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),      // 21: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),       // 22: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),            // 23: bivane.wire.v1.Restore
-	(*Response)(nil),           // 24: bivane.wire.v1.Response
-	(*Ack)(nil),                // 25: bivane.wire.v1.Ack
-	(*Edit)(nil),               // 26: bivane.wire.v1.Edit
-	(*Page)(nil),               // 27: bivane.wire.v1.Page
-	(*Location)(nil),           // 28: bivane.wire.v1.Location
-	(*Error)(nil),              // 29: bivane.wire.v1.Error
-	(*Interest)(nil),           // 30: bivane.wire.v1.Interest
-	(*Delivery)(nil),           // 31: bivane.wire.v1.Delivery
-	(*Node)(nil),               // 32: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),        // 33: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),             // 34: bivane.wire.v1.Record
+	(*CachedContent)(nil),      // 7: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),           // 8: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),       // 9: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),           // 10: bivane.wire.v1.Snapshot
+	(*CompactionSource)(nil),   // 11: bivane.wire.v1.CompactionSource
+	(*Create)(nil),             // 12: bivane.wire.v1.Create
+	(*Delete)(nil),             // 13: bivane.wire.v1.Delete
+	(*Locate)(nil),             // 14: bivane.wire.v1.Locate
+	(*Move)(nil),               // 15: bivane.wire.v1.Move
+	(*Relocate)(nil),           // 16: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),       // 17: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),          // 18: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),     // 19: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil), // 20: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),          // 21: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),       // 22: bivane.wire.v1.ShardListing
+	(*Backup)(nil),             // 23: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),      // 24: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),       // 25: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),            // 26: bivane.wire.v1.Restore
+	(*Response)(nil),           // 27: bivane.wire.v1.Response
+	(*Ack)(nil),                // 28: bivane.wire.v1.Ack
+	(*Edit)(nil),               // 29: bivane.wire.v1.Edit
+	(*Page)(nil),               // 30: bivane.wire.v1.Page
+	(*Location)(nil),           // 31: bivane.wire.v1.Location
+	(*Error)(nil),              // 32: bivane.wire.v1.Error
+	(*Interest)(nil),           // 33: bivane.wire.v1.Interest
+	(*Delivery)(nil),           // 34: bivane.wire.v1.Delivery
+	(*Node)(nil),               // 35: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),        // 36: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),             // 37: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	4,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
 	6,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	7,  // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	9,  // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	10, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	11, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	12, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	14, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	15, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	16, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	18, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	20, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
-	23, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	13, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	10, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	12, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	13, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	14, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	15, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	17, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	18, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	19, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	21, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	23, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
+	26, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	16, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
 	5,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	30, // 15: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	8,  // 16: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	32, // 17: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	33, // 18: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	33, // 19: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	33, // 20: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	34, // 21: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	17, // 22: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	33, // 23: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	21, // 24: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	7,  // 25: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	26, // 26: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	22, // 27: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	29, // 28: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	34, // 29: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	25, // 30: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	27, // 31: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	28, // 32: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	34, // 33: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	19, // 34: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	21, // 35: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	7,  // 36: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	26, // 37: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	34, // 38: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 39: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 40: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 41: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	27, // 42: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	29, // 43: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	33, // 15: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	7,  // 16: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	23, // 17: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	30, // 18: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	8,  // 19: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	32, // 20: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	11, // 21: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	35, // 22: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	36, // 23: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	36, // 24: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	36, // 25: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	37, // 26: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	20, // 27: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	36, // 28: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	24, // 29: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	10, // 30: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	29, // 31: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	25, // 32: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	32, // 33: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	37, // 34: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	28, // 35: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	30, // 36: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	31, // 37: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	37, // 38: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	8,  // 39: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	22, // 40: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	24, // 41: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	10, // 42: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	29, // 43: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	37, // 44: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 45: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 46: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 47: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	30, // 48: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	32, // 49: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -3010,14 +3361,14 @@ func file_bivane_wire_v1_request_proto_init() {
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[17].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
