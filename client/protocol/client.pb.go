@@ -135,6 +135,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Request
 	//	*ClientMessage_Ping
 	//	*ClientMessage_YjsUpdate
+	//	*ClientMessage_SetHidden
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -256,6 +257,15 @@ func (x *ClientMessage) GetYjsUpdate() []byte {
 	return nil
 }
 
+func (x *ClientMessage) GetSetHidden() bool {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_SetHidden); ok {
+			return x.SetHidden
+		}
+	}
+	return false
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -293,6 +303,11 @@ type ClientMessage_YjsUpdate struct {
 	YjsUpdate []byte `protobuf:"bytes,9,opt,name=yjs_update,json=yjsUpdate,proto3,oneof"`
 }
 
+type ClientMessage_SetHidden struct {
+	// Replaces Open.hidden.
+	SetHidden bool `protobuf:"varint,15,opt,name=set_hidden,json=setHidden,proto3,oneof"`
+}
+
 func (*ClientMessage_Open) isClientMessage_Body() {}
 
 func (*ClientMessage_Append) isClientMessage_Body() {}
@@ -308,6 +323,8 @@ func (*ClientMessage_Request) isClientMessage_Body() {}
 func (*ClientMessage_Ping) isClientMessage_Body() {}
 
 func (*ClientMessage_YjsUpdate) isClientMessage_Body() {}
+
+func (*ClientMessage_SetHidden) isClientMessage_Body() {}
 
 // ServerMessage is one event.
 type ServerMessage struct {
@@ -874,7 +891,10 @@ type Open struct {
 	// after 20 s without a SetPresence, which asks for one, and removes it after 30 s.
 	Yjs *bool `protobuf:"varint,20,opt,name=yjs,proto3,oneof" json:"yjs,omitempty"`
 	// The document keeps deleted content from now on. It requires yjs and editor.
-	KeepDeleted   *bool `protobuf:"varint,21,opt,name=keep_deleted,json=keepDeleted,proto3,oneof" json:"keep_deleted,omitempty"`
+	KeepDeleted *bool `protobuf:"varint,21,opt,name=keep_deleted,json=keepDeleted,proto3,oneof" json:"keep_deleted,omitempty"`
+	// The user cannot see the document, as in a background tab. The session then stops pulling the
+	// document toward this site as soon as somebody else types.
+	Hidden        *bool `protobuf:"varint,22,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +1002,13 @@ func (x *Open) GetYjs() bool {
 func (x *Open) GetKeepDeleted() bool {
 	if x != nil && x.KeepDeleted != nil {
 		return *x.KeepDeleted
+	}
+	return false
+}
+
+func (x *Open) GetHidden() bool {
+	if x != nil && x.Hidden != nil {
+		return *x.Hidden
 	}
 	return false
 }
@@ -3005,7 +3032,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\vClientFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ClientMessageR\bmessages\"J\n" +
 	"\vServerFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xcb\x03\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xec\x03\n" +
 	"\rClientMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x04open\x18\x02 \x01(\v2\x16.bivane.client.v1.OpenH\x00R\x04open\x122\n" +
@@ -3016,7 +3043,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\arequest\x18\a \x01(\v2\x19.bivane.client.v1.RequestH\x00R\arequest\x12,\n" +
 	"\x04ping\x18\b \x01(\v2\x16.bivane.client.v1.PingH\x00R\x04ping\x12\x1f\n" +
 	"\n" +
-	"yjs_update\x18\t \x01(\fH\x00R\tyjsUpdateB\x06\n" +
+	"yjs_update\x18\t \x01(\fH\x00R\tyjsUpdate\x12\x1f\n" +
+	"\n" +
+	"set_hidden\x18\x0f \x01(\bH\x00R\tsetHiddenB\x06\n" +
 	"\x04body\"\xcd\x06\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
@@ -3053,7 +3082,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x11max_message_bytes\x18\x02 \x01(\rR\x0fmaxMessageBytes\x12,\n" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
-	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xea\x02\n" +
+	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\x92\x03\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -3068,9 +3097,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\t \x01(\x04R\thistoryId\x12\x15\n" +
 	"\x03yjs\x18\x14 \x01(\bH\x00R\x03yjs\x88\x01\x01\x12&\n" +
-	"\fkeep_deleted\x18\x15 \x01(\bH\x01R\vkeepDeleted\x88\x01\x01B\x06\n" +
+	"\fkeep_deleted\x18\x15 \x01(\bH\x01R\vkeepDeleted\x88\x01\x01\x12\x1b\n" +
+	"\x06hidden\x18\x16 \x01(\bH\x02R\x06hidden\x88\x01\x01B\x06\n" +
 	"\x04_yjsB\x0f\n" +
-	"\r_keep_deleted\"\xae\x01\n" +
+	"\r_keep_deletedB\t\n" +
+	"\a_hidden\"\xae\x01\n" +
 	"\x06Opened\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -3329,6 +3360,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ClientMessage_Request)(nil),
 		(*ClientMessage_Ping)(nil),
 		(*ClientMessage_YjsUpdate)(nil),
+		(*ClientMessage_SetHidden)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Hello)(nil),

@@ -163,6 +163,15 @@ func (m *ClientMessage_YjsUpdate) CloneVT() isClientMessage_Body {
 	return r
 }
 
+func (m *ClientMessage_SetHidden) CloneVT() isClientMessage_Body {
+	if m == nil {
+		return (*ClientMessage_SetHidden)(nil)
+	}
+	r := new(ClientMessage_SetHidden)
+	r.SetHidden = m.SetHidden
+	return r
+}
+
 func (m *ServerMessage) CloneVT() *ServerMessage {
 	if m == nil {
 		return (*ServerMessage)(nil)
@@ -418,6 +427,10 @@ func (m *Open) CloneVT() *Open {
 	if rhs := m.KeepDeleted; rhs != nil {
 		tmpVal := *rhs
 		r.KeepDeleted = &tmpVal
+	}
+	if rhs := m.Hidden; rhs != nil {
+		tmpVal := *rhs
+		r.Hidden = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1421,6 +1434,23 @@ func (m *ClientMessage_YjsUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0x4a
 	return len(dAtA) - i, nil
 }
+func (m *ClientMessage_SetHidden) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ClientMessage_SetHidden) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.SetHidden {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x78
+	return len(dAtA) - i, nil
+}
 func (m *ServerMessage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1961,6 +1991,18 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Hidden != nil {
+		i--
+		if *m.Hidden {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.KeepDeleted != nil {
 		i--
@@ -3939,6 +3981,15 @@ func (m *ClientMessage_YjsUpdate) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *ClientMessage_SetHidden) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
+	return n
+}
 func (m *ServerMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4252,6 +4303,9 @@ func (m *Open) SizeVT() (n int) {
 		n += 3
 	}
 	if m.KeepDeleted != nil {
+		n += 3
+	}
+	if m.Hidden != nil {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5497,6 +5551,27 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Body = &ClientMessage_YjsUpdate{YjsUpdate: v}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetHidden", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Body = &ClientMessage_SetHidden{SetHidden: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6975,6 +7050,27 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.KeepDeleted = &b
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hidden", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Hidden = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

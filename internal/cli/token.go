@@ -20,7 +20,7 @@ type tokenFlags struct {
 	subject, issuer, audience string
 	permissions               []string
 	lifetime                  time.Duration
-	json, all                 bool
+	json, all, placement      bool
 }
 
 func newTokenCommand() *cobra.Command {
@@ -45,6 +45,7 @@ func newTokenCommand() *cobra.Command {
 	flags.StringVar(&f.subject, "subject", "", `the "sub" claim: the user who owns the token's edits and presence`)
 	flags.StringVar(&f.issuer, "issuer", "", `the "iss" claim`)
 	flags.StringVar(&f.audience, "audience", "", `the "aud" claim`)
+	flags.BoolVar(&f.placement, "placement", true, "let the holder's edits affect placement; use --placement=false for a bot")
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 	command.MarkFlagsOneRequired("document", "prefix", "all")
 	command.MarkFlagsMutuallyExclusive("document", "prefix", "all")
@@ -68,6 +69,9 @@ func (f *tokenFlags) buildClaims(isForDocument bool) (*auth.Claims, error) {
 		claims.Document, claims.Prefix = &f.document, nil
 	} else if f.prefix == "" && !f.all {
 		return nil, errors.New("--prefix is empty; to grant access to all documents, use --all")
+	}
+	if !f.placement {
+		claims.Placement = &f.placement
 	}
 	if f.audience != "" {
 		claims.Audience = jwt.ClaimStrings{f.audience}

@@ -55,6 +55,14 @@ func (s *concurrentSession) SetPresence(data []byte) {
 	s.parent.loop.Admission().Post(admission.Edit, func() { s.session.SetPresence(data) })
 }
 
+func (s *concurrentSession) SetHidden(isHidden bool) {
+	s.parent.loop.Admission().Post(admission.Edit, func() { s.session.SetHidden(isHidden) })
+}
+
+func (s *concurrentSession) SetClientName(name string) {
+	s.parent.loop.Admission().Post(admission.Edit, func() { s.session.SetClientName(name) })
+}
+
 func (s *concurrentSession) Resume() {
 	s.parent.loop.Admission().Post(admission.Edit, func() { s.session.Resume() })
 }

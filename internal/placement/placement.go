@@ -27,7 +27,7 @@ type Config struct {
 
 // EditorSource reports the connected editors of an owned document.
 type EditorSource interface {
-	VisitEditors(key string, visit func(entry *link.Peer, editorCount int))
+	VisitEditors(key string, visit func(entry *link.Peer, editors *wire.Interest))
 }
 
 // Placer places the documents that a node creates or owns.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 )
@@ -81,15 +82,15 @@ func (p *Placer) HandleOwnershipStop(replica *replication.Replica) {
 	}
 }
 
-// HandleEdits notes editCount edits of clientID that entered at entrySite.
-func (p *Placer) HandleEdits(replica *replication.Replica, entrySite, clientID string, editCount int) {
+// HandleEdits notes the edits that entered at entrySite.
+func (p *Placer) HandleEdits(replica *replication.Replica, entrySite string, edits *wire.Append) {
 	t := p.trackers[replica]
 	if t == nil {
 		return
 	}
-	t.editCount += editCount
+	t.editCount += len(edits.Edits)
 	switch {
-	case t.recordEdits(entrySite, clientID, editCount, p.env.Clock.Now()):
+	case t.recordEdits(entrySite, edits.ClientId, len(edits.Edits), p.env.Clock.Now()):
 		t.timer.RunWithin(0)
 	case t.isStable:
 		t.timer.RunWithin(stableReviewInterval)
@@ -105,12 +106,21 @@ func (p *Placer) HandleEditorChange(replica *replication.Replica) {
 		return
 	}
 	counts := map[*entry]int{}
-	p.editors.VisitEditors(replica.Key(), func(peer *link.Peer, editorCount int) { counts[t.getEntry(peer.Node().Site)] += editorCount })
+	p.editors.VisitEditors(replica.Key(), func(peer *link.Peer, editors *wire.Interest) {
+		counts[t.getEntry(peer.Node().Site)] += int(editors.EditorCount)
+	})
 	for _, e := range t.entries {
 		if counts[e] != e.editorCount {
 			t.setEditorCount(e, counts[e], p.env.Clock.Now())
 			t.timer.RunWithin(0)
 		}
+	}
+}
+
+// HandleEditorLoss notes that a link failure is about to end the subscription of site.
+func (p *Placer) HandleEditorLoss(replica *replication.Replica, _ string) {
+	if t := p.trackers[replica]; t != nil {
+		t.arrivalDeadline = 0
 	}
 }
 

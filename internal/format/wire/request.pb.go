@@ -667,8 +667,12 @@ type Append struct {
 	CompactedSize *CompactedSize `protobuf:"bytes,21,opt,name=compacted_size,json=compactedSize,proto3" json:"compacted_size,omitempty"`
 	// A missing document is not created.
 	RequiresDocument bool `protobuf:"varint,22,opt,name=requires_document,json=requiresDocument,proto3" json:"requires_document,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The person whose session sent the edits, or 0 without a session. See Interest.
+	PersonId uint32 `protobuf:"fixed32,14,opt,name=person_id,json=personId,proto3" json:"person_id,omitempty"`
+	// The client's token has the claim "placement": false.
+	IsBot         bool `protobuf:"varint,15,opt,name=is_bot,json=isBot,proto3" json:"is_bot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
@@ -760,6 +764,20 @@ func (x *Append) GetCompactedSize() *CompactedSize {
 func (x *Append) GetRequiresDocument() bool {
 	if x != nil {
 		return x.RequiresDocument
+	}
+	return false
+}
+
+func (x *Append) GetPersonId() uint32 {
+	if x != nil {
+		return x.PersonId
+	}
+	return 0
+}
+
+func (x *Append) GetIsBot() bool {
+	if x != nil {
+		return x.IsBot
 	}
 	return false
 }
@@ -2801,11 +2819,16 @@ type Interest struct {
 	// Tier of the receiving feed.
 	Tier Tier `protobuf:"varint,1,opt,name=tier,proto3,enum=bivane.wire.v1.Tier" json:"tier,omitempty"`
 	// Rises with each Interest from one boot of a node. The receiver ignores older ones.
-	Version     uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The sessions that may write, including those of bots.
 	EditorCount uint32 `protobuf:"varint,3,opt,name=editor_count,json=editorCount,proto3" json:"editor_count,omitempty"`
 	Closed      bool   `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
 	// A client has just left this site because it stopped answering.
 	SuspectedSite string `protobuf:"bytes,5,opt,name=suspected_site,json=suspectedSite,proto3" json:"suspected_site,omitempty"`
+	// The people, by ComputePersonID, who have such a session in a visible tab, and in a hidden one. One
+	// person may be in both lists. Bots are in neither.
+	VisiblePeople []uint32 `protobuf:"fixed32,14,rep,packed,name=visible_people,json=visiblePeople,proto3" json:"visible_people,omitempty"`
+	HiddenPeople  []uint32 `protobuf:"fixed32,15,rep,packed,name=hidden_people,json=hiddenPeople,proto3" json:"hidden_people,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2873,6 +2896,20 @@ func (x *Interest) GetSuspectedSite() string {
 		return x.SuspectedSite
 	}
 	return ""
+}
+
+func (x *Interest) GetVisiblePeople() []uint32 {
+	if x != nil {
+		return x.VisiblePeople
+	}
+	return nil
+}
+
+func (x *Interest) GetHiddenPeople() []uint32 {
+	if x != nil {
+		return x.HiddenPeople
+	}
+	return nil
 }
 
 // Delivery pushes committed edits down the fan-out tree.
@@ -2993,7 +3030,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06backup\x183 \x01(\v2\x16.bivane.wire.v1.BackupH\x00R\x06backup\x123\n" +
 	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestore\x126\n" +
 	"\brelocate\x185 \x01(\v2\x18.bivane.wire.v1.RelocateH\x00R\brelocateB\v\n" +
-	"\toperation\"\xe4\x02\n" +
+	"\toperation\"\x98\x03\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -3003,7 +3040,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\fallows_alias\x18\x06 \x01(\bR\vallowsAlias\x12\x14\n" +
 	"\x05flags\x18\x14 \x01(\rR\x05flags\x12D\n" +
 	"\x0ecompacted_size\x18\x15 \x01(\v2\x1d.bivane.wire.v1.CompactedSizeR\rcompactedSize\x12+\n" +
-	"\x11requires_document\x18\x16 \x01(\bR\x10requiresDocumentB\x0f\n" +
+	"\x11requires_document\x18\x16 \x01(\bR\x10requiresDocument\x12\x1b\n" +
+	"\tperson_id\x18\x0e \x01(\aR\bpersonId\x12\x15\n" +
+	"\x06is_bot\x18\x0f \x01(\bR\x05isBotB\x0f\n" +
 	"\r_expected_seq\"@\n" +
 	"\rCompactedSize\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
@@ -3178,13 +3217,15 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12&\n" +
 	"\x0fnext_client_seq\x18\x04 \x01(\x04R\rnextClientSeq\x12(\n" +
-	"\x10is_document_lost\x18\x0f \x01(\bR\x0eisDocumentLost\"\xb0\x01\n" +
+	"\x10is_document_lost\x18\x0f \x01(\bR\x0eisDocumentLost\"\xfc\x01\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\feditor_count\x18\x03 \x01(\rR\veditorCount\x12\x16\n" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12%\n" +
-	"\x0esuspected_site\x18\x05 \x01(\tR\rsuspectedSite\"\xb6\x01\n" +
+	"\x0esuspected_site\x18\x05 \x01(\tR\rsuspectedSite\x12%\n" +
+	"\x0evisible_people\x18\x0e \x03(\aR\rvisiblePeople\x12#\n" +
+	"\rhidden_people\x18\x0f \x03(\aR\fhiddenPeople\"\xb6\x01\n" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
 	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +

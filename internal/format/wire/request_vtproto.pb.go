@@ -197,6 +197,8 @@ func (m *Append) CloneVT() *Append {
 	r.Flags = m.Flags
 	r.CompactedSize = m.CompactedSize.CloneVT()
 	r.RequiresDocument = m.RequiresDocument
+	r.PersonId = m.PersonId
+	r.IsBot = m.IsBot
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -873,6 +875,16 @@ func (m *Interest) CloneVT() *Interest {
 	r.EditorCount = m.EditorCount
 	r.Closed = m.Closed
 	r.SuspectedSite = m.SuspectedSite
+	if rhs := m.VisiblePeople; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VisiblePeople = tmpContainer
+	}
+	if rhs := m.HiddenPeople; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HiddenPeople = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1401,6 +1413,22 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.IsBot {
+		i--
+		if m.IsBot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.PersonId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PersonId))
+		i--
+		dAtA[i] = 0x75
 	}
 	if m.AllowsAlias {
 		i--
@@ -3315,6 +3343,24 @@ func (m *Interest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HiddenPeople) > 0 {
+		for iNdEx := len(m.HiddenPeople) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HiddenPeople[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HiddenPeople)*4))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if len(m.VisiblePeople) > 0 {
+		for iNdEx := len(m.VisiblePeople) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.VisiblePeople[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VisiblePeople)*4))
+		i--
+		dAtA[i] = 0x72
+	}
 	if len(m.SuspectedSite) > 0 {
 		i -= len(m.SuspectedSite)
 		copy(dAtA[i:], m.SuspectedSite)
@@ -3690,6 +3736,12 @@ func (m *Append) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AllowsAlias {
+		n += 2
+	}
+	if m.PersonId != 0 {
+		n += 5
+	}
+	if m.IsBot {
 		n += 2
 	}
 	if m.Flags != 0 {
@@ -4426,6 +4478,12 @@ func (m *Interest) SizeVT() (n int) {
 	l = len(m.SuspectedSite)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.VisiblePeople) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.VisiblePeople)*4)) + len(m.VisiblePeople)*4
+	}
+	if len(m.HiddenPeople) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HiddenPeople)*4)) + len(m.HiddenPeople)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5563,6 +5621,36 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsAlias = bool(v != 0)
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PersonId", wireType)
+			}
+			m.PersonId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PersonId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBot = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Flags", wireType)
@@ -10247,6 +10335,110 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SuspectedSite = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.VisiblePeople = append(m.VisiblePeople, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.VisiblePeople) == 0 {
+					m.VisiblePeople = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.VisiblePeople = append(m.VisiblePeople, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field VisiblePeople", wireType)
+			}
+		case 15:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.HiddenPeople = append(m.HiddenPeople, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.HiddenPeople) == 0 {
+					m.HiddenPeople = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.HiddenPeople = append(m.HiddenPeople, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenPeople", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

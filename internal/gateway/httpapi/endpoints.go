@@ -87,7 +87,7 @@ func (c *call) appendEdit() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	edits.Edits, edits.Subject = [][]byte{data}, c.target.Subject
+	edits.Edits, edits.Subject, edits.IsBot = [][]byte{data}, c.target.Subject, c.target.IsBot
 	conflict := checkFirstEdit(edits)
 	edits.RequiresDocument = conflict != nil
 	response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Append{Append: edits}})

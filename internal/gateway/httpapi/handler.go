@@ -125,7 +125,7 @@ func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (fa
 	if failure != nil {
 		return failure
 	}
-	c.target.Subject = grant.Subject()
+	c.target.Subject, c.target.IsBot = grant.Subject(), grant.IsBot()
 	if failure = c.parseInput(selected); failure != nil {
 		return failure
 	}

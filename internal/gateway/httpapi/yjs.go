@@ -33,6 +33,8 @@ type Target struct {
 	// HistoryID is 0 or the history that the document must have.
 	HistoryID uint64
 	Subject   string
+	// IsBot is set if the token's edits do not affect placement.
+	IsBot bool
 	// ClientID, unless it is empty, is the unused ID under which the request appends its edit.
 	ClientID string
 	// KeepsDeleted makes the document keep deleted content from now on.

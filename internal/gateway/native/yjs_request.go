@@ -28,7 +28,7 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) erro
 	target := httpapi.Target{DocumentID: request.DocumentId, HistoryID: store.GetHistoryId(), KeepsDeleted: store.GetKeepDeleted()}
 	grant, refusal := c.config.Verifier.Authorize(request.Token, request.DocumentId, auth.Write)
 	if refusal = cmp.Or(validateRequest(request), refusal); refusal == nil {
-		target.Subject = grant.Subject()
+		target.Subject, target.IsBot = grant.Subject(), grant.IsBot()
 	}
 	switch {
 	case store != nil:

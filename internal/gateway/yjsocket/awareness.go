@@ -2,6 +2,7 @@ package yjsocket
 
 import (
 	"bytes"
+	"strconv"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -34,8 +35,8 @@ type announcement struct {
 func (c *connection) handleAwareness(payload []byte) {
 	defer c.handler.admitInput(len(payload))()
 	entries, err := yjs.ParseAwareness(payload, maxMessageEntries)
-	if len(entries) > 0 {
-		c.identity.setYjsClient(entries[0].Client)
+	if len(entries) > 0 && c.identity.setYjsClient(entries[0].Client) && c.appender != nil && c.subject == "" {
+		c.session.SetClientName(strconv.FormatUint(entries[0].Client, 10))
 	}
 	switch {
 	case c.isRefused.Load():

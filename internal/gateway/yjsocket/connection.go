@@ -92,7 +92,7 @@ func (c *connection) serveDocument(documentID string, grant *auth.Grant, keepsDe
 
 	options := service.OpenOptions{DocumentID: documentID, ClientID: c.sessionID, Subject: c.subject, SkipHistory: true}
 	if grant.Allows(documentID, auth.Write) {
-		options.Editor, options.KeepsDeleted = true, keepsDeleted
+		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
 		h.compactor.addWriter(documentID)
 		defer h.compactor.removeWriter(documentID)
 		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.

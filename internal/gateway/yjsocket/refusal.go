@@ -61,11 +61,12 @@ type clientIdentity struct {
 	once      sync.Once
 }
 
-func (i *clientIdentity) setYjsClient(client uint64) {
+func (i *clientIdentity) setYjsClient(client uint64) (isFirst bool) {
 	i.once.Do(func() {
-		i.yjsClient = client
+		i.yjsClient, isFirst = client, true
 		close(i.isKnown)
 	})
+	return isFirst
 }
 
 // closeWithError closes the socket so that the client reconnects only if that can help. It does not block.

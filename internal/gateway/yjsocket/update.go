@@ -60,6 +60,7 @@ func (h *Handler) appendUpdate(
 		return nil, failure
 	}
 	request.ClientId, request.FirstClientSeq, request.Subject = cmp.Or(target.ClientID, generateClientID()), 1, target.Subject
+	request.IsBot = target.IsBot
 	data, hasCompactedSize := request.Edits[0], request.CompactedSize != nil
 	response, failure := h.submitRequest(ctx, target.DocumentID,
 		&wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Append{Append: request}})

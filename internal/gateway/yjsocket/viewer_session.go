@@ -58,6 +58,10 @@ func (s *viewerSession) SetPresence(data []byte) {
 	s.subscription.SetPresence(data)
 }
 
+// SetHidden and SetClientName have no effect, because placement ignores viewers.
+func (s *viewerSession) SetHidden(bool)       {}
+func (s *viewerSession) SetClientName(string) {}
+
 func (s *viewerSession) Resume() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -42,7 +42,7 @@ func (w wiring) serveDocument(
 	case *wire.Request_Append:
 		split.Append(operation.Append, reply)
 		w.operations.RecordEdits(len(operation.Append.Edits))
-		w.placer.HandleEdits(replica, routing.GetEntrySite(from, request), operation.Append.ClientId, len(operation.Append.Edits))
+		w.placer.HandleEdits(replica, routing.GetEntrySite(from, request), operation.Append)
 	case *wire.Request_Read:
 		if interest := operation.Read.Subscribe; interest != nil && request.ForwardCount == 0 {
 			reply = w.sessions.SubscribeSite(replica, from, interest, reply)
@@ -170,6 +170,11 @@ func (w wiring) CheckReady() *wire.Error {
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
 		"node %q is in no cluster yet: it is joining, or `bivane init` has not run", w.env.Self.Name)
+}
+
+// HandleEditorLoss implements session.Handler.
+func (w wiring) HandleEditorLoss(replica *replication.Replica, site string) {
+	w.placer.HandleEditorLoss(replica, site)
 }
 
 // HandleEditorChange implements session.Handler.

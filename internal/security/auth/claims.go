@@ -26,6 +26,8 @@ type Claims struct {
 	// Prefix covers the documents whose ID starts with it, up to a boundary. The empty prefix covers all.
 	Prefix      *string      `json:"prefix,omitempty"`
 	Permissions []Permission `json:"permissions"`
+	// Placement is false for a bot, whose edits do not take a document away from people.
+	Placement *bool `json:"placement,omitempty"`
 }
 
 // Validate implements jwt.ClaimsValidator.
@@ -61,7 +63,7 @@ func (c *Claims) UnmarshalJSON(data []byte) error {
 	}{
 		{"iss", &c.Issuer}, {"sub", &c.Subject}, {"aud", &c.Audience}, {"jti", &c.ID},
 		{"exp", &expirySeconds}, {"exp", &c.ExpiresAt}, {"nbf", &c.NotBefore}, {"iat", &c.IssuedAt},
-		{"document", &c.Document}, {"prefix", &c.Prefix}, {"permissions", &c.Permissions},
+		{"document", &c.Document}, {"prefix", &c.Prefix}, {"permissions", &c.Permissions}, {"placement", &c.Placement},
 	} {
 		if value, found := values[claim.name]; found {
 			if err := json.Unmarshal(value, claim.field); err != nil {

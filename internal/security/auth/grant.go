@@ -50,6 +50,9 @@ var unrestricted = &Grant{claims: Claims{Prefix: new(""), Permissions: []Permiss
 // Subject returns the "sub" claim, or "" without one.
 func (g *Grant) Subject() string { return g.claims.Subject }
 
+// IsBot reports whether the "placement" claim is false.
+func (g *Grant) IsBot() bool { return g.claims.Placement != nil && !*g.claims.Placement }
+
 // Allows reports whether the grant includes permission on documentID.
 func (g *Grant) Allows(documentID string, permission Permission) bool {
 	return g.claims.coversDocument(documentID) && slices.ContainsFunc(g.claims.Permissions, func(granted Permission) bool {

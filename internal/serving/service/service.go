@@ -44,6 +44,8 @@ type OpenOptions struct {
 	HistoryID uint64
 	// Editor creates the document if needed and pulls it toward this site.
 	Editor bool
+	// IsBot and IsHidden make an editor's pull yield to that of anybody else who types.
+	IsBot, IsHidden bool
 	// KeepsDeleted makes the document keep deleted Yjs content, from before HandleOpened on.
 	KeepsDeleted bool
 	// After is the last seq that the client has.
@@ -60,10 +62,14 @@ type OpenOptions struct {
 type Session interface {
 	// Append submits edits and calls done exactly once, also after Close. Appends may be pipelined,
 	// also before HandleOpened, and apply in order. The caller bounds how many are unfinished.
-	// The session sets Subject and AllowsAlias.
+	// The session sets Subject, AllowsAlias, PersonId and IsBot.
 	Append(edits *wire.Append, done func(*wire.Response))
 	// SetPresence replaces the session's ephemeral state. Nil removes it.
 	SetPresence(data []byte)
+	// SetHidden replaces OpenOptions.IsHidden.
+	SetHidden(isHidden bool)
+	// SetClientName identifies the client to placement, if its ClientID changes with each connection.
+	SetClientName(name string)
 	// Resume continues a subscription that HandlePage paused.
 	Resume()
 	Close()

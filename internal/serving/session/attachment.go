@@ -31,21 +31,23 @@ type attachment struct {
 	// attachedVersion is the Interest version of the read that subscribed at upstream. releasedVersion is
 	// the highest that a peer has released, because a release may overtake the answer to its read.
 	attachedVersion, releasedVersion uint64
-	reportedEditorCount              uint32
+	reportedEditors                  editorSet
 	failureCount                     int
 	retryTimer                       *host.Timer
 }
 
 func (f *feed) newInterest() *wire.Interest {
 	f.manager.interestVersion++
-	return &wire.Interest{Tier: f.tier + 1, Version: f.manager.interestVersion, EditorCount: f.editorCount}
+	interest := f.editors.newInterest()
+	interest.Tier, interest.Version = f.tier+1, f.manager.interestVersion
+	return interest
 }
 
 func (f *feed) sendInterest(peer *link.Peer, isClosed bool) {
 	interest := f.newInterest()
 	interest.Closed = isClosed
 	if !isClosed {
-		f.reportedEditorCount = f.editorCount
+		f.reportedEditors = f.editors
 	}
 	peer.Send(&wire.Message{Key: f.key, Body: &wire.Message_Interest{Interest: interest}})
 }
@@ -62,7 +64,7 @@ func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire
 		submit = f.manager.submitToSite
 	}
 	f.readCount++
-	f.reportedEditorCount = f.editorCount
+	f.reportedEditors = f.editors
 	submit(f.key, request, func(response *wire.Response, responder *link.Peer) {
 		isAttached := response.Subscribed && interest.Version > f.releasedVersion
 		f.readCount--
@@ -78,7 +80,7 @@ func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire
 			if version.IsAfter(f.upstreamVersion) {
 				f.upstreamVersion = version
 			}
-			if f.editorCount != f.reportedEditorCount {
+			if !f.editors.equals(f.reportedEditors) {
 				f.sendInterest(responder, false)
 			}
 		}

@@ -20,7 +20,7 @@ type feed struct {
 	// subscribers are the feeds of the tier below. A gateway feed has sessions instead.
 	subscribers []*subscriber
 	sessions    []*session
-	editorCount uint32
+	editors     editorSet
 	// below caches the result of findLocalFeed.
 	below *feed
 	// replica is set on an owner feed, which needs no attachment.
@@ -37,10 +37,10 @@ type feed struct {
 }
 
 type subscriber struct {
-	peer        *link.Peer
-	version     uint64
-	editorCount uint32
-	presence    presenceEdge
+	peer     *link.Peer
+	version  uint64
+	editors  editorSet
+	presence presenceEdge
 }
 
 func (m *Manager) getFeed(id feedID) *feed {
@@ -90,8 +90,11 @@ func (f *feed) updateSubscriber(changed *subscriber, interest *wire.Interest) bo
 	if interest.Version <= changed.version {
 		return false
 	}
-	f.editorCount += interest.EditorCount - changed.editorCount
-	changed.version, changed.editorCount = interest.Version, interest.EditorCount
+	changed.version = interest.Version
+	if editors := getEditors(interest); !editors.equals(changed.editors) {
+		changed.editors = editors
+		f.collectEditors()
+	}
 	return true
 }
 
@@ -115,7 +118,7 @@ func (m *Manager) HandleInterest(from *link.Peer, key string, interest *wire.Int
 func (f *feed) releaseSubscriber(released *subscriber, cause *wire.Error) {
 	released.peer.Send(f.newDelivery(&wire.Delivery{ReleasedVersion: released.version, Error: cause}))
 	f.subscribers = slices.DeleteFunc(f.subscribers, func(other *subscriber) bool { return other == released })
-	f.editorCount -= released.editorCount
+	f.collectEditors()
 	f.manager.linkCounts.Add(released.peer, -1)
 	f.removePresence(&released.presence)
 	f.reportInterest()
@@ -141,7 +144,7 @@ func (f *feed) reportInterest() {
 	if f.replica != nil && f.replica.IsOwner() {
 		f.manager.handler.HandleEditorChange(f.replica)
 	}
-	if f.upstream != nil && f.editorCount != f.reportedEditorCount {
+	if f.upstream != nil && !f.editors.equals(f.reportedEditors) {
 		f.sendInterest(f.upstream, false)
 	}
 }

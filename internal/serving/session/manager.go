@@ -28,6 +28,8 @@ type Handler interface {
 	CheckReady() *wire.Error
 	// HandleEditorChange reports that the editors of an owned document have changed.
 	HandleEditorChange(replica *replication.Replica)
+	// HandleEditorLoss precedes the change by which a link failure, and not a close, removes the editors of site.
+	HandleEditorLoss(replica *replication.Replica, site string)
 }
 
 // Manager holds the sessions and feeds of one node. It implements service.Service.
@@ -106,6 +108,9 @@ func (m *Manager) HandleLinkFailure(peer *link.Peer) {
 	slices.SortFunc(affected, func(a, b *feed) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.tier, b.tier)) })
 	for _, broken := range affected {
 		if subscriber := broken.findSubscriber(peer); subscriber != nil {
+			if broken.replica != nil {
+				m.handler.HandleEditorLoss(broken.replica, peer.Node().Site)
+			}
 			broken.releaseSubscriber(subscriber, nil)
 		}
 		if broken.upstream == peer {

@@ -35,11 +35,11 @@ func (m *Manager) ReleaseSites(key string) {
 }
 
 // VisitEditors reports the connected editors of an owned document, for each subscribing node.
-func (m *Manager) VisitEditors(key string, visit func(entry *link.Peer, editorCount int)) {
+func (m *Manager) VisitEditors(key string, visit func(entry *link.Peer, editors *wire.Interest)) {
 	if ownerFeed := m.feeds[feedID{key, wire.Tier_TIER_OWNER}]; ownerFeed != nil {
 		for _, site := range ownerFeed.subscribers {
-			if site.editorCount > 0 {
-				visit(site.peer, int(site.editorCount))
+			if site.editors.sessionCount > 0 {
+				visit(site.peer, site.editors.newInterest())
 			}
 		}
 	}
@@ -49,7 +49,7 @@ func (m *Manager) VisitEditors(key string, visit func(entry *link.Peer, editorCo
 func (m *Manager) ReportEditorAbsence(key string, reply func(*wire.Response)) func(*wire.Response) {
 	return func(response *wire.Response) {
 		if ownerFeed := m.feeds[feedID{key, wire.Tier_TIER_OWNER}]; wire.HasYjsContent(response.Page.GetFlags()) {
-			response.Page.HasNoEditor = ownerFeed == nil || ownerFeed.editorCount == 0
+			response.Page.HasNoEditor = ownerFeed == nil || ownerFeed.editors.sessionCount == 0
 		}
 		reply(response)
 	}

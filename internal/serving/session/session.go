@@ -41,6 +41,7 @@ type session struct {
 	appends  appendQueue
 	presence presenceEdge
 	phase    phase
+	personID uint32
 	// cursor is the last seq that the listener has.
 	cursor uint64
 	// epoch is that of the last route token.
@@ -63,7 +64,8 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 	}
 	gatewayFeed.sessions = append(gatewayFeed.sessions, opened)
 	if options.Editor {
-		gatewayFeed.editorCount++
+		opened.personID = wire.ComputePersonID(options.Subject, options.ClientID)
+		gatewayFeed.collectEditors()
 	}
 	m.sessionCount++
 	m.opens.addSession(opened)
@@ -185,6 +187,7 @@ func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 		s.feed.manager.opens.startFeedSessions(s.feed)
 	}
 	edits.Subject, edits.AllowsAlias = s.options.Subject, true
+	edits.PersonId, edits.IsBot = s.personID, s.options.IsBot
 	s.appends.addAppend(edits, done)
 }
 
@@ -219,7 +222,7 @@ func (s *session) Close() {
 	s.feed.manager.sessionCount--
 	s.feed.sessions = slices.DeleteFunc(s.feed.sessions, func(other *session) bool { return other == s })
 	if s.options.Editor {
-		s.feed.editorCount--
+		s.feed.collectEditors()
 	}
 	s.feed.reportInterest()
 }

@@ -18,6 +18,7 @@ type session struct {
 	historyID    atomic.Uint64
 	paused       bool
 	presence     []byte
+	clientName   string
 }
 
 // Open implements service.Service. Its route token is the owner's site name.
@@ -108,6 +109,24 @@ func (s *session) publishPresence(data []byte) {
 			other.listener.HandlePresence(changes)
 		}
 	}
+}
+
+func (s *session) SetHidden(isHidden bool) {
+	s.service.postTask(func() { s.options.IsHidden = isHidden })
+}
+
+func (s *session) SetClientName(name string) {
+	s.service.postTask(func() { s.clientName = name })
+}
+
+// ListClientNames returns what SetClientName has set in each of a document's open sessions, oldest first.
+func (s *Service) ListClientNames(documentID string) (names []string) {
+	s.Run(func() {
+		for _, session := range s.documents[documentID].sessions {
+			names = append(names, session.clientName)
+		}
+	})
+	return names
 }
 
 func (s *session) Resume() {

@@ -43,7 +43,11 @@ export interface ClientMessage {
     | Ping
     | undefined;
   /** See StoreYjsUpdate. It may have 192 MiB. */
-  yjsUpdate?: Uint8Array | undefined;
+  yjsUpdate?:
+    | Uint8Array
+    | undefined;
+  /** Replaces Open.hidden. */
+  setHidden?: boolean | undefined;
 }
 
 /** ServerMessage is one event. */
@@ -179,7 +183,14 @@ export interface Open {
     | boolean
     | undefined;
   /** The document keeps deleted content from now on. It requires yjs and editor. */
-  keepDeleted?: boolean | undefined;
+  keepDeleted?:
+    | boolean
+    | undefined;
+  /**
+   * The user cannot see the document, as in a background tab. The session then stops pulling the
+   * document toward this site as soon as somebody else types.
+   */
+  hidden?: boolean | undefined;
 }
 
 /**
@@ -633,6 +644,7 @@ function createBaseClientMessage(): ClientMessage {
     request: undefined,
     ping: undefined,
     yjsUpdate: undefined,
+    setHidden: undefined,
   };
 }
 
@@ -664,6 +676,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
     }
     if (message.yjsUpdate !== undefined) {
       writer.uint32(74).bytes(message.yjsUpdate);
+    }
+    if (message.setHidden !== undefined) {
+      writer.uint32(120).bool(message.setHidden);
     }
     return writer;
   },
@@ -751,6 +766,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             }
 
             message.yjsUpdate = reader.bytes();
+            continue;
+          }
+          case 15: {
+            if (tag !== 120) {
+              break;
+            }
+
+            message.setHidden = reader.bool();
             continue;
           }
         }
@@ -1255,6 +1278,7 @@ function createBaseOpen(): Open {
     historyId: 0,
     yjs: undefined,
     keepDeleted: undefined,
+    hidden: undefined,
   };
 }
 
@@ -1292,6 +1316,9 @@ export const Open: MessageFns<Open> = {
     }
     if (message.keepDeleted !== undefined) {
       writer.uint32(168).bool(message.keepDeleted);
+    }
+    if (message.hidden !== undefined) {
+      writer.uint32(176).bool(message.hidden);
     }
     return writer;
   },
@@ -1395,6 +1422,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.keepDeleted = reader.bool();
+            continue;
+          }
+          case 22: {
+            if (tag !== 176) {
+              break;
+            }
+
+            message.hidden = reader.bool();
             continue;
           }
         }

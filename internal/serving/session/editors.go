@@ -1,0 +1,79 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// editorSet describes the sessions below a feed that may write. See wire.Interest. Its slices are immutable.
+type editorSet struct {
+	sessionCount                uint32
+	visiblePeople, hiddenPeople []uint32
+}
+
+func getEditors(interest *wire.Interest) editorSet {
+	return editorSet{interest.EditorCount, interest.VisiblePeople, interest.HiddenPeople}
+}
+
+func (e editorSet) equals(other editorSet) bool {
+	return e.sessionCount == other.sessionCount &&
+		slices.Equal(e.visiblePeople, other.visiblePeople) && slices.Equal(e.hiddenPeople, other.hiddenPeople)
+}
+
+func (e editorSet) newInterest() *wire.Interest {
+	return &wire.Interest{EditorCount: e.sessionCount, VisiblePeople: e.visiblePeople, HiddenPeople: e.hiddenPeople}
+}
+
+func addPeople(people []uint32, added ...uint32) []uint32 {
+	for _, personID := range added {
+		if len(people) < wire.MaxReportedPeople && !slices.Contains(people, personID) {
+			people = append(people, personID)
+		}
+	}
+	return people
+}
+
+// collectEditors recomputes f.editors after a change to a session or a subscriber.
+func (f *feed) collectEditors() {
+	var editors editorSet
+	for _, below := range f.subscribers {
+		editors.sessionCount += below.editors.sessionCount
+		editors.visiblePeople = addPeople(editors.visiblePeople, below.editors.visiblePeople...)
+		editors.hiddenPeople = addPeople(editors.hiddenPeople, below.editors.hiddenPeople...)
+	}
+	for _, open := range f.sessions {
+		switch {
+		case !open.options.Editor:
+			continue
+		case open.options.IsBot:
+		case open.options.IsHidden:
+			editors.hiddenPeople = addPeople(editors.hiddenPeople, open.personID)
+		default:
+			editors.visiblePeople = addPeople(editors.visiblePeople, open.personID)
+		}
+		editors.sessionCount++
+	}
+	f.editors = editors
+}
+
+// SetHidden implements service.Session.
+func (s *session) SetHidden(isHidden bool) {
+	if s.options.IsHidden != isHidden {
+		s.options.IsHidden = isHidden
+		s.reportEditorChange()
+	}
+}
+
+// SetClientName implements service.Session.
+func (s *session) SetClientName(name string) {
+	s.personID = wire.ComputePersonID(s.options.Subject, name)
+	s.reportEditorChange()
+}
+
+func (s *session) reportEditorChange() {
+	if s.options.Editor && s.phase != phaseClosed {
+		s.feed.collectEditors()
+		s.feed.reportInterest()
+	}
+}
