@@ -56,6 +56,7 @@ type Message struct {
 	//	*Message_Reserve
 	//	*Message_Reservation
 	//	*Message_Chunk
+	//	*Message_ChunkAck
 	//	*Message_Initialize
 	//	*Message_Suspicion
 	//	*Message_ReachabilityCheck
@@ -354,6 +355,15 @@ func (x *Message) GetChunk() *Chunk {
 	return nil
 }
 
+func (x *Message) GetChunkAck() *ChunkAck {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ChunkAck); ok {
+			return x.ChunkAck
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetInitialize() *Initialize {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Initialize); ok {
@@ -548,6 +558,10 @@ type Message_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,23,opt,name=chunk,proto3,oneof"`
 }
 
+type Message_ChunkAck struct {
+	ChunkAck *ChunkAck `protobuf:"bytes,80,opt,name=chunk_ack,json=chunkAck,proto3,oneof"`
+}
+
 type Message_Initialize struct {
 	Initialize *Initialize `protobuf:"bytes,25,opt,name=initialize,proto3,oneof"`
 }
@@ -637,6 +651,8 @@ func (*Message_Reserve) isMessage_Body() {}
 func (*Message_Reservation) isMessage_Body() {}
 
 func (*Message_Chunk) isMessage_Body() {}
+
+func (*Message_ChunkAck) isMessage_Body() {}
 
 func (*Message_Initialize) isMessage_Body() {}
 
@@ -1004,7 +1020,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x93\x11\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xcc\x11\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1036,7 +1052,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\x11unreachable_peers\x18% \x01(\v2 .bivane.wire.v1.UnreachablePeersH\x00R\x10unreachablePeers\x123\n" +
 	"\areserve\x18\x15 \x01(\v2\x17.bivane.wire.v1.ReserveH\x00R\areserve\x12?\n" +
 	"\vreservation\x18\x16 \x01(\v2\x1b.bivane.wire.v1.ReservationH\x00R\vreservation\x12-\n" +
-	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x12<\n" +
+	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x127\n" +
+	"\tchunk_ack\x18P \x01(\v2\x18.bivane.wire.v1.ChunkAckH\x00R\bchunkAck\x12<\n" +
 	"\n" +
 	"initialize\x18\x19 \x01(\v2\x1a.bivane.wire.v1.InitializeH\x00R\n" +
 	"initialize\x129\n" +
@@ -1120,12 +1137,13 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Reserve)(nil),           // 28: bivane.wire.v1.Reserve
 	(*Reservation)(nil),       // 29: bivane.wire.v1.Reservation
 	(*Chunk)(nil),             // 30: bivane.wire.v1.Chunk
-	(*OperatorRequest)(nil),   // 31: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 32: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 33: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 34: bivane.wire.v1.SurveyResult
-	(*ContentChunk)(nil),      // 35: bivane.wire.v1.ContentChunk
-	(*Node)(nil),              // 36: bivane.wire.v1.Node
+	(*ChunkAck)(nil),          // 31: bivane.wire.v1.ChunkAck
+	(*OperatorRequest)(nil),   // 32: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 33: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 34: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 35: bivane.wire.v1.SurveyResult
+	(*ContentChunk)(nil),      // 36: bivane.wire.v1.ContentChunk
+	(*Node)(nil),              // 37: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	7,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1153,24 +1171,25 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	28, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
 	29, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
 	30, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	3,  // 25: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	4,  // 26: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	5,  // 27: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	31, // 28: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	32, // 29: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	33, // 30: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	34, // 31: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	6,  // 32: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	35, // 33: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	2,  // 34: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 35: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	36, // 36: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	4,  // 37: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	31, // 25: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
+	3,  // 26: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	4,  // 27: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	5,  // 28: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	32, // 29: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	33, // 30: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	34, // 31: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	35, // 32: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	6,  // 33: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
+	36, // 34: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	2,  // 35: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 36: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	37, // 37: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	4,  // 38: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1213,6 +1232,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Reserve)(nil),
 		(*Message_Reservation)(nil),
 		(*Message_Chunk)(nil),
+		(*Message_ChunkAck)(nil),
 		(*Message_Initialize)(nil),
 		(*Message_Suspicion)(nil),
 		(*Message_ReachabilityCheck)(nil),

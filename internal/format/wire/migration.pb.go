@@ -211,9 +211,14 @@ func (x *Reservation) GetMembers() []*Member {
 
 // KeyValue is one stored pair of a replica, without the replica's key prefix.
 type KeyValue struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A value that spans chunks comes in fragments. This one starts at offset, and remaining_bytes follow it.
+	Value          []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Offset         uint32 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	RemainingBytes uint32 `protobuf:"varint,4,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	// The pair has been deleted since an earlier chunk carried it.
+	IsDeleted     bool `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +265,27 @@ func (x *KeyValue) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *KeyValue) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *KeyValue) GetRemainingBytes() uint32 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *KeyValue) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 // TransferHeader describes the state that a transfer installs.
@@ -365,7 +391,7 @@ func (x *TransferHeader) GetTerm() uint64 {
 	return 0
 }
 
-// Chunk is one part of a state transfer. An Outcome acknowledges it.
+// Chunk is one part of a state transfer. A ChunkAck answers it.
 type Chunk struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -374,7 +400,15 @@ type Chunk struct {
 	Priority *Priority   `protobuf:"bytes,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	Pairs    []*KeyValue `protobuf:"bytes,4,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	// Set on the last chunk only.
-	Header        *TransferHeader `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
+	Header *TransferHeader `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
+	// Committed entries are equal within one history, so the receiver keeps those of an interrupted transfer.
+	HistoryId uint64 `protobuf:"fixed64,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The state no longer needs the entries up to this index.
+	TruncatedIndex uint64 `protobuf:"varint,7,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
+	// The chunk holds only what the group has committed during the transfer, which no rate limit delays.
+	IsLive bool `protobuf:"varint,8,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// The chunk has only transfer_id, needs no answer, and says that the transfer continues.
+	IsKeepalive   bool `protobuf:"varint,9,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +478,98 @@ func (x *Chunk) GetHeader() *TransferHeader {
 	return nil
 }
 
+func (x *Chunk) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Chunk) GetTruncatedIndex() uint64 {
+	if x != nil {
+		return x.TruncatedIndex
+	}
+	return 0
+}
+
+func (x *Chunk) GetIsLive() bool {
+	if x != nil {
+		return x.IsLive
+	}
+	return false
+}
+
+func (x *Chunk) GetIsKeepalive() bool {
+	if x != nil {
+		return x.IsKeepalive
+	}
+	return false
+}
+
+// ChunkAck answers a Chunk.
+type ChunkAck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not empty, the transfer has failed.
+	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The receiver has this many chunks of the transfer.
+	ChunkCount uint32 `protobuf:"varint,2,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	// The receiver has every needed entry up to this index.
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkAck) Reset() {
+	*x = ChunkAck{}
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkAck) ProtoMessage() {}
+
+func (x *ChunkAck) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkAck.ProtoReflect.Descriptor instead.
+func (*ChunkAck) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChunkAck) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *ChunkAck) GetChunkCount() uint32 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+func (x *ChunkAck) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 var File_bivane_wire_v1_migration_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_migration_proto_rawDesc = "" +
@@ -461,10 +587,14 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\aholders\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\aholders\"Y\n" +
 	"\vReservation\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x120\n" +
-	"\amembers\x18\x02 \x03(\v2\x16.bivane.wire.v1.MemberR\amembers\"2\n" +
+	"\amembers\x18\x02 \x03(\v2\x16.bivane.wire.v1.MemberR\amembers\"\x92\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa8\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12'\n" +
+	"\x0fremaining_bytes\x18\x04 \x01(\rR\x0eremainingBytes\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x05 \x01(\bR\tisDeleted\"\xa8\x02\n" +
 	"\x0eTransferHeader\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -474,14 +604,25 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x0ftruncated_index\x18\x05 \x01(\x04R\x0etruncatedIndex\x12%\n" +
 	"\x0etruncated_term\x18\x06 \x01(\x04R\rtruncatedTerm\x12\x1b\n" +
 	"\tsender_id\x18\a \x01(\x04R\bsenderId\x12\x12\n" +
-	"\x04term\x18\b \x01(\x04R\x04term\"\xde\x01\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\"\xe2\x02\n" +
 	"\x05Chunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x124\n" +
 	"\bpriority\x18\x03 \x01(\v2\x18.bivane.wire.v1.PriorityR\bpriority\x12.\n" +
 	"\x05pairs\x18\x04 \x03(\v2\x18.bivane.wire.v1.KeyValueR\x05pairs\x126\n" +
-	"\x06header\x18\x05 \x01(\v2\x1e.bivane.wire.v1.TransferHeaderR\x06headerB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x06header\x18\x05 \x01(\v2\x1e.bivane.wire.v1.TransferHeaderR\x06header\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x06 \x01(\x06R\thistoryId\x12'\n" +
+	"\x0ftruncated_index\x18\a \x01(\x04R\x0etruncatedIndex\x12\x17\n" +
+	"\ais_live\x18\b \x01(\bR\x06isLive\x12!\n" +
+	"\fis_keepalive\x18\t \x01(\bR\visKeepalive\"d\n" +
+	"\bChunkAck\x12\x18\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
+	"\vchunk_count\x18\x02 \x01(\rR\n" +
+	"chunkCount\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndexB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_migration_proto_rawDescOnce sync.Once
@@ -495,7 +636,7 @@ func file_bivane_wire_v1_migration_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_migration_proto_rawDescData
 }
 
-var file_bivane_wire_v1_migration_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_bivane_wire_v1_migration_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_bivane_wire_v1_migration_proto_goTypes = []any{
 	(*Priority)(nil),       // 0: bivane.wire.v1.Priority
 	(*Reserve)(nil),        // 1: bivane.wire.v1.Reserve
@@ -503,16 +644,17 @@ var file_bivane_wire_v1_migration_proto_goTypes = []any{
 	(*KeyValue)(nil),       // 3: bivane.wire.v1.KeyValue
 	(*TransferHeader)(nil), // 4: bivane.wire.v1.TransferHeader
 	(*Chunk)(nil),          // 5: bivane.wire.v1.Chunk
-	(*Node)(nil),           // 6: bivane.wire.v1.Node
-	(*Member)(nil),         // 7: bivane.wire.v1.Member
-	(*Record)(nil),         // 8: bivane.wire.v1.Record
+	(*ChunkAck)(nil),       // 6: bivane.wire.v1.ChunkAck
+	(*Node)(nil),           // 7: bivane.wire.v1.Node
+	(*Member)(nil),         // 8: bivane.wire.v1.Member
+	(*Record)(nil),         // 9: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_migration_proto_depIdxs = []int32{
 	0, // 0: bivane.wire.v1.Reserve.priority:type_name -> bivane.wire.v1.Priority
-	6, // 1: bivane.wire.v1.Reserve.source:type_name -> bivane.wire.v1.Node
-	6, // 2: bivane.wire.v1.Reserve.holders:type_name -> bivane.wire.v1.Node
-	7, // 3: bivane.wire.v1.Reservation.members:type_name -> bivane.wire.v1.Member
-	8, // 4: bivane.wire.v1.TransferHeader.record:type_name -> bivane.wire.v1.Record
+	7, // 1: bivane.wire.v1.Reserve.source:type_name -> bivane.wire.v1.Node
+	7, // 2: bivane.wire.v1.Reserve.holders:type_name -> bivane.wire.v1.Node
+	8, // 3: bivane.wire.v1.Reservation.members:type_name -> bivane.wire.v1.Member
+	9, // 4: bivane.wire.v1.TransferHeader.record:type_name -> bivane.wire.v1.Record
 	0, // 5: bivane.wire.v1.Chunk.priority:type_name -> bivane.wire.v1.Priority
 	3, // 6: bivane.wire.v1.Chunk.pairs:type_name -> bivane.wire.v1.KeyValue
 	4, // 7: bivane.wire.v1.Chunk.header:type_name -> bivane.wire.v1.TransferHeader
@@ -535,7 +677,7 @@ func file_bivane_wire_v1_migration_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_migration_proto_rawDesc), len(file_bivane_wire_v1_migration_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
