@@ -132,6 +132,9 @@ func (s *Session) enqueueEdit(edit PendingEdit, result *outcome) (clientSeq uint
 	clientSeq = s.queue.firstClientSeq + uint64(len(s.queue.edits))
 	s.queue.addEdit(edit, result)
 	s.client.expediteReconnect()
+	if len(s.queue.edits) == 1 {
+		s.sendHeldOpen() // The Open now has priority.
+	}
 	s.scheduleAppend()
 	return clientSeq, nil
 }

@@ -46,6 +46,7 @@ type connection struct {
 	sessions  map[uint32]*Session
 	requests  map[uint32]chan<- *protocol.Response
 	liveness
+	throttle
 	transfer
 	output
 }
@@ -54,7 +55,9 @@ func (c *connection) startReader() {
 	c.adoptedAt = readClock()
 	c.sessions, c.requests = map[uint32]*Session{}, map[uint32]chan<- *protocol.Response{}
 	c.timer = time.AfterFunc(c.client.config.KeepaliveInterval, c.checkLiveness)
-	c.sendPing() // The handshake gives only an upper bound of the RTT.
+	if !c.isBusy() {
+		c.sendPing() // The handshake gives only an upper bound of the RTT.
+	}
 	time.AfterFunc(addJitter(remeasureDelay), c.remeasureRTT)
 	go c.runReader()
 }
@@ -141,6 +144,9 @@ func (c *connection) handleMessage(message *protocol.ServerMessage) {
 	switch body := message.Body.(type) {
 	case *protocol.ServerMessage_Pong:
 		c.handlePong(body.Pong)
+	case *protocol.ServerMessage_Busy:
+		c.recordBusy(body.Busy)
+		c.timer.Reset(c.busyUntil - readClock())
 	case *protocol.ServerMessage_GoAway:
 		c.handleGoAway(body.GoAway)
 	case *protocol.ServerMessage_Response:

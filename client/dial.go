@@ -3,12 +3,16 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
@@ -43,9 +47,11 @@ func (c *Client) dialNode(ctx context.Context, baseURL string, discover bool) (*
 	}
 	startedAt := readClock()
 	dialer := ws.Dialer{Protocols: []string{protocol.Subprotocol}, NetDial: c.config.Dial, TLSConfig: c.config.TLSConfig}
+	var overload error
+	dialer.OnStatusError = func(_ int, _ []byte, response io.Reader) { overload = parseOverload(response) }
 	stream, buffered, _, err := dialer.Dial(ctx, target.String())
 	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", baseURL, err)
+		return nil, fmt.Errorf("connect to %s: %w", baseURL, cmp.Or(overload, err))
 	}
 	conn := &connection{client: c, stream: stream, baseURL: strings.TrimSuffix(baseURL, "/")}
 	conn.initializeReader(buffered)
@@ -60,6 +66,27 @@ func (c *Client) dialNode(ctx context.Context, baseURL string, discover bool) (*
 	}
 	conn.rtt = (readClock() - startedAt) / 2 // The handshakes take at least two round trips.
 	return conn, nil
+}
+
+// parseOverload returns the error that an HTTP response with the status 429 stands for, and otherwise nil.
+func parseOverload(encoded io.Reader) error {
+	response, err := http.ReadResponse(bufio.NewReader(encoded), nil) //nolint:bodyclose // The dialer closes the connection.
+	if err != nil || response.StatusCode != http.StatusTooManyRequests {
+		return nil //nolint:nilerr // The dialer reports the status.
+	}
+	failure := protocol.NewError(protocol.CodeOverloaded, "the handshake got the status %d", response.StatusCode)
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		failure.RetryAfterMs = uint32(1000 * seconds)
+	}
+	return failure
+}
+
+// getOverloadDelay returns how long to stay away from a node after err, which is 0 unless it is overloaded.
+func getOverloadDelay(err error) time.Duration {
+	if failure, _ := errors.AsType[*Error](err); failure.GetCode() == protocol.CodeOverloaded {
+		return getRetryDelay(failure, 0)
+	}
+	return 0
 }
 
 // initializeReader starts the input with what the handshake has read ahead. buffered may be nil.
@@ -84,6 +111,9 @@ func (c *connection) readHello() (*protocol.Hello, error) {
 	for _, message := range messages {
 		if refusal := message.GetGoAway(); refusal != nil {
 			return nil, refusal
+		}
+		if notice := message.GetBusy(); notice != nil {
+			c.recordBusy(notice)
 		}
 	}
 	if len(messages) == 0 || messages[0].GetHello() == nil {

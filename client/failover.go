@@ -129,6 +129,9 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	} else if idle {
 		next.delay, next.urgent = rand.N(maxIdleReconnectDelay), make(chan struct{}, 1)
 	}
+	if delay := getOverloadDelay(cause); delay > 0 {
+		next.delay, next.urgent = max(next.delay, delay), nil
+	}
 	c.startRace(next)
 }
 

@@ -19,7 +19,8 @@ const (
 	queueingHalfLife = 2 * time.Second
 )
 
-var clockStart = time.Now()
+// clockStart is the Unix epoch, so that readClock is also positive on the earlier clock of testing/synctest.
+var clockStart = time.Now().Add(time.Until(time.Unix(0, 0)))
 
 // readClock returns a monotonic time.
 func readClock() time.Duration { return time.Since(clockStart) }
@@ -64,7 +65,7 @@ func (c *connection) addAwaited(delta int) {
 func (c *connection) remeasureRTT() {
 	c.client.mutex.Lock()
 	defer c.client.unlockAndDispatch()
-	if c.client.connection == c && c.hasReceivedSincePing() {
+	if c.client.connection == c && c.hasReceivedSincePing() && !c.isBusy() {
 		c.sendPing()
 	}
 }
@@ -80,6 +81,7 @@ func (c *connection) handleInput() {
 		c.timer.Reset(pingDelay)
 		c.client.seekNearerSite()
 	}
+	c.sendHeldRequests()
 	if c.awaitedCount == 0 {
 		c.timer.Reset(c.client.config.KeepaliveInterval) // Cheaper than a wake-up after each edit.
 	}
@@ -99,6 +101,11 @@ func (c *connection) checkLiveness() {
 		}
 		return
 	}
+	if c.isBusy() {
+		c.timer.Reset(c.busyUntil - readClock())
+		return
+	}
+	c.resumeAfterBusy()
 	now := readClock()
 	silentSince := min(now, time.Duration(c.readingSince.Load()))
 	pinged := c.pingNonce != 0 && c.pingedAt > silentSince

@@ -28,8 +28,13 @@ func (s *Session) canSend() bool {
 		(s.sentCount == 0 || s.queue.edits[s.sentCount-1].ExpectedSeq == nil)
 }
 
+// canStartAppend allows a busy node one unanswered Append, so that the edits behind it share the next.
+func (s *Session) canStartAppend() bool {
+	return s.canSend() && (s.unansweredCount == 0 || !s.connection.isBusy())
+}
+
 func (s *Session) scheduleAppend() {
-	if !s.scheduled && s.canSend() {
+	if !s.scheduled && s.canStartAppend() {
 		s.scheduled = true
 		s.connection.sendable = append(s.connection.sendable, s)
 		s.connection.startWriter()
@@ -38,7 +43,7 @@ func (s *Session) scheduleAppend() {
 
 // sendAppend sends the next edits in one Append.
 func (s *Session) sendAppend() {
-	if !s.canSend() {
+	if !s.canStartAppend() {
 		return
 	}
 	request := &protocol.Append{

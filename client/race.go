@@ -32,6 +32,8 @@ type candidate struct {
 	urls      []string
 	nextIndex int
 	dialing   bool
+	// retryAt ends the delay that an overloaded node has asked for.
+	retryAt time.Duration
 }
 
 // race dials candidates in order, and starts the next when one fails or is slow. The first node to
@@ -106,7 +108,7 @@ func (c *Client) stopRace() {
 
 func (c *Client) runRace(ctx context.Context, r *race) {
 	for round, delay := 0, r.delay; waitFor(ctx, delay, r.getUrgentSignal(round)); round++ {
-		for c.IsTransferring() && waitFor(ctx, hedgeDelay, nil) {
+		for c.mustDelayRace(r) && waitFor(ctx, hedgeDelay, nil) {
 			continue
 		}
 		nextHedgeDelay := hedgeDelay
@@ -122,6 +124,13 @@ func (c *Client) runRace(ctx context.Context, r *race) {
 	}
 }
 
+// mustDelayRace reports whether a new connection would restart a transfer, or add work for a busy node.
+func (c *Client) mustDelayRace(r *race) bool {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.isTransferring() || r.probeInterval > 0 && c.connection != nil && c.connection.isBusy()
+}
+
 // getUrgentSignal returns nil after the first round, so that typing does not shorten a backoff.
 func (r *race) getUrgentSignal(round int) <-chan struct{} {
 	if round > 0 {
@@ -134,7 +143,7 @@ func (r *race) getUrgentSignal(round int) <-chan struct{} {
 func (r *race) waitForFailure(ctx context.Context, timeout time.Duration) bool {
 	select {
 	case failure := <-r.failures:
-		failure.candidate.dialing = false
+		failure.candidate.dialing, failure.candidate.retryAt = false, readClock()+getOverloadDelay(failure.err)
 		r.dialingCount--
 		if errors.Is(failure.err, context.DeadlineExceeded) {
 			r.timeout = min(2*r.timeout, maxDialTimeout)
@@ -148,7 +157,7 @@ func (r *race) waitForFailure(ctx context.Context, timeout time.Duration) bool {
 
 // startAttempt dials next, unless it is being dialled. It returns false if it may not hedge.
 func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) bool {
-	if next.dialing || len(next.urls) == 0 {
+	if next.dialing || len(next.urls) == 0 || readClock() < next.retryAt {
 		return true
 	}
 	isHedge := r.dialingCount > 0

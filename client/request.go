@@ -112,10 +112,8 @@ func (c *connection) exchangeRequest(ctx context.Context, request *protocol.Requ
 	blocked := c.client.beginWait()
 	defer c.client.endWait()
 	c.client.mutex.Lock()
-	id := c.allocateID()
-	c.requests[id] = responses
-	c.addAwaited(1)
-	c.sendMessage(&protocol.ClientMessage{Id: id, Body: &protocol.ClientMessage_Request{Request: request}})
+	pending := &pendingRequest{request: request, responses: responses}
+	c.sendPendingRequest(pending)
 	c.client.unlock()
 
 	select {
@@ -131,8 +129,29 @@ func (c *connection) exchangeRequest(ctx context.Context, request *protocol.Requ
 	}
 	c.client.mutex.Lock()
 	defer c.client.unlock()
-	c.takeRequest(id)
+	c.takeRequest(pending.id)
+	pending.request = nil
 	return nil, cmp.Or(ctx.Err(), ErrCallbackBlocked)
+}
+
+// pendingRequest is one attempt of a Request. id is 0 until it is sent, and request is nil once it is abandoned.
+type pendingRequest struct {
+	id        uint32
+	request   *protocol.Request
+	responses chan<- *protocol.Response
+}
+
+func (c *connection) sendPendingRequest(pending *pendingRequest) {
+	switch {
+	case pending.request == nil:
+	case !c.canSendRequest():
+		c.holdRequest(func() { c.sendPendingRequest(pending) }, false)
+	default:
+		pending.id = c.allocateID()
+		c.requests[pending.id] = pending.responses
+		c.addAwaited(1)
+		c.sendMessage(&protocol.ClientMessage{Id: pending.id, Body: &protocol.ClientMessage_Request{Request: pending.request}})
+	}
 }
 
 // takeRequest ends the wait for a request. It returns nil if there is none with id.

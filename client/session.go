@@ -60,12 +60,16 @@ type Session struct {
 	attachment
 	queue editQueue
 	credential
+	// isHeld is set while a busy node delays the Open.
+	isHeld bool
 	// refusalCount counts the consecutive Opens that were refused.
 	refusalCount int
 	// lastRetryError is the last failure that was retried since the last ack.
 	lastRetryError error
 
 	presence []byte
+	// isPresenceDelayed is set while a timer is due to send presence.
+	isPresenceDelayed bool
 	// presentClients holds the IDs that OnPresence has reported and not removed.
 	presentClients map[string]struct{}
 }
@@ -78,6 +82,8 @@ type attachment struct {
 	// syncSeq is the seq for which OnSynced is due, if syncing is set.
 	syncSeq uint64
 	syncing bool
+	// nextPresenceAt is when a busy node may get the next SetPresence.
+	nextPresenceAt time.Duration
 	pipeline
 }
 
@@ -145,8 +151,26 @@ func (s *Session) SetPresence(data []byte) error {
 }
 
 func (s *Session) sendPresence() {
+	now := readClock()
+	if now < s.nextPresenceAt && s.connection.isBusy() {
+		s.delayPresence(s.nextPresenceAt - now)
+		return
+	}
+	s.nextPresenceAt = now + busyPresenceInterval
 	body := &protocol.ClientMessage_SetPresence{SetPresence: &protocol.SetPresence{Data: s.presence}}
 	s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: body})
+}
+
+func (s *Session) delayPresence(delay time.Duration) {
+	if s.isPresenceDelayed {
+		return
+	}
+	s.isPresenceDelayed = true
+	s.runAfter(delay, func() {
+		if s.isPresenceDelayed = false; s.connection != nil {
+			s.sendPresence()
+		}
+	})
 }
 
 // Close ends the session. Unacknowledged edits may or may not be applied; Flush waits for them.
@@ -163,6 +187,11 @@ func (s *Session) sendOpen() {
 	if s.err != nil || s.connection != nil || !s.ensureToken() || conn == nil {
 		return
 	}
+	if s.isHeld = !conn.canSendRequest(); s.isHeld {
+		conn.holdRequest(s.sendHeldOpen, len(s.queue.edits) > 0)
+		return
+	}
+	conn.openingCount++
 	s.connection, s.id = conn, conn.allocateID()
 	conn.sessions[s.id] = s
 	conn.addAwaited(1)
@@ -177,11 +206,18 @@ func (s *Session) sendOpen() {
 	s.scheduleAppend()
 }
 
+func (s *Session) sendHeldOpen() {
+	if s.isHeld {
+		s.sendOpen()
+	}
+}
+
 // detachConnection forgets the session's state on its connection, so that the next Open resends every edit.
 func (s *Session) detachConnection() {
 	awaitedCount := s.unansweredCount
 	if !s.opened {
 		awaitedCount++
+		s.connection.openingCount--
 	}
 	s.connection.addAwaited(-awaitedCount)
 	delete(s.connection.sessions, s.id)

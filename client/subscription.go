@@ -36,6 +36,7 @@ func (s *Session) handleMessage(message *protocol.ServerMessage) {
 func (s *Session) handleOpened(message *protocol.Opened) {
 	s.opened, s.refusalCount = true, 0
 	s.tokenRefusals = tokenRefusals{}
+	s.connection.openingCount--
 	s.connection.addAwaited(-1)
 	if !s.adoptHistory(message.HistoryId) {
 		return

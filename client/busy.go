@@ -1,0 +1,62 @@
+package client
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+)
+
+// busyPresenceInterval separates the SetPresence messages of a session while its node is busy.
+const busyPresenceInterval = time.Second
+
+// throttle holds back a connection's Opens and Requests while its node is busy. Client.mutex guards it.
+type throttle struct {
+	busyUntil time.Duration
+	// maxRequests is that of the last Busy notice, and 0 once resumeAfterBusy has run.
+	maxRequests int
+	// openingCount counts the Opens without an answer.
+	openingCount int
+	// Each held function sends at most one Open or Request. Those of sessions with unacknowledged edits go first.
+	heldForEdits, heldOthers []func()
+}
+
+func (t *throttle) recordBusy(notice *protocol.Busy) {
+	t.busyUntil = readClock() + time.Duration(notice.DurationMs)*time.Millisecond
+	t.maxRequests = max(1, int(notice.MaxRequests))
+}
+
+func (t *throttle) isBusy() bool { return t.maxRequests > 0 && readClock() < t.busyUntil }
+
+func (t *throttle) holdRequest(send func(), hasEdits bool) {
+	if hasEdits {
+		t.heldForEdits = append(t.heldForEdits, send)
+	} else {
+		t.heldOthers = append(t.heldOthers, send)
+	}
+}
+
+func (c *connection) canSendRequest() bool {
+	return !c.isBusy() || c.openingCount+len(c.requests) < c.maxRequests
+}
+
+func (c *connection) sendHeldRequests() {
+	for _, queue := range [...]*[]func(){&c.heldForEdits, &c.heldOthers} {
+		for len(*queue) > 0 && c.canSendRequest() {
+			send := (*queue)[0]
+			(*queue)[0], *queue = nil, (*queue)[1:]
+			send()
+		}
+	}
+}
+
+// resumeAfterBusy sends what a notice that has now expired held back.
+func (c *connection) resumeAfterBusy() {
+	if c.maxRequests == 0 {
+		return
+	}
+	c.maxRequests = 0
+	c.sendHeldRequests()
+	for _, session := range c.sessions {
+		session.scheduleAppend()
+	}
+}
