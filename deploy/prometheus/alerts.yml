@@ -99,12 +99,20 @@ groups:
           runbook: docs/runbooks.md#bivanenodedown
 
       - alert: BivaneNodeNotReady
-        expr: bivane_ready == 0 unless (bivane_isolated == 1 or bivane_disk_stalled == 1)
+        expr: bivane_ready == 0 unless (bivane_isolated == 1 or bivane_disk_stalled == 1 or bivane_overloaded == 1)
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The node runs but is not ready."
           runbook: docs/runbooks.md#bivanenodenotready
+
+      - alert: BivaneNodeOverloaded
+        expr: avg_over_time(bivane_overloaded[5m]) > 0.3 or bivane_memory_used_bytes > 0.85 * bivane_memory_capacity_bytes
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node is short of CPU or memory."
+          runbook: docs/runbooks.md#bivanenodeoverloaded
 
       - alert: BivaneNodeIsolated
         expr: bivane_isolated == 1

@@ -198,6 +198,27 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'bivane_overloaded{job="bivane", instance="a"}', values: "0x9 1 0 1 1 0 1 0 1 1 0 1" }
+      - { series: 'bivane_memory_used_bytes{job="bivane", instance="b"}', values: "80x9 90x20" }
+      - { series: 'bivane_memory_capacity_bytes{job="bivane", instance="b"}', values: "100x30" }
+      - { series: 'bivane_overloaded{job="bivane", instance="c"}', values: "0x16 1 0x9" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="BivaneNodeOverloaded"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneNodeOverloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: bivane, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The node is short of CPU or memory."
+              runbook: docs/runbooks.md#bivanenodeoverloaded
+          - exp_labels: { job: bivane, instance: b, severity: warning }
+            exp_annotations:
+              summary: "The node is short of CPU or memory."
+              runbook: docs/runbooks.md#bivanenodeoverloaded
+
+  - interval: 1m
+    input_series:
       - { series: 'bivane_isolated{job="bivane", instance="a"}', values: "0x9 1x60" }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="BivaneNodeIsolated"}', eval_time: 9m, exp_samples: [] }

@@ -48,6 +48,7 @@ type node struct {
 	loop       *eventloop.Loop
 	turn       socket.Turn
 	store      *storage.Store
+	memory     *memoryBudget
 	idleMemory idleMemoryReleaser
 	transport  *transport.Transport
 	env        *host.Environment
@@ -65,10 +66,10 @@ type node struct {
 // Run runs a node until ctx ends, and then stops it gracefully. After an error the process must
 // end, because Run leaves its sockets and files open. NeedsNewProcess tells whether a new one serves again.
 func Run(ctx context.Context, config *config.Config, loadPlatform PlatformLoader, logOutput io.Writer) error {
-	configureCollector()
 	logger := newLogger(logOutput, config)
 	defer logger.Flush()
 	n := &node{config: config, logger: logger.Logger, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
+	n.memory = startMemoryBudget(n.loop.Admission(), config.GetRuntimeBytes())
 	n.state.healthChanges = make(chan struct{}, 1)
 	n.metrics.addCounter("bivane_dropped_log_lines_total", "Log lines that a slow or absent reader did not get.", logger.CountDroppedLines)
 	stopped := make(chan error, 1)

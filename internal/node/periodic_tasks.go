@@ -21,6 +21,7 @@ func (n *node) runPeriodicTasks(ctx context.Context, reloadRequests <-chan os.Si
 		case <-reloadRequests:
 			n.reloadSecrets()
 		case <-ticks:
+			n.memory.collectIfShort()
 			n.idleMemory.releaseIfIdle(n.store)
 			if n.secrets.haveFilesChanged() {
 				n.reloadSecrets()

@@ -4,14 +4,21 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 )
 
 // maxHealthyTurnDuration is how long a turn may run before the node asks to be restarted.
 const maxHealthyTurnDuration = 30 * time.Second
+
+// The values of the exclude parameter of /readyz.
+const conditionRecovery, conditionOverload = "recovery", "overload"
+
+var refusalOverloaded = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is overloaded: requests wait for CPU or memory")
 
 func serveProbe(check func() *wire.Error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -31,29 +38,33 @@ func (n *node) checkHealth() *wire.Error {
 	return nil
 }
 
-// checkLocalFaults adds to checkHealth what a restart would not repair.
-func (n *node) checkLocalFaults() *wire.Error {
-	return cmp.Or(n.checkHealth(), n.secrets.tokenClock.checkOffset())
-}
-
-// serveReadiness lets a load balancer keep a node whose replicas are recovering, because it still routes.
+// serveReadiness lets a load balancer exclude the conditions in which a node still serves clients.
 func (n *node) serveReadiness(w http.ResponseWriter, request *http.Request) {
-	check := n.checkReadiness
-	if request.URL.Query().Get("exclude") == "recovery" && n.state.readinessRefusal.Load() == refusalRecovering && !n.isStopping.Load() {
-		check = n.checkLocalFaults
+	excluded := request.URL.Query()["exclude"]
+	for _, name := range excluded {
+		if name != conditionRecovery && name != conditionOverload {
+			problem.Write(w, protocol.NewError(protocol.CodeInvalidRequest, "exclude is %q; expected %s or %s", name, conditionRecovery, conditionOverload))
+			return
+		}
 	}
-	serveProbe(check).ServeHTTP(w, request)
+	serveProbe(func() *wire.Error { return n.checkReadiness(excluded...) }).ServeHTTP(w, request)
 }
 
 // checkReadiness returns why the node does not take its full part in the cluster, or nil.
-func (n *node) checkReadiness() *wire.Error {
+func (n *node) checkReadiness(excluded ...string) *wire.Error {
 	refusal := n.state.readinessRefusal.Load()
+	if refusal == refusalRecovering && slices.Contains(excluded, conditionRecovery) {
+		refusal = nil
+	}
 	peerRefusal, _ := n.state.peerRefusal.Load().(string)
 	switch {
 	case n.isStopping.Load():
 		return refusalStopping
 	case refusal == nil:
-		return n.checkLocalFaults()
+		if n.loop.Admission().IsOverloaded() && !slices.Contains(excluded, conditionOverload) {
+			refusal = refusalOverloaded
+		}
+		return cmp.Or(n.checkHealth(), n.secrets.tokenClock.checkOffset(), refusal)
 	case refusal == refusalRecovering:
 		return n.state.recoveryProgress.Load()
 	case peerRefusal != "":

@@ -27,6 +27,7 @@ const (
 	StateDraining    = "draining"
 	StateStopping    = "stopping"
 	StateFull        = "full"
+	StateOverloaded  = "overloaded"
 	StateDiskStalled = "disk_stalled"
 	StateUnreachable = "unreachable"
 )
@@ -165,6 +166,8 @@ func (m *Manager) determineLocalState() string {
 		return StateDraining
 	case local.Full:
 		return StateFull
+	case m.Env.Admission.IsOverloaded():
+		return StateOverloaded
 	default:
 		return StateHealthy
 	}

@@ -54,6 +54,11 @@ type Controller struct {
 	progressedAt time.Duration
 	meanDelay    meanDelay
 	memory       memoryBudget
+
+	runDurations  [ClassCount]time.Duration
+	refusalCounts [ClassCount]uint64
+	// refusingUntil is MaxDelay after the last refusal of a user's request.
+	refusingUntil time.Duration
 }
 
 // New returns an idle controller with no limit on memory.
@@ -72,6 +77,10 @@ func (c *Controller) Admit(class Class, sizeBytes int) (retryAfter time.Duration
 	// An admitted request first waits in its own class, and its commit or confirmation then waits in Control.
 	wait := c.getWait(class, now) + c.getWait(Control, now)
 	if class != Control && (wait >= MaxDelay || !c.memory.canHold(class, sizeBytes)) {
+		c.refusalCounts[class]++
+		if class <= Read {
+			c.refusingUntil = now + MaxDelay
+		}
 		return min(max(c.getDelay(class, now), BusyDelay), MaxDelay), false
 	}
 	c.memory.addBytes(class, sizeBytes)

@@ -183,4 +183,10 @@ func TestFullNodeAdmitsOnlyEdits(t *testing.T) {
 	require.True(t, loop.isAdmitted(admission.Read, 128<<20), "a request above the capacity")
 	require.False(t, loop.isAdmitted(admission.Repair, 1))
 	require.True(t, loop.isAdmitted(admission.Edit, 1))
+	require.False(t, loop.IsOverloaded(), "no user waits for a repair")
+
+	require.False(t, loop.isAdmitted(admission.Read, 1))
+	require.True(t, loop.IsOverloaded())
+	loop.runFor(admission.MaxDelay, 0)
+	require.False(t, loop.IsOverloaded())
 }

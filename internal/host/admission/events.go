@@ -92,6 +92,7 @@ func (c *Controller) runEvents() {
 		clock.SetNow(c.config.Now())
 		c.mutex.Lock()
 		c.progressedAt = clock.Now()
+		c.runDurations[class] += c.progressedAt - eventStartedAt
 		c.events.Charge(class, int64(c.progressedAt-eventStartedAt))
 	}
 	c.mutex.Unlock()

@@ -11,7 +11,7 @@ import (
 const (
 	PathHealth       = "/healthz"
 	PathReady        = "/readyz"
-	PathRouting      = PathReady + "?exclude=recovery"
+	PathRouting      = PathReady + "?exclude=recovery&exclude=overload"
 	PathInitialize   = "/v1/init"
 	PathStatistics   = "/v1/statistics"
 	PathReloadFaults = "/v1/emulation/reload-faults"

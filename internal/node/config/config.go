@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -12,7 +13,13 @@ import (
 	"github.com/bivane/fabric/internal/storage"
 )
 
-const bytesPerMbit = 1_000_000 / 8
+const (
+	bytesPerMbit = 1_000_000 / 8
+	// defaultMemoryMB applies with the default cache_mb.
+	defaultMemoryMB = 1024
+	// executableMB covers the resident pages of the program, and what the C allocator holds beside the block cache.
+	executableMB = 64
+)
 
 // Config is a node's configuration. The node's name and site come from its certificate. bindKeys
 // describes each field.
@@ -33,12 +40,12 @@ type Config struct {
 	TokenIssuer, TokenAudience string
 	AllowedOrigins             []string
 
-	Replicas, MaxReplicas, TransferMbit, CacheMB int
-	MaxConnections, MessagesPerSecond            int
-	Placement, CentralSite                       string
-	StopTimeout                                  time.Duration
-	LogLevel, LogFormat                          string
-	EmulationFile                                string
+	Replicas, MaxReplicas, TransferMbit, CacheMB, MemoryMB int
+	MaxConnections, MessagesPerSecond                      int
+	Placement, CentralSite                                 string
+	StopTimeout                                            time.Duration
+	LogLevel, LogFormat                                    string
+	EmulationFile                                          string
 }
 
 // bindKeys sets c to the defaults and returns one flag for each key. It is the only list of keys:
@@ -76,6 +83,7 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 		"Mbit/s that moves and repairs may use in each direction")
 	keys.IntVar(&c.CacheMB, "cache-mb", storage.DefaultCacheBytes>>20,
 		"MiB for the store's block cache; a busy node also fills memtables of twice this size")
+	keys.IntVar(&c.MemoryMB, "memory-mb", 0, "MiB of memory for the whole process (default: 1024, plus any increase of cache-mb)")
 	keys.IntVar(&c.MaxConnections, "max-connections", socket.DefaultMaxConnections, "limit on WebSocket connections")
 	keys.IntVar(&c.MessagesPerSecond, "messages-per-second", socket.DefaultMessagesPerSecond, "rate limit of a WebSocket connection")
 	keys.StringVar(&c.Placement, "placement", "follow", "follow, or the benchmark baselines static and central")
@@ -92,6 +100,12 @@ func AddFlags(flags *pflag.FlagSet) { flags.AddFlagSet(new(Config).bindKeys()) }
 
 // GetTransferBytesPerSecond converts TransferMbit.
 func (c *Config) GetTransferBytesPerSecond() int { return c.TransferMbit * bytesPerMbit }
+
+// GetRuntimeBytes returns the part of memory_mb that is left for the Go runtime.
+func (c *Config) GetRuntimeBytes() int {
+	memoryMB := cmp.Or(c.MemoryMB, defaultMemoryMB+max(0, c.CacheMB-storage.DefaultCacheBytes>>20))
+	return (memoryMB - c.CacheMB - executableMB) << 20
+}
 
 // listPaths returns the fields that name files.
 func (c *Config) listPaths() []*string {

@@ -10,6 +10,8 @@ import (
 
 const (
 	minCacheMB = 8
+	// minMemoryMB, beside the block cache, holds an idle node and one full memtable.
+	minMemoryMB = 192
 	// maxCount keeps products of a key's value and a unit far from overflow.
 	maxCount = 1_000_000_000
 )
@@ -48,6 +50,9 @@ func (c *Config) validateKeys() (err error) {
 	check("max_replicas", checkCount(c.MaxReplicas, 1))
 	check("transfer_mbit", checkCount(c.TransferMbit, 1))
 	check("cache_mb", checkCount(c.CacheMB, minCacheMB))
+	if c.MemoryMB != 0 {
+		check("memory_mb", checkCount(c.MemoryMB, minMemoryMB+c.CacheMB))
+	}
 	check("max_connections", checkCount(c.MaxConnections, 1))
 	check("messages_per_second", checkCount(c.MessagesPerSecond, 1))
 	check("placement", checkOneOf(c.Placement, "follow", "static", "central"))

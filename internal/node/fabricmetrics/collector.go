@@ -19,17 +19,20 @@ import (
 
 // collectTimeout is below Prometheus's default scrape timeout, so that the other metrics still
 // arrive while the event loop is blocked.
-const collectTimeout = 5 * time.Second
+const collectTimeout = 3 * time.Second
 
 type snapshot struct {
 	fabric.Statistics
-	census  repair.Census
 	links   link.Statistics
 	overlay overlay.Statistics
-	// cluster is nil unless the node reports for the whole cluster.
-	cluster *wire.ClusterStatus
 
 	isIsolated, isDiskStalled, isDraining, isFull bool
+}
+
+type health struct {
+	census repair.Census
+	// cluster is nil unless the node reports for the whole cluster.
+	cluster *wire.ClusterStatus
 }
 
 // Collector is a prometheus.Collector for one node's fabric.
@@ -40,35 +43,54 @@ type Collector struct {
 }
 
 // Describe implements prometheus.Collector.
-func (Collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, metric := range listMetrics(snapshot{}) {
+func (c Collector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, metric := range c.listEveryMetric() {
 		descriptions <- metric.Desc()
 	}
 }
 
-// Collect implements prometheus.Collector. It sends nothing while the event loop does not run.
+// listEveryMetric returns the metrics of an empty fabric.
+func (c Collector) listEveryMetric() (list metricList) {
+	list.addLoadMetrics(c.Loop.Admission())
+	list.addSnapshotMetrics(snapshot{})
+	list.addHealthMetrics(health{})
+	return list
+}
+
+// Collect implements prometheus.Collector.
 func (c Collector) Collect(metrics chan<- prometheus.Metric) {
+	for _, metric := range c.readMetrics() {
+		metrics <- metric
+	}
+}
+
+// readMetrics leaves out the metrics that the event loop, or a census, does not deliver in time.
+func (c Collector) readMetrics() (list metricList) {
+	list.addLoadMetrics(c.Loop.Admission())
 	f := c.GetFabric()
 	if f == nil {
-		return
+		return list
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
 	defer cancel()
-	current, err := eventloop.Call(ctx, c.Loop, func(done func(snapshot)) {
+	if current, err := eventloop.Get(ctx, c.Loop, func() snapshot { return takeSnapshot(f) }); err == nil {
+		list.addSnapshotMetrics(current)
+	}
+	current, err := eventloop.Call(ctx, c.Loop, func(done func(health)) {
 		f.Operations().GetRecentCensus(func(census repair.Census) {
-			f.Operations().GetReportedStatus(func(cluster *wire.ClusterStatus) {
-				done(snapshot{
-					Statistics: f.Statistics(), census: census, cluster: cluster, links: f.Links().Statistics(), overlay: f.Overlay().Statistics(),
-					isIsolated: f.Links().IsIsolated(), isDiskStalled: f.Links().IsDiskStalled(),
-					isDraining: f.Overlay().LocalNode().Draining, isFull: f.Overlay().LocalNode().Full,
-				})
-			})
+			f.Operations().GetReportedStatus(func(cluster *wire.ClusterStatus) { done(health{census, cluster}) })
 		})
 	})
-	if err != nil {
-		return
+	if err == nil {
+		list.addHealthMetrics(current)
 	}
-	for _, metric := range listMetrics(current) {
-		metrics <- metric
+	return list
+}
+
+func takeSnapshot(f *fabric.Fabric) snapshot {
+	return snapshot{
+		Statistics: f.Statistics(), links: f.Links().Statistics(), overlay: f.Overlay().Statistics(),
+		isIsolated: f.Links().IsIsolated(), isDiskStalled: f.Links().IsDiskStalled(),
+		isDraining: f.Overlay().LocalNode().Draining, isFull: f.Overlay().LocalNode().Full,
 	}
 }

@@ -7,12 +7,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/host/nonblocking"
+	"github.com/bivane/fabric/internal/node/eventloop"
 	"github.com/bivane/fabric/internal/node/fabric"
 )
 
 func TestMetricsFollowPrometheusConventions(t *testing.T) {
 	problems, err := testutil.CollectAndLint(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		for _, metric := range listMetrics(snapshot{}) {
+		for _, metric := range newUnstartedCollector().listEveryMetric() {
 			metrics <- metric
 		}
 	}))
@@ -20,6 +22,11 @@ func TestMetricsFollowPrometheusConventions(t *testing.T) {
 	require.Empty(t, problems)
 }
 
-func TestScrapeBeforeStartIsEmpty(t *testing.T) {
-	require.Zero(t, testutil.CollectAndCount(Collector{GetFabric: func() *fabric.Fabric { return nil }}))
+func TestScrapeWithoutTheEventLoopHasOnlyTheLoad(t *testing.T) {
+	require.Zero(t, testutil.CollectAndCount(newUnstartedCollector(), "bivane_splits", "bivane_sessions"))
+	require.Equal(t, 1, testutil.CollectAndCount(newUnstartedCollector(), "bivane_overloaded"))
+}
+
+func newUnstartedCollector() Collector {
+	return Collector{Loop: eventloop.New(nonblocking.NewAlarm), GetFabric: func() *fabric.Fabric { return nil }}
 }

@@ -28,18 +28,16 @@ func (l *metricList) addFlag(name string, isSet bool, help string) {
 	l.addGauge(name, value, help)
 }
 
-func listMetrics(s snapshot) (l metricList) {
-	l.addHealthMetrics(s)
+func (l *metricList) addSnapshotMetrics(s snapshot) {
 	l.addReplicationMetrics(s)
 	l.addRoutingMetrics(s)
 	l.addMoveMetrics(s)
 	l.addLinkMetrics(s)
-	return l
 }
 
 // addHealthMetrics adds gauges that count each split at one node, so that they add up over the cluster. A
 // split without a reachable voter is counted at the reporter.
-func (l *metricList) addHealthMetrics(s snapshot) {
+func (l *metricList) addHealthMetrics(s health) {
 	cluster := s.cluster
 	unreachableDocuments := int(cluster.GetUnreachableDocuments())
 	unreachableSplits := unreachableDocuments + int(cluster.GetUnreachableHomeShards())
@@ -49,6 +47,8 @@ func (l *metricList) addHealthMetrics(s snapshot) {
 		"Splits and home shards with too few voters, or one that is down, lost, or not compared since its restart. Each is counted at one node.")
 	l.addGauge("unavailable_splits", s.census.UnavailableSplits+unreachableSplits,
 		"Splits and home shards without a quorum. Each is counted at one node.")
+	l.addGauge("at_risk_splits", s.census.AtRiskGroups, "Splits and home shards that have no quorum if this node stops.")
+	l.addGauge("blocked_replicas", s.census.BlockedReplicas, "Recovering replicas that wait for a voter that is down.")
 	l.addGauge("unreachable_documents", unreachableDocuments, "Documents without a reachable voter, counted at the reporter.")
 	l.addGauge("lost_documents", int(cluster.GetLostDocuments()), "Documents whose voters were all removed, counted at the reporter.")
 	l.addGauge("unavailable_home_shards", int(cluster.GetUnavailableHomeShards()), "Home shards without a quorum, counted at the reporter.")
@@ -58,13 +58,11 @@ func (l *metricList) addHealthMetrics(s snapshot) {
 }
 
 func (l *metricList) addReplicationMetrics(s snapshot) {
-	l.addGauge("at_risk_splits", s.census.AtRiskGroups, "Splits and home shards that have no quorum if this node stops.")
 	l.addGauge("owned_splits", s.Replication.OwnedGroups, "Loaded splits and home shards that this node owns.")
 	l.addGauge("stored_replicas", s.Replication.StoredReplicas, "Replicas on the disk.")
 	l.addGauge("loaded_replicas", s.Replication.LoadedReplicas, "Replicas in memory.")
 	l.addGauge("recovering_replicas", s.Replication.RecoveringReplicas,
 		"Replicas that have not heard from all other voters since the start.")
-	l.addGauge("blocked_replicas", s.census.BlockedReplicas, "Recovering replicas that wait for a voter that is down.")
 	l.addGauge("quarantined_replicas", s.Replication.QuarantinedReplicas, "Replicas with damaged data that await their repair.")
 	l.addCounter("elections_total", s.Replication.Elections, "Elections that replicas of this node won.")
 	l.addCounter("failovers_total", s.Failovers, "Splits that this node took over without a move.")

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"sync/atomic"
+
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+const (
+	// garbagePercent halves the collector's CPU time, for a heap of three times the live objects.
+	garbagePercent = 200
+	// livePercent of the runtime's memory may be live. The rest is the collector's headroom.
+	livePercent = 65
+	// minGarbagePercent is the headroom that the collector keeps even above the budget. Without any, it
+	// would run all the time, and slow down the work that frees memory.
+	minGarbagePercent = 25
+)
+
+// memoryBudget keeps the process within memory_mb. It makes the collector run more often near the limit,
+// and reports the live memory of each collection to admission, which refuses the work that would not fit.
+type memoryBudget struct {
+	admission *admission.Controller
+	// runtimeBytes is the part of the budget that the Go runtime may use.
+	runtimeBytes int
+	hasCollected atomic.Bool
+}
+
+// startMemoryBudget leaves a value that the operator has set in GOGC, and a lower limit in GOMEMLIMIT.
+func startMemoryBudget(controller *admission.Controller, runtimeBytes int) *memoryBudget {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
+	}
+	b := &memoryBudget{admission: controller, runtimeBytes: min(runtimeBytes, int(debug.SetMemoryLimit(-1)))}
+	b.handleCollection()
+	return b
+}
+
+// handleCollection runs after each collection, as the cleanup of an object that nothing references.
+func (b *memoryBudget) handleCollection() {
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	runtimemetrics.Read(samples)
+	liveBytes := int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+	debug.SetMemoryLimit(int64(max(b.runtimeBytes, liveBytes+liveBytes*minGarbagePercent/100)))
+	b.admission.SetMemory(b.runtimeBytes*livePercent/100, liveBytes)
+	b.hasCollected.Store(true)
+	runtime.AddCleanup(new(*byte), (*memoryBudget).handleCollection, b)
+}
+
+// collectIfShort runs once per periodicTaskInterval. A node that refuses work allocates little, so it
+// would otherwise take minutes to learn that its memory is free again.
+func (b *memoryBudget) collectIfShort() {
+	if !b.hasCollected.Swap(false) && b.admission.GetFreeBytes(admission.Background) < 0 {
+		runtime.GC()
+	}
+}
