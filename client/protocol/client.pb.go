@@ -646,8 +646,12 @@ type Hello struct {
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Node  string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// This site and then nearby ones, nearest first. Empty if the URL has the query "sites=0".
-	Sites         []*Site `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
-	Limits        *Limits `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
+	Sites  []*Site `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	Limits *Limits `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
+	// A SiteMap in the gzip format. Present if the URL has the query "map=1".
+	SiteMap []byte `protobuf:"bytes,10,opt,name=site_map,json=siteMap,proto3,oneof" json:"site_map,omitempty"`
+	// A hash of the network that the client's address belongs to. Only equality has a meaning.
+	NetworkId     *uint32 `protobuf:"varint,11,opt,name=network_id,json=networkId,proto3,oneof" json:"network_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +714,20 @@ func (x *Hello) GetLimits() *Limits {
 	return nil
 }
 
+func (x *Hello) GetSiteMap() []byte {
+	if x != nil {
+		return x.SiteMap
+	}
+	return nil
+}
+
+func (x *Hello) GetNetworkId() uint32 {
+	if x != nil && x.NetworkId != nil {
+		return *x.NetworkId
+	}
+	return 0
+}
+
 // Site lists the client URLs of one site.
 type Site struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -717,9 +735,12 @@ type Site struct {
 	FailureDomain string                 `protobuf:"bytes,2,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	// One http or https base URL for each node, in the order of their names. Every node serves every
 	// document. The one at index (XXH64("d" + document ID) * count) >> 64 does so with one hop less.
+	// Nodes behind one load balancer share a URL, which is listed once.
 	Urls []string `protobuf:"bytes,3,rep,name=urls,proto3" json:"urls,omitempty"`
 	// From the node that sent the Hello.
-	RttMs         float64 `protobuf:"fixed64,4,opt,name=rtt_ms,json=rttMs,proto3" json:"rtt_ms,omitempty"`
+	RttMs float64 `protobuf:"fixed64,4,opt,name=rtt_ms,json=rttMs,proto3" json:"rtt_ms,omitempty"`
+	// Absent until the site has measured its RTTs.
+	Coordinate    *Coordinate `protobuf:"bytes,10,opt,name=coordinate,proto3,oneof" json:"coordinate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +803,112 @@ func (x *Site) GetRttMs() float64 {
 	return 0
 }
 
+func (x *Site) GetCoordinate() *Coordinate {
+	if x != nil {
+		return x.Coordinate
+	}
+	return nil
+}
+
+// SiteMap lists every site that a node knows, without rtt_ms.
+type SiteMap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sites         []*Site                `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteMap) Reset() {
+	*x = SiteMap{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteMap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteMap) ProtoMessage() {}
+
+func (x *SiteMap) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteMap.ProtoReflect.Descriptor instead.
+func (*SiteMap) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SiteMap) GetSites() []*Site {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+// Coordinate predicts the RTT between two sites, in units of 0.1 ms: the Euclidean distance between
+// their vectors, plus both heights.
+type Coordinate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vector        []int32                `protobuf:"zigzag32,1,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	Height        uint32                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coordinate) Reset() {
+	*x = Coordinate{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coordinate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coordinate) ProtoMessage() {}
+
+func (x *Coordinate) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coordinate.ProtoReflect.Descriptor instead.
+func (*Coordinate) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Coordinate) GetVector() []int32 {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *Coordinate) GetHeight() uint32 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 // Limits lets a client refuse oversized input without sending it.
 type Limits struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +926,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +938,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +951,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{6}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Limits) GetMaxEditBytes() uint32 {
@@ -901,7 +1028,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1040,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1053,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Open) GetDocumentId() string {
@@ -1031,7 +1158,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1170,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1183,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Opened) GetSeq() uint64 {
@@ -1113,7 +1240,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1252,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1265,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Route) GetForwardCount() uint32 {
@@ -1180,7 +1307,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1319,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1332,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Append) GetFirstClientSeq() uint64 {
@@ -1249,7 +1376,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1388,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1401,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AppendResult) GetFirstClientSeq() uint64 {
@@ -1319,7 +1446,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1458,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1471,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -1382,7 +1509,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1521,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1534,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Placement) GetEpoch() uint64 {
@@ -1458,7 +1585,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1597,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1610,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -1540,7 +1667,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1679,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1692,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -1597,7 +1724,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1736,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1749,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -1672,7 +1799,7 @@ type SetPresence struct {
 
 func (x *SetPresence) Reset() {
 	*x = SetPresence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1811,7 @@ func (x *SetPresence) String() string {
 func (*SetPresence) ProtoMessage() {}
 
 func (x *SetPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1824,7 @@ func (x *SetPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPresence.ProtoReflect.Descriptor instead.
 func (*SetPresence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetPresence) GetData() []byte {
@@ -1718,7 +1845,7 @@ type PresenceChanges struct {
 
 func (x *PresenceChanges) Reset() {
 	*x = PresenceChanges{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1857,7 @@ func (x *PresenceChanges) String() string {
 func (*PresenceChanges) ProtoMessage() {}
 
 func (x *PresenceChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1870,7 @@ func (x *PresenceChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceChanges.ProtoReflect.Descriptor instead.
 func (*PresenceChanges) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PresenceChanges) GetChanges() []*Presence {
@@ -1767,7 +1894,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1906,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1919,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Presence) GetClientId() string {
@@ -1833,7 +1960,7 @@ type TokenExpiring struct {
 
 func (x *TokenExpiring) Reset() {
 	*x = TokenExpiring{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1972,7 @@ func (x *TokenExpiring) String() string {
 func (*TokenExpiring) ProtoMessage() {}
 
 func (x *TokenExpiring) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1985,7 @@ func (x *TokenExpiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenExpiring.ProtoReflect.Descriptor instead.
 func (*TokenExpiring) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{22}
 }
 
 // RefreshToken replaces the session's token. It has no answer; a refused token closes the session,
@@ -1872,7 +1999,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2011,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2024,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{21}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -1916,7 +2043,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2055,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2068,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{22}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
 }
 
 // Request is one operation outside a session. It gets one Response, and is safe to repeat.
@@ -1965,7 +2092,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2104,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2117,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{23}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Request) GetDocumentId() string {
@@ -2146,7 +2273,7 @@ type StoreYjsUpdate struct {
 
 func (x *StoreYjsUpdate) Reset() {
 	*x = StoreYjsUpdate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2285,7 @@ func (x *StoreYjsUpdate) String() string {
 func (*StoreYjsUpdate) ProtoMessage() {}
 
 func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2298,7 @@ func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreYjsUpdate.ProtoReflect.Descriptor instead.
 func (*StoreYjsUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreYjsUpdate) GetHistoryId() uint64 {
@@ -2204,7 +2331,7 @@ type CompactYjsDocument struct {
 
 func (x *CompactYjsDocument) Reset() {
 	*x = CompactYjsDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2343,7 @@ func (x *CompactYjsDocument) String() string {
 func (*CompactYjsDocument) ProtoMessage() {}
 
 func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2356,7 @@ func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactYjsDocument.ProtoReflect.Descriptor instead.
 func (*CompactYjsDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
 }
 
 // Read is a linearizable read of one page.
@@ -2249,7 +2376,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2388,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2401,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -2314,7 +2441,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2453,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2466,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
 }
 
 // Locate returns the document's location, confirmed by its owner.
@@ -2351,7 +2478,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2490,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2503,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
 }
 
 // Move moves the document to a site.
@@ -2390,7 +2517,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2529,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2542,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Move) GetSite() string {
@@ -2445,7 +2572,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2584,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2597,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Fence) GetCount() uint64 {
@@ -2496,7 +2623,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2635,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2648,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
 }
 
 // Response answers a Request.
@@ -2543,7 +2670,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2682,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2695,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Response) GetError() *Error {
@@ -2632,7 +2759,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2771,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2784,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Location) GetOwner() string {
@@ -2723,7 +2850,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2862,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2875,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Replica) GetSite() string {
@@ -2792,7 +2919,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2931,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2944,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -2839,7 +2966,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2978,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2991,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -2893,7 +3020,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3032,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3045,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Busy) GetDurationMs() uint32 {
@@ -2954,7 +3081,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3093,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3106,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Error) GetCode() string {
@@ -3066,17 +3193,34 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
 	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busy\x12$\n" +
 	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMsB\x06\n" +
-	"\x04body\"\x8f\x01\n" +
+	"\x04body\"\xef\x01\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
 	"\x05sites\x18\x03 \x03(\v2\x16.bivane.client.v1.SiteR\x05sites\x120\n" +
-	"\x06limits\x18\x04 \x01(\v2\x18.bivane.client.v1.LimitsR\x06limits\"l\n" +
+	"\x06limits\x18\x04 \x01(\v2\x18.bivane.client.v1.LimitsR\x06limits\x12\x1e\n" +
+	"\bsite_map\x18\n" +
+	" \x01(\fH\x00R\asiteMap\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"network_id\x18\v \x01(\rH\x01R\tnetworkId\x88\x01\x01B\v\n" +
+	"\t_site_mapB\r\n" +
+	"\v_network_id\"\xbe\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12\x12\n" +
 	"\x04urls\x18\x03 \x03(\tR\x04urls\x12\x15\n" +
-	"\x06rtt_ms\x18\x04 \x01(\x01R\x05rttMs\"\xe5\x01\n" +
+	"\x06rtt_ms\x18\x04 \x01(\x01R\x05rttMs\x12A\n" +
+	"\n" +
+	"coordinate\x18\n" +
+	" \x01(\v2\x1c.bivane.client.v1.CoordinateH\x00R\n" +
+	"coordinate\x88\x01\x01B\r\n" +
+	"\v_coordinate\"7\n" +
+	"\aSiteMap\x12,\n" +
+	"\x05sites\x18\x01 \x03(\v2\x16.bivane.client.v1.SiteR\x05sites\"<\n" +
+	"\n" +
+	"Coordinate\x12\x16\n" +
+	"\x06vector\x18\x01 \x03(\x11R\x06vector\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\rR\x06height\"\xe5\x01\n" +
 	"\x06Limits\x12$\n" +
 	"\x0emax_edit_bytes\x18\x01 \x01(\rR\fmaxEditBytes\x12*\n" +
 	"\x11max_message_bytes\x18\x02 \x01(\rR\x0fmaxMessageBytes\x12,\n" +
@@ -3251,7 +3395,7 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 	return file_bivane_client_v1_client_proto_rawDescData
 }
 
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: bivane.client.v1.ClientFrame
 	(*ServerFrame)(nil),        // 1: bivane.client.v1.ServerFrame
@@ -3259,91 +3403,95 @@ var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*ServerMessage)(nil),      // 3: bivane.client.v1.ServerMessage
 	(*Hello)(nil),              // 4: bivane.client.v1.Hello
 	(*Site)(nil),               // 5: bivane.client.v1.Site
-	(*Limits)(nil),             // 6: bivane.client.v1.Limits
-	(*Open)(nil),               // 7: bivane.client.v1.Open
-	(*Opened)(nil),             // 8: bivane.client.v1.Opened
-	(*Route)(nil),              // 9: bivane.client.v1.Route
-	(*Append)(nil),             // 10: bivane.client.v1.Append
-	(*AppendResult)(nil),       // 11: bivane.client.v1.AppendResult
-	(*Ack)(nil),                // 12: bivane.client.v1.Ack
-	(*Placement)(nil),          // 13: bivane.client.v1.Placement
-	(*Page)(nil),               // 14: bivane.client.v1.Page
-	(*Snapshot)(nil),           // 15: bivane.client.v1.Snapshot
-	(*Edit)(nil),               // 16: bivane.client.v1.Edit
-	(*SetPresence)(nil),        // 17: bivane.client.v1.SetPresence
-	(*PresenceChanges)(nil),    // 18: bivane.client.v1.PresenceChanges
-	(*Presence)(nil),           // 19: bivane.client.v1.Presence
-	(*TokenExpiring)(nil),      // 20: bivane.client.v1.TokenExpiring
-	(*RefreshToken)(nil),       // 21: bivane.client.v1.RefreshToken
-	(*Close)(nil),              // 22: bivane.client.v1.Close
-	(*Request)(nil),            // 23: bivane.client.v1.Request
-	(*StoreYjsUpdate)(nil),     // 24: bivane.client.v1.StoreYjsUpdate
-	(*CompactYjsDocument)(nil), // 25: bivane.client.v1.CompactYjsDocument
-	(*Read)(nil),               // 26: bivane.client.v1.Read
-	(*Create)(nil),             // 27: bivane.client.v1.Create
-	(*Locate)(nil),             // 28: bivane.client.v1.Locate
-	(*Move)(nil),               // 29: bivane.client.v1.Move
-	(*Fence)(nil),              // 30: bivane.client.v1.Fence
-	(*Delete)(nil),             // 31: bivane.client.v1.Delete
-	(*Response)(nil),           // 32: bivane.client.v1.Response
-	(*Location)(nil),           // 33: bivane.client.v1.Location
-	(*Replica)(nil),            // 34: bivane.client.v1.Replica
-	(*Ping)(nil),               // 35: bivane.client.v1.Ping
-	(*Pong)(nil),               // 36: bivane.client.v1.Pong
-	(*Busy)(nil),               // 37: bivane.client.v1.Busy
-	(*Error)(nil),              // 38: bivane.client.v1.Error
+	(*SiteMap)(nil),            // 6: bivane.client.v1.SiteMap
+	(*Coordinate)(nil),         // 7: bivane.client.v1.Coordinate
+	(*Limits)(nil),             // 8: bivane.client.v1.Limits
+	(*Open)(nil),               // 9: bivane.client.v1.Open
+	(*Opened)(nil),             // 10: bivane.client.v1.Opened
+	(*Route)(nil),              // 11: bivane.client.v1.Route
+	(*Append)(nil),             // 12: bivane.client.v1.Append
+	(*AppendResult)(nil),       // 13: bivane.client.v1.AppendResult
+	(*Ack)(nil),                // 14: bivane.client.v1.Ack
+	(*Placement)(nil),          // 15: bivane.client.v1.Placement
+	(*Page)(nil),               // 16: bivane.client.v1.Page
+	(*Snapshot)(nil),           // 17: bivane.client.v1.Snapshot
+	(*Edit)(nil),               // 18: bivane.client.v1.Edit
+	(*SetPresence)(nil),        // 19: bivane.client.v1.SetPresence
+	(*PresenceChanges)(nil),    // 20: bivane.client.v1.PresenceChanges
+	(*Presence)(nil),           // 21: bivane.client.v1.Presence
+	(*TokenExpiring)(nil),      // 22: bivane.client.v1.TokenExpiring
+	(*RefreshToken)(nil),       // 23: bivane.client.v1.RefreshToken
+	(*Close)(nil),              // 24: bivane.client.v1.Close
+	(*Request)(nil),            // 25: bivane.client.v1.Request
+	(*StoreYjsUpdate)(nil),     // 26: bivane.client.v1.StoreYjsUpdate
+	(*CompactYjsDocument)(nil), // 27: bivane.client.v1.CompactYjsDocument
+	(*Read)(nil),               // 28: bivane.client.v1.Read
+	(*Create)(nil),             // 29: bivane.client.v1.Create
+	(*Locate)(nil),             // 30: bivane.client.v1.Locate
+	(*Move)(nil),               // 31: bivane.client.v1.Move
+	(*Fence)(nil),              // 32: bivane.client.v1.Fence
+	(*Delete)(nil),             // 33: bivane.client.v1.Delete
+	(*Response)(nil),           // 34: bivane.client.v1.Response
+	(*Location)(nil),           // 35: bivane.client.v1.Location
+	(*Replica)(nil),            // 36: bivane.client.v1.Replica
+	(*Ping)(nil),               // 37: bivane.client.v1.Ping
+	(*Pong)(nil),               // 38: bivane.client.v1.Pong
+	(*Busy)(nil),               // 39: bivane.client.v1.Busy
+	(*Error)(nil),              // 40: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	2,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
 	3,  // 1: bivane.client.v1.ServerFrame.messages:type_name -> bivane.client.v1.ServerMessage
-	7,  // 2: bivane.client.v1.ClientMessage.open:type_name -> bivane.client.v1.Open
-	10, // 3: bivane.client.v1.ClientMessage.append:type_name -> bivane.client.v1.Append
-	17, // 4: bivane.client.v1.ClientMessage.set_presence:type_name -> bivane.client.v1.SetPresence
-	21, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
-	22, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
-	23, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	35, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	9,  // 2: bivane.client.v1.ClientMessage.open:type_name -> bivane.client.v1.Open
+	12, // 3: bivane.client.v1.ClientMessage.append:type_name -> bivane.client.v1.Append
+	19, // 4: bivane.client.v1.ClientMessage.set_presence:type_name -> bivane.client.v1.SetPresence
+	23, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
+	24, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
+	25, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
+	37, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
 	4,  // 9: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
-	8,  // 10: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
-	11, // 11: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
-	14, // 12: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
-	18, // 13: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	38, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	38, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
-	20, // 16: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	32, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	36, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	38, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	38, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	37, // 21: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	10, // 10: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
+	13, // 11: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
+	16, // 12: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
+	20, // 13: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
+	40, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	40, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	22, // 16: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
+	34, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	38, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	40, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	40, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	39, // 21: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
 	5,  // 22: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
-	6,  // 23: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
-	9,  // 24: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
-	12, // 25: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	38, // 26: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
-	9,  // 27: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
-	13, // 28: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
-	15, // 29: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
-	16, // 30: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
-	19, // 31: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	26, // 32: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	27, // 33: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	28, // 34: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	29, // 35: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	31, // 36: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	24, // 37: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
-	25, // 38: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
-	30, // 39: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	38, // 40: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	9,  // 41: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	14, // 42: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	33, // 43: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	34, // 44: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	8,  // 23: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
+	7,  // 24: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
+	5,  // 25: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
+	11, // 26: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
+	14, // 27: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
+	40, // 28: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	11, // 29: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
+	15, // 30: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
+	17, // 31: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
+	18, // 32: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
+	21, // 33: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
+	28, // 34: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	29, // 35: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	30, // 36: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	31, // 37: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	33, // 38: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	26, // 39: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	27, // 40: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	32, // 41: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	40, // 42: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	11, // 43: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	16, // 44: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	35, // 45: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	36, // 46: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -3379,9 +3527,11 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ServerMessage_Busy)(nil),
 		(*ServerMessage_AvoidSiteMs)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[10].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[23].OneofWrappers = []any{
+	file_bivane_client_v1_client_proto_msgTypes[4].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[5].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[9].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[12].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[25].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Create)(nil),
 		(*Request_Locate)(nil),
@@ -3390,15 +3540,15 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_StoreYjsUpdate)(nil),
 		(*Request_CompactYjsDocument)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[26].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[29].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[28].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

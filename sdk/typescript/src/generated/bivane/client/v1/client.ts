@@ -115,7 +115,15 @@ export interface Hello {
   node: string;
   /** This site and then nearby ones, nearest first. Empty if the URL has the query "sites=0". */
   sites: Site[];
-  limits: Limits | undefined;
+  limits:
+    | Limits
+    | undefined;
+  /** A SiteMap in the gzip format. Present if the URL has the query "map=1". */
+  siteMap?:
+    | Uint8Array
+    | undefined;
+  /** A hash of the network that the client's address belongs to. Only equality has a meaning. */
+  networkId?: number | undefined;
 }
 
 /** Site lists the client URLs of one site. */
@@ -125,10 +133,27 @@ export interface Site {
   /**
    * One http or https base URL for each node, in the order of their names. Every node serves every
    * document. The one at index (XXH64("d" + document ID) * count) >> 64 does so with one hop less.
+   * Nodes behind one load balancer share a URL, which is listed once.
    */
   urls: string[];
   /** From the node that sent the Hello. */
   rttMs: number;
+  /** Absent until the site has measured its RTTs. */
+  coordinate?: Coordinate | undefined;
+}
+
+/** SiteMap lists every site that a node knows, without rtt_ms. */
+export interface SiteMap {
+  sites: Site[];
+}
+
+/**
+ * Coordinate predicts the RTT between two sites, in units of 0.1 ms: the Euclidean distance between
+ * their vectors, plus both heights.
+ */
+export interface Coordinate {
+  vector: number[];
+  height: number;
 }
 
 /** Limits lets a client refuse oversized input without sending it. */
@@ -1018,7 +1043,7 @@ export const ServerMessage: MessageFns<ServerMessage> = {
 };
 
 function createBaseHello(): Hello {
-  return { site: "", node: "", sites: [], limits: undefined };
+  return { site: "", node: "", sites: [], limits: undefined, siteMap: undefined, networkId: undefined };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -1034,6 +1059,12 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.limits !== undefined) {
       Limits.encode(message.limits, writer.uint32(34).fork()).join();
+    }
+    if (message.siteMap !== undefined) {
+      writer.uint32(82).bytes(message.siteMap);
+    }
+    if (message.networkId !== undefined) {
+      writer.uint32(88).uint32(message.networkId);
     }
     return writer;
   },
@@ -1083,6 +1114,22 @@ export const Hello: MessageFns<Hello> = {
             message.limits = Limits.decode(reader, reader.uint32());
             continue;
           }
+          case 10: {
+            if (tag !== 82) {
+              break;
+            }
+
+            message.siteMap = reader.bytes();
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.networkId = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1097,7 +1144,7 @@ export const Hello: MessageFns<Hello> = {
 };
 
 function createBaseSite(): Site {
-  return { name: "", failureDomain: "", urls: [], rttMs: 0 };
+  return { name: "", failureDomain: "", urls: [], rttMs: 0, coordinate: undefined };
 }
 
 export const Site: MessageFns<Site> = {
@@ -1113,6 +1160,9 @@ export const Site: MessageFns<Site> = {
     }
     if (message.rttMs !== 0) {
       writer.uint32(33).double(message.rttMs);
+    }
+    if (message.coordinate !== undefined) {
+      Coordinate.encode(message.coordinate, writer.uint32(82).fork()).join();
     }
     return writer;
   },
@@ -1160,6 +1210,131 @@ export const Site: MessageFns<Site> = {
             }
 
             message.rttMs = reader.double();
+            continue;
+          }
+          case 10: {
+            if (tag !== 82) {
+              break;
+            }
+
+            message.coordinate = Coordinate.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseSiteMap(): SiteMap {
+  return { sites: [] };
+}
+
+export const SiteMap: MessageFns<SiteMap> = {
+  encode(message: SiteMap, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.sites) {
+      Site.encode(v!, writer.uint32(10).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): SiteMap {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseSiteMap();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.sites.push(Site.decode(reader, reader.uint32()));
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseCoordinate(): Coordinate {
+  return { vector: [], height: 0 };
+}
+
+export const Coordinate: MessageFns<Coordinate> = {
+  encode(message: Coordinate, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.vector.length !== 0) {
+      writer.uint32(10).fork();
+      for (const v of message.vector) {
+        writer.sint32(v);
+      }
+      writer.join();
+    }
+    if (message.height !== 0) {
+      writer.uint32(16).uint32(message.height);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Coordinate {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseCoordinate();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag === 8) {
+              message.vector.push(reader.sint32());
+
+              continue;
+            }
+
+            if (tag === 10) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.vector.push(reader.sint32());
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.height = reader.uint32();
             continue;
           }
         }
