@@ -1300,9 +1300,20 @@ type Append struct {
 	Edits [][]byte `protobuf:"bytes,2,rep,name=edits,proto3" json:"edits,omitempty"`
 	// Append only if this is the document's last seq. It requires exactly one edit, and the client
 	// sends no later edit before the result. "expected_seq_mismatch" does not consume the client_seq.
-	ExpectedSeq   *uint64 `protobuf:"varint,3,opt,name=expected_seq,json=expectedSeq,proto3,oneof" json:"expected_seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpectedSeq *uint64 `protobuf:"varint,3,opt,name=expected_seq,json=expectedSeq,proto3,oneof" json:"expected_seq,omitempty"`
+	// A seq that the document had reached before the client first sent any of these edits with a known_seq
+	// above 0. It lets the document forget the client once over 8,000 others have written since. The edits
+	// then get "client_expired", which means that they may have been applied.
+	//
+	// 0 means that the client knows no recent seq yet. A document that has forgotten clients answers that
+	// with a retryable error. An edit that is applied with 0, or without the field, makes the document
+	// keep a small record of the client permanently.
+	KnownSeq *uint64 `protobuf:"varint,4,opt,name=known_seq,json=knownSeq,proto3,oneof" json:"known_seq,omitempty"`
+	// Every earlier edit of the client has been acknowledged. With this and a recent known_seq, a client
+	// that the document has forgotten continues at first_client_seq.
+	IsFirstUnacknowledged bool `protobuf:"varint,5,opt,name=is_first_unacknowledged,json=isFirstUnacknowledged,proto3" json:"is_first_unacknowledged,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
@@ -1354,6 +1365,20 @@ func (x *Append) GetExpectedSeq() uint64 {
 		return *x.ExpectedSeq
 	}
 	return 0
+}
+
+func (x *Append) GetKnownSeq() uint64 {
+	if x != nil && x.KnownSeq != nil {
+		return *x.KnownSeq
+	}
+	return 0
+}
+
+func (x *Append) GetIsFirstUnacknowledged() bool {
+	if x != nil {
+		return x.IsFirstUnacknowledged
+	}
+	return false
 }
 
 // AppendResult answers the Append with the same first_client_seq.
@@ -3071,7 +3096,7 @@ type Error struct {
 	Message      string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Retryable    bool   `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// Last seq of the document, for "expected_seq_mismatch" and "snapshot_beyond_end".
+	// Last seq of the document, for "expected_seq_mismatch", "snapshot_beyond_end" and "client_expired".
 	Seq uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
 	// For "client_seq_gap", "client_seq_reused" and "already_applied".
 	NextClientSeq uint64 `protobuf:"varint,6,opt,name=next_client_seq,json=nextClientSeq,proto3" json:"next_client_seq,omitempty"`
@@ -3258,12 +3283,16 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rforward_count\x18\x01 \x01(\rR\fforwardCount\x12\x1f\n" +
 	"\vlookup_hops\x18\x02 \x01(\rR\n" +
 	"lookupHops\x12%\n" +
-	"\x0eredirect_count\x18\x03 \x01(\rR\rredirectCount\"\x81\x01\n" +
+	"\x0eredirect_count\x18\x03 \x01(\rR\rredirectCount\"\xe9\x01\n" +
 	"\x06Append\x12(\n" +
 	"\x10first_client_seq\x18\x01 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
 	"\x05edits\x18\x02 \x03(\fR\x05edits\x12&\n" +
-	"\fexpected_seq\x18\x03 \x01(\x04H\x00R\vexpectedSeq\x88\x01\x01B\x0f\n" +
-	"\r_expected_seq\"\xc1\x01\n" +
+	"\fexpected_seq\x18\x03 \x01(\x04H\x00R\vexpectedSeq\x88\x01\x01\x12 \n" +
+	"\tknown_seq\x18\x04 \x01(\x04H\x01R\bknownSeq\x88\x01\x01\x126\n" +
+	"\x17is_first_unacknowledged\x18\x05 \x01(\bR\x15isFirstUnacknowledgedB\x0f\n" +
+	"\r_expected_seqB\f\n" +
+	"\n" +
+	"_known_seq\"\xc1\x01\n" +
 	"\fAppendResult\x12(\n" +
 	"\x10first_client_seq\x18\x01 \x01(\x04R\x0efirstClientSeq\x12)\n" +
 	"\x04acks\x18\x02 \x03(\v2\x15.bivane.client.v1.AckR\x04acks\x12-\n" +

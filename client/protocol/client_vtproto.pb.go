@@ -545,6 +545,7 @@ func (m *Append) CloneVT() *Append {
 	}
 	r := new(Append)
 	r.FirstClientSeq = m.FirstClientSeq
+	r.IsFirstUnacknowledged = m.IsFirstUnacknowledged
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -557,6 +558,10 @@ func (m *Append) CloneVT() *Append {
 	if rhs := m.ExpectedSeq; rhs != nil {
 		tmpVal := *rhs
 		r.ExpectedSeq = &tmpVal
+	}
+	if rhs := m.KnownSeq; rhs != nil {
+		tmpVal := *rhs
+		r.KnownSeq = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2426,6 +2431,21 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFirstUnacknowledged {
+		i--
+		if m.IsFirstUnacknowledged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.KnownSeq != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownSeq))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ExpectedSeq != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedSeq))
@@ -4607,6 +4627,12 @@ func (m *Append) SizeVT() (n int) {
 	}
 	if m.ExpectedSeq != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedSeq))
+	}
+	if m.KnownSeq != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.KnownSeq))
+	}
+	if m.IsFirstUnacknowledged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8060,6 +8086,46 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpectedSeq = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSeq", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownSeq = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstUnacknowledged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstUnacknowledged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

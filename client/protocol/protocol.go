@@ -47,6 +47,7 @@ const (
 	CodeSnapshotIncomplete  = "snapshot_incomplete"
 	CodeHistoryChanged      = "history_changed"
 	CodeClientIDTaken       = "client_id_taken"
+	CodeClientExpired       = "client_expired"
 	CodeMoveRefused         = "move_refused"
 	CodeEditTooLarge        = "edit_too_large"
 	CodeDocumentTooLarge    = "document_too_large"

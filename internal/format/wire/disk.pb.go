@@ -271,9 +271,13 @@ type DocumentCommand struct {
 	// DocumentFlag bits to set.
 	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
 	// If set, the command has one edit, whose data is only a digest.
-	LargeEdit     *LargeEdit `protobuf:"bytes,21,opt,name=large_edit,json=largeEdit,proto3" json:"large_edit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LargeEdit *LargeEdit `protobuf:"bytes,21,opt,name=large_edit,json=largeEdit,proto3" json:"large_edit,omitempty"`
+	// Bit n % 8 of byte n / 8 is set if edit n came with a known_seq above 0. Missing bytes are 0.
+	ExpirableMask []byte `protobuf:"bytes,6,opt,name=expirable_mask,json=expirableMask,proto3" json:"expirable_mask,omitempty"`
+	// If set, it replaces DocumentState.client_retention.
+	ClientRetention *ClientRetention `protobuf:"bytes,25,opt,name=client_retention,json=clientRetention,proto3" json:"client_retention,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DocumentCommand) Reset() {
@@ -390,6 +394,212 @@ func (x *DocumentCommand) GetLargeEdit() *LargeEdit {
 	return nil
 }
 
+func (x *DocumentCommand) GetExpirableMask() []byte {
+	if x != nil {
+		return x.ExpirableMask
+	}
+	return nil
+}
+
+func (x *DocumentCommand) GetClientRetention() *ClientRetention {
+	if x != nil {
+		return x.ClientRetention
+	}
+	return nil
+}
+
+// ClientRetention says what a document still remembers of each client, by the seq of the client's last
+// edit. It is immutable.
+type ClientRetention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At or before this watermark, a window has only the client's last few edits.
+	Trimmed *Watermark `protobuf:"bytes,1,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// At or before this watermark, an expirable client has no window.
+	Expired       *Watermark `protobuf:"bytes,2,opt,name=expired,proto3" json:"expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientRetention) Reset() {
+	*x = ClientRetention{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientRetention) ProtoMessage() {}
+
+func (x *ClientRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientRetention.ProtoReflect.Descriptor instead.
+func (*ClientRetention) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClientRetention) GetTrimmed() *Watermark {
+	if x != nil {
+		return x.Trimmed
+	}
+	return nil
+}
+
+func (x *ClientRetention) GetExpired() *Watermark {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+// Watermark is a seq that advances in steps, and stays one step behind the document.
+type Watermark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// Last seq of the document at the previous step. It becomes seq at the next one.
+	NextSeq       uint64 `protobuf:"varint,2,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watermark) Reset() {
+	*x = Watermark{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watermark) ProtoMessage() {}
+
+func (x *Watermark) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Watermark) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Watermark) GetNextSeq() uint64 {
+	if x != nil {
+		return x.NextSeq
+	}
+	return 0
+}
+
+// ClientCounts holds what decides when the watermarks of a ClientRetention advance, and when the store follows.
+type ClientCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Edits that made a window longer than a trimmed one since the last step of ClientRetention.trimmed.
+	UntrimmedCount uint32 `protobuf:"varint,1,opt,name=untrimmed_count,json=untrimmedCount,proto3" json:"untrimmed_count,omitempty"`
+	// Windows that were started since the last step of ClientRetention.expired.
+	StartedCount uint32 `protobuf:"varint,2,opt,name=started_count,json=startedCount,proto3" json:"started_count,omitempty"`
+	// Size of the trimmed windows of all clients that are not expirable.
+	PermanentBytes uint64 `protobuf:"varint,3,opt,name=permanent_bytes,json=permanentBytes,proto3" json:"permanent_bytes,omitempty"`
+	// A watermark has advanced since this replica last started to sweep its stored windows.
+	NeedsSweep bool `protobuf:"varint,4,opt,name=needs_sweep,json=needsSweep,proto3" json:"needs_sweep,omitempty"`
+	// The value name at which the sweep continues, or empty without a sweep.
+	SweepCursor   []byte `protobuf:"bytes,5,opt,name=sweep_cursor,json=sweepCursor,proto3" json:"sweep_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientCounts) Reset() {
+	*x = ClientCounts{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientCounts) ProtoMessage() {}
+
+func (x *ClientCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientCounts.ProtoReflect.Descriptor instead.
+func (*ClientCounts) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClientCounts) GetUntrimmedCount() uint32 {
+	if x != nil {
+		return x.UntrimmedCount
+	}
+	return 0
+}
+
+func (x *ClientCounts) GetStartedCount() uint32 {
+	if x != nil {
+		return x.StartedCount
+	}
+	return 0
+}
+
+func (x *ClientCounts) GetPermanentBytes() uint64 {
+	if x != nil {
+		return x.PermanentBytes
+	}
+	return 0
+}
+
+func (x *ClientCounts) GetNeedsSweep() bool {
+	if x != nil {
+		return x.NeedsSweep
+	}
+	return false
+}
+
+func (x *ClientCounts) GetSweepCursor() []byte {
+	if x != nil {
+		return x.SweepCursor
+	}
+	return nil
+}
+
 // LargeEdit locates the data of an edit that is stored in parts, like a large snapshot.
 type LargeEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +612,7 @@ type LargeEdit struct {
 
 func (x *LargeEdit) Reset() {
 	*x = LargeEdit{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +624,7 @@ func (x *LargeEdit) String() string {
 func (*LargeEdit) ProtoMessage() {}
 
 func (x *LargeEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +637,7 @@ func (x *LargeEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LargeEdit.ProtoReflect.Descriptor instead.
 func (*LargeEdit) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LargeEdit) GetSeq() uint64 {
@@ -472,14 +682,16 @@ type DocumentState struct {
 	// DocumentFlag bits.
 	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
 	// Those after snapshot_seq, in order.
-	LargeEdits    []*LargeEdit `protobuf:"bytes,21,rep,name=large_edits,json=largeEdits,proto3" json:"large_edits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LargeEdits      []*LargeEdit     `protobuf:"bytes,21,rep,name=large_edits,json=largeEdits,proto3" json:"large_edits,omitempty"`
+	ClientRetention *ClientRetention `protobuf:"bytes,25,opt,name=client_retention,json=clientRetention,proto3" json:"client_retention,omitempty"`
+	ClientCounts    *ClientCounts    `protobuf:"bytes,26,opt,name=client_counts,json=clientCounts,proto3" json:"client_counts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DocumentState) Reset() {
 	*x = DocumentState{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +703,7 @@ func (x *DocumentState) String() string {
 func (*DocumentState) ProtoMessage() {}
 
 func (x *DocumentState) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +716,7 @@ func (x *DocumentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentState.ProtoReflect.Descriptor instead.
 func (*DocumentState) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DocumentState) GetSeq() uint64 {
@@ -591,6 +803,20 @@ func (x *DocumentState) GetLargeEdits() []*LargeEdit {
 	return nil
 }
 
+func (x *DocumentState) GetClientRetention() *ClientRetention {
+	if x != nil {
+		return x.ClientRetention
+	}
+	return nil
+}
+
+func (x *DocumentState) GetClientCounts() *ClientCounts {
+	if x != nil {
+		return x.ClientCounts
+	}
+	return nil
+}
+
 // FenceCounts holds the count that an attempt of each kind must carry (I11). It is immutable. Appends
 // have their own, so that the fence of a snapshot or a move delays no edit.
 type FenceCounts struct {
@@ -603,7 +829,7 @@ type FenceCounts struct {
 
 func (x *FenceCounts) Reset() {
 	*x = FenceCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +841,7 @@ func (x *FenceCounts) String() string {
 func (*FenceCounts) ProtoMessage() {}
 
 func (x *FenceCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +854,7 @@ func (x *FenceCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceCounts.ProtoReflect.Descriptor instead.
 func (*FenceCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceCounts) GetAppends() uint64 {
@@ -656,7 +882,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +894,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +907,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -705,14 +931,16 @@ type ClientWindow struct {
 	Seqs          []uint64               `protobuf:"varint,2,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
 	Hashes        []uint64               `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	// Empty until an edit with a subject continues the window.
-	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	Subject string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Every edit since the start of the window came with a known_seq above 0.
+	IsExpirable   bool `protobuf:"varint,5,opt,name=is_expirable,json=isExpirable,proto3" json:"is_expirable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +952,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +965,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -768,6 +996,13 @@ func (x *ClientWindow) GetSubject() string {
 	return ""
 }
 
+func (x *ClientWindow) GetIsExpirable() bool {
+	if x != nil {
+		return x.IsExpirable
+	}
+	return false
+}
+
 // InitialShards is the initializing node's durable choice of the home shards' members.
 type InitialShards struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -778,7 +1013,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +1025,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1038,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -840,7 +1075,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\tCleanStop\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\x86\x04\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xf9\x04\n" +
 	"\x0fDocumentCommand\x12!\n" +
 	"\fprevious_seq\x18\x01 \x01(\x04R\vpreviousSeq\x12*\n" +
 	"\x05edits\x18\x02 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x124\n" +
@@ -856,12 +1091,27 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\x12\x14\n" +
 	"\x05flags\x18\x14 \x01(\rR\x05flags\x128\n" +
 	"\n" +
-	"large_edit\x18\x15 \x01(\v2\x19.bivane.disk.v1.LargeEditR\tlargeEdit\"_\n" +
+	"large_edit\x18\x15 \x01(\v2\x19.bivane.disk.v1.LargeEditR\tlargeEdit\x12%\n" +
+	"\x0eexpirable_mask\x18\x06 \x01(\fR\rexpirableMask\x12J\n" +
+	"\x10client_retention\x18\x19 \x01(\v2\x1f.bivane.disk.v1.ClientRetentionR\x0fclientRetention\"{\n" +
+	"\x0fClientRetention\x123\n" +
+	"\atrimmed\x18\x01 \x01(\v2\x19.bivane.disk.v1.WatermarkR\atrimmed\x123\n" +
+	"\aexpired\x18\x02 \x01(\v2\x19.bivane.disk.v1.WatermarkR\aexpired\"8\n" +
+	"\tWatermark\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x19\n" +
+	"\bnext_seq\x18\x02 \x01(\x04R\anextSeq\"\xc9\x01\n" +
+	"\fClientCounts\x12'\n" +
+	"\x0funtrimmed_count\x18\x01 \x01(\rR\x0euntrimmedCount\x12#\n" +
+	"\rstarted_count\x18\x02 \x01(\rR\fstartedCount\x12'\n" +
+	"\x0fpermanent_bytes\x18\x03 \x01(\x04R\x0epermanentBytes\x12\x1f\n" +
+	"\vneeds_sweep\x18\x04 \x01(\bR\n" +
+	"needsSweep\x12!\n" +
+	"\fsweep_cursor\x18\x05 \x01(\fR\vsweepCursor\"_\n" +
 	"\tLargeEdit\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12!\n" +
 	"\fpart_indexes\x18\x02 \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x81\x04\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x90\x05\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -876,7 +1126,9 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\arestore\x18\x0f \x01(\v2\x17.bivane.wire.v1.RestoreR\arestore\x12\x14\n" +
 	"\x05flags\x18\x14 \x01(\rR\x05flags\x12:\n" +
 	"\vlarge_edits\x18\x15 \x03(\v2\x19.bivane.disk.v1.LargeEditR\n" +
-	"largeEditsJ\x04\b\x06\x10\a\"?\n" +
+	"largeEdits\x12J\n" +
+	"\x10client_retention\x18\x19 \x01(\v2\x1f.bivane.disk.v1.ClientRetentionR\x0fclientRetention\x12A\n" +
+	"\rclient_counts\x18\x1a \x01(\v2\x1c.bivane.disk.v1.ClientCountsR\fclientCountsJ\x04\b\x06\x10\a\"?\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\"A\n" +
@@ -884,12 +1136,13 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"owner_site\x18\x02 \x01(\tR\townerSite\"|\n" +
+	"owner_site\x18\x02 \x01(\tR\townerSite\"\x9f\x01\n" +
 	"\fClientWindow\x12&\n" +
 	"\x0flast_client_seq\x18\x01 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x02 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12\x18\n" +
-	"\asubject\x18\x04 \x01(\tR\asubject\"D\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\x12!\n" +
+	"\fis_expirable\x18\x05 \x01(\bR\visExpirable\"D\n" +
 	"\rInitialShards\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shardsB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
@@ -905,39 +1158,47 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
 	(*CleanStop)(nil),       // 1: bivane.disk.v1.CleanStop
 	(*DocumentCommand)(nil), // 2: bivane.disk.v1.DocumentCommand
-	(*LargeEdit)(nil),       // 3: bivane.disk.v1.LargeEdit
-	(*DocumentState)(nil),   // 4: bivane.disk.v1.DocumentState
-	(*FenceCounts)(nil),     // 5: bivane.disk.v1.FenceCounts
-	(*EpochStart)(nil),      // 6: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 7: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 8: bivane.disk.v1.InitialShards
-	(*Record)(nil),          // 9: bivane.wire.v1.Record
-	(*Edit)(nil),            // 10: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 11: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 12: bivane.wire.v1.Restore
-	(*KeyedRecord)(nil),     // 13: bivane.wire.v1.KeyedRecord
+	(*ClientRetention)(nil), // 3: bivane.disk.v1.ClientRetention
+	(*Watermark)(nil),       // 4: bivane.disk.v1.Watermark
+	(*ClientCounts)(nil),    // 5: bivane.disk.v1.ClientCounts
+	(*LargeEdit)(nil),       // 6: bivane.disk.v1.LargeEdit
+	(*DocumentState)(nil),   // 7: bivane.disk.v1.DocumentState
+	(*FenceCounts)(nil),     // 8: bivane.disk.v1.FenceCounts
+	(*EpochStart)(nil),      // 9: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 10: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 11: bivane.disk.v1.InitialShards
+	(*Record)(nil),          // 12: bivane.wire.v1.Record
+	(*Edit)(nil),            // 13: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 14: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 15: bivane.wire.v1.Restore
+	(*KeyedRecord)(nil),     // 16: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	9,  // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
-	10, // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	11, // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
-	5,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	12, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
-	3,  // 5: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
-	5,  // 6: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	12, // 7: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	3,  // 8: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
-	13, // 9: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	13, // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	14, // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	8,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	15, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	6,  // 5: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
+	3,  // 6: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	4,  // 7: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
+	4,  // 8: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
+	8,  // 9: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	15, // 10: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	6,  // 11: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
+	3,  // 12: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	5,  // 13: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
+	16, // 14: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }
@@ -953,7 +1214,7 @@ func file_bivane_disk_v1_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,6 +109,7 @@ const (
 	ErrorCode_ERROR_CODE_FENCED             ErrorCode = 18
 	ErrorCode_ERROR_CODE_HISTORY_CHANGED    ErrorCode = 30
 	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN    ErrorCode = 31
+	ErrorCode_ERROR_CODE_CLIENT_EXPIRED     ErrorCode = 32
 	ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE ErrorCode = 40
 )
 
@@ -136,6 +137,7 @@ var (
 		18: "ERROR_CODE_FENCED",
 		30: "ERROR_CODE_HISTORY_CHANGED",
 		31: "ERROR_CODE_CLIENT_ID_TAKEN",
+		32: "ERROR_CODE_CLIENT_EXPIRED",
 		40: "ERROR_CODE_INVALID_YJS_UPDATE",
 	}
 	ErrorCode_value = map[string]int32{
@@ -160,6 +162,7 @@ var (
 		"ERROR_CODE_FENCED":                18,
 		"ERROR_CODE_HISTORY_CHANGED":       30,
 		"ERROR_CODE_CLIENT_ID_TAKEN":       31,
+		"ERROR_CODE_CLIENT_EXPIRED":        32,
 		"ERROR_CODE_INVALID_YJS_UPDATE":    40,
 	}
 )
@@ -267,7 +270,8 @@ type Request struct {
 	FenceCount uint64 `protobuf:"varint,18,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	// An earlier attempt of this request got no answer, and may still arrive.
 	HasAbandonedAttempt bool `protobuf:"varint,19,opt,name=has_abandoned_attempt,json=hasAbandonedAttempt,proto3" json:"has_abandoned_attempt,omitempty"`
-	// From a gateway: the part of the timeout that earlier submissions have used.
+	// The part of the request's timeout that has passed since its gateway received it. The receiver drops
+	// the request when the remaining part has passed too.
 	ElapsedMs uint32 `protobuf:"varint,29,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// The client has set fence_count and repeats the request itself, so the gateway must not change the count.
 	IsFencedByClient bool `protobuf:"varint,32,opt,name=is_fenced_by_client,json=isFencedByClient,proto3" json:"is_fenced_by_client,omitempty"`
@@ -670,7 +674,14 @@ type Append struct {
 	// The person whose session sent the edits, or 0 without a session. See Interest.
 	PersonId uint32 `protobuf:"fixed32,14,opt,name=person_id,json=personId,proto3" json:"person_id,omitempty"`
 	// The client's token has the claim "placement": false.
-	IsBot         bool `protobuf:"varint,15,opt,name=is_bot,json=isBot,proto3" json:"is_bot,omitempty"`
+	IsBot bool `protobuf:"varint,15,opt,name=is_bot,json=isBot,proto3" json:"is_bot,omitempty"`
+	// See bivane.client.v1.Append for these two fields.
+	KnownSeq              *uint64 `protobuf:"varint,7,opt,name=known_seq,json=knownSeq,proto3,oneof" json:"known_seq,omitempty"`
+	IsFirstUnacknowledged bool    `protobuf:"varint,8,opt,name=is_first_unacknowledged,json=isFirstUnacknowledged,proto3" json:"is_first_unacknowledged,omitempty"`
+	// The gateway has generated client_id for this one request, so it chooses known_seq itself.
+	IsAnonymous bool `protobuf:"varint,23,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
+	// For an append in a session: the initial Request.elapsed_ms.
+	ElapsedMs     uint32 `protobuf:"varint,24,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +791,34 @@ func (x *Append) GetIsBot() bool {
 		return x.IsBot
 	}
 	return false
+}
+
+func (x *Append) GetKnownSeq() uint64 {
+	if x != nil && x.KnownSeq != nil {
+		return *x.KnownSeq
+	}
+	return 0
+}
+
+func (x *Append) GetIsFirstUnacknowledged() bool {
+	if x != nil {
+		return x.IsFirstUnacknowledged
+	}
+	return false
+}
+
+func (x *Append) GetIsAnonymous() bool {
+	if x != nil {
+		return x.IsAnonymous
+	}
+	return false
+}
+
+func (x *Append) GetElapsedMs() uint32 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 // CompactedSize is the size of a snapshot of the edits up to seq and the appended one.
@@ -1923,6 +1962,7 @@ type ClientHistory struct {
 	Seqs          []uint64               `protobuf:"varint,3,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
 	Hashes        []uint64               `protobuf:"fixed64,4,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	Subject       string                 `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	IsExpirable   bool                   `protobuf:"varint,6,opt,name=is_expirable,json=isExpirable,proto3" json:"is_expirable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1992,6 +2032,13 @@ func (x *ClientHistory) GetSubject() string {
 	return ""
 }
 
+func (x *ClientHistory) GetIsExpirable() bool {
+	if x != nil {
+		return x.IsExpirable
+	}
+	return false
+}
+
 // DocumentPart is one part of a backed-up document. The windows come first, then the snapshot, then
 // the edits. A window includes every edit up to the snapshot, and may include later ones.
 type DocumentPart struct {
@@ -2000,7 +2047,9 @@ type DocumentPart struct {
 	Snapshot *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Edits    []*Edit                `protobuf:"bytes,3,rep,name=edits,proto3" json:"edits,omitempty"`
 	// DocumentFlag bits.
-	Flags         uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
+	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
+	// An expirable client whose last edit is at or before this seq may have no window.
+	ExpiredSeq    uint64 `protobuf:"varint,21,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2108,13 @@ func (x *DocumentPart) GetEdits() []*Edit {
 func (x *DocumentPart) GetFlags() uint32 {
 	if x != nil {
 		return x.Flags
+	}
+	return 0
+}
+
+func (x *DocumentPart) GetExpiredSeq() uint64 {
+	if x != nil {
+		return x.ExpiredSeq
 	}
 	return 0
 }
@@ -2179,6 +2235,7 @@ type Response struct {
 	// For Backup.
 	Clients       []*ClientHistory `protobuf:"bytes,51,rep,name=clients,proto3" json:"clients,omitempty"`
 	MoreClients   bool             `protobuf:"varint,52,opt,name=more_clients,json=moreClients,proto3" json:"more_clients,omitempty"`
+	ExpiredSeq    uint64           `protobuf:"varint,53,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2365,6 +2422,13 @@ func (x *Response) GetMoreClients() bool {
 		return x.MoreClients
 	}
 	return false
+}
+
+func (x *Response) GetExpiredSeq() uint64 {
+	if x != nil {
+		return x.ExpiredSeq
+	}
+	return 0
 }
 
 // Ack acknowledges count consecutive edits with consecutive seqs.
@@ -2738,10 +2802,12 @@ type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=bivane.wire.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Last seq of the document, for EXPECTED_SEQ_MISMATCH and SNAPSHOT_BEYOND_END.
+	// Last seq of the document, for a refused edit and for SNAPSHOT_BEYOND_END.
 	Seq uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The client's next client_seq, for the client_seq errors.
 	NextClientSeq uint64 `protobuf:"varint,4,opt,name=next_client_seq,json=nextClientSeq,proto3" json:"next_client_seq,omitempty"`
+	// For a retryable error: how long the sender waits before its next attempt. 0 leaves that to the sender.
+	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For UNAVAILABLE: every voter of the document was on a node that is now removed.
 	IsDocumentLost bool `protobuf:"varint,15,opt,name=is_document_lost,json=isDocumentLost,proto3" json:"is_document_lost,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2802,6 +2868,13 @@ func (x *Error) GetSeq() uint64 {
 func (x *Error) GetNextClientSeq() uint64 {
 	if x != nil {
 		return x.NextClientSeq
+	}
+	return 0
+}
+
+func (x *Error) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
 	}
 	return 0
 }
@@ -3030,7 +3103,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06backup\x183 \x01(\v2\x16.bivane.wire.v1.BackupH\x00R\x06backup\x123\n" +
 	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestore\x126\n" +
 	"\brelocate\x185 \x01(\v2\x18.bivane.wire.v1.RelocateH\x00R\brelocateB\v\n" +
-	"\toperation\"\x98\x03\n" +
+	"\toperation\"\xc2\x04\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -3042,8 +3115,15 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0ecompacted_size\x18\x15 \x01(\v2\x1d.bivane.wire.v1.CompactedSizeR\rcompactedSize\x12+\n" +
 	"\x11requires_document\x18\x16 \x01(\bR\x10requiresDocument\x12\x1b\n" +
 	"\tperson_id\x18\x0e \x01(\aR\bpersonId\x12\x15\n" +
-	"\x06is_bot\x18\x0f \x01(\bR\x05isBotB\x0f\n" +
-	"\r_expected_seq\"@\n" +
+	"\x06is_bot\x18\x0f \x01(\bR\x05isBot\x12 \n" +
+	"\tknown_seq\x18\a \x01(\x04H\x01R\bknownSeq\x88\x01\x01\x126\n" +
+	"\x17is_first_unacknowledged\x18\b \x01(\bR\x15isFirstUnacknowledged\x12!\n" +
+	"\fis_anonymous\x18\x17 \x01(\bR\visAnonymous\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x18 \x01(\rR\telapsedMsB\x0f\n" +
+	"\r_expected_seqB\f\n" +
+	"\n" +
+	"_known_seq\"@\n" +
 	"\rCompactedSize\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -3124,18 +3204,21 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"I\n" +
 	"\x06Backup\x12+\n" +
 	"\x0fafter_client_id\x18\x01 \x01(\tH\x00R\rafterClientId\x88\x01\x01B\x12\n" +
-	"\x10_after_client_id\"\x9a\x01\n" +
+	"\x10_after_client_id\"\xbd\x01\n" +
 	"\rClientHistory\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12&\n" +
 	"\x0flast_client_seq\x18\x02 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x03 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\x06R\x06hashes\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\tR\asubject\"\xbf\x01\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\x12!\n" +
+	"\fis_expirable\x18\x06 \x01(\bR\visExpirable\"\xe0\x01\n" +
 	"\fDocumentPart\x127\n" +
 	"\aclients\x18\x01 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x124\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12*\n" +
 	"\x05edits\x18\x03 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x12\x14\n" +
-	"\x05flags\x18\x14 \x01(\rR\x05flags\"\x98\x01\n" +
+	"\x05flags\x18\x14 \x01(\rR\x05flags\x12\x1f\n" +
+	"\vexpired_seq\x18\x15 \x01(\x04R\n" +
+	"expiredSeq\"\x98\x01\n" +
 	"\aRestore\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
@@ -3143,7 +3226,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\x98\a\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xb9\a\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3174,7 +3257,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tstream_id\x18? \x01(\x04R\bstreamId\x126\n" +
 	"\alisting\x182 \x01(\v2\x1c.bivane.wire.v1.ShardListingR\alisting\x127\n" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
-	"\fmore_clients\x184 \x01(\bR\vmoreClients\"\xa0\x01\n" +
+	"\fmore_clients\x184 \x01(\bR\vmoreClients\x12\x1f\n" +
+	"\vexpired_seq\x185 \x01(\x04R\n" +
+	"expiredSeq\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -3211,12 +3296,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\x05 \x01(\x04R\n" +
-	"fenceCount\"\xb4\x01\n" +
+	"fenceCount\"\xda\x01\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12&\n" +
-	"\x0fnext_client_seq\x18\x04 \x01(\x04R\rnextClientSeq\x12(\n" +
+	"\x0fnext_client_seq\x18\x04 \x01(\x04R\rnextClientSeq\x12$\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12(\n" +
 	"\x10is_document_lost\x18\x0f \x01(\bR\x0eisDocumentLost\"\xfc\x01\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
@@ -3235,7 +3321,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
 	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02\x12\x1c\n" +
-	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xac\x05\n" +
+	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xcb\x05\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -3258,7 +3344,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x17ERROR_CODE_MOVE_REFUSED\x10\x11\x12\x15\n" +
 	"\x11ERROR_CODE_FENCED\x10\x12\x12\x1e\n" +
 	"\x1aERROR_CODE_HISTORY_CHANGED\x10\x1e\x12\x1e\n" +
-	"\x1aERROR_CODE_CLIENT_ID_TAKEN\x10\x1f\x12!\n" +
+	"\x1aERROR_CODE_CLIENT_ID_TAKEN\x10\x1f\x12\x1d\n" +
+	"\x19ERROR_CODE_CLIENT_EXPIRED\x10 \x12!\n" +
 	"\x1dERROR_CODE_INVALID_YJS_UPDATE\x10(*7\n" +
 	"\x04Tier\x12\x10\n" +
 	"\fTIER_GATEWAY\x10\x00\x12\r\n" +

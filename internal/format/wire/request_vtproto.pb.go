@@ -199,6 +199,9 @@ func (m *Append) CloneVT() *Append {
 	r.RequiresDocument = m.RequiresDocument
 	r.PersonId = m.PersonId
 	r.IsBot = m.IsBot
+	r.IsFirstUnacknowledged = m.IsFirstUnacknowledged
+	r.IsAnonymous = m.IsAnonymous
+	r.ElapsedMs = m.ElapsedMs
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -211,6 +214,10 @@ func (m *Append) CloneVT() *Append {
 	if rhs := m.ExpectedSeq; rhs != nil {
 		tmpVal := *rhs
 		r.ExpectedSeq = &tmpVal
+	}
+	if rhs := m.KnownSeq; rhs != nil {
+		tmpVal := *rhs
+		r.KnownSeq = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -613,6 +620,7 @@ func (m *ClientHistory) CloneVT() *ClientHistory {
 	r.ClientId = m.ClientId
 	r.LastClientSeq = m.LastClientSeq
 	r.Subject = m.Subject
+	r.IsExpirable = m.IsExpirable
 	if rhs := m.Seqs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -641,6 +649,7 @@ func (m *DocumentPart) CloneVT() *DocumentPart {
 	r := new(DocumentPart)
 	r.Snapshot = m.Snapshot.CloneVT()
 	r.Flags = m.Flags
+	r.ExpiredSeq = m.ExpiredSeq
 	if rhs := m.Clients; rhs != nil {
 		tmpContainer := make([]*ClientHistory, len(rhs))
 		for k, v := range rhs {
@@ -711,6 +720,7 @@ func (m *Response) CloneVT() *Response {
 	r.StreamId = m.StreamId
 	r.Listing = m.Listing.CloneVT()
 	r.MoreClients = m.MoreClients
+	r.ExpiredSeq = m.ExpiredSeq
 	if rhs := m.Acks; rhs != nil {
 		tmpContainer := make([]*Ack, len(rhs))
 		for k, v := range rhs {
@@ -853,6 +863,7 @@ func (m *Error) CloneVT() *Error {
 	r.Message = m.Message
 	r.Seq = m.Seq
 	r.NextClientSeq = m.NextClientSeq
+	r.RetryAfterMs = m.RetryAfterMs
 	r.IsDocumentLost = m.IsDocumentLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1383,6 +1394,25 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.IsAnonymous {
+		i--
+		if m.IsAnonymous {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.RequiresDocument {
 		i--
 		if m.RequiresDocument {
@@ -1429,6 +1459,21 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PersonId))
 		i--
 		dAtA[i] = 0x75
+	}
+	if m.IsFirstUnacknowledged {
+		i--
+		if m.IsFirstUnacknowledged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.KnownSeq != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownSeq))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.AllowsAlias {
 		i--
@@ -2516,6 +2561,16 @@ func (m *ClientHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExpirable {
+		i--
+		if m.IsExpirable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Subject) > 0 {
 		i -= len(m.Subject)
 		copy(dAtA[i:], m.Subject)
@@ -2596,6 +2651,13 @@ func (m *DocumentPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiredSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredSeq))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Flags != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Flags))
@@ -2767,6 +2829,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.ExpiredSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredSeq))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.MoreClients {
 		i--
@@ -3288,6 +3357,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.RetryAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.NextClientSeq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextClientSeq))
 		i--
@@ -3738,6 +3812,12 @@ func (m *Append) SizeVT() (n int) {
 	if m.AllowsAlias {
 		n += 2
 	}
+	if m.KnownSeq != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.KnownSeq))
+	}
+	if m.IsFirstUnacknowledged {
+		n += 2
+	}
 	if m.PersonId != 0 {
 		n += 5
 	}
@@ -3753,6 +3833,12 @@ func (m *Append) SizeVT() (n int) {
 	}
 	if m.RequiresDocument {
 		n += 3
+	}
+	if m.IsAnonymous {
+		n += 3
+	}
+	if m.ElapsedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4151,6 +4237,9 @@ func (m *ClientHistory) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsExpirable {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4179,6 +4268,9 @@ func (m *DocumentPart) SizeVT() (n int) {
 	}
 	if m.Flags != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Flags))
+	}
+	if m.ExpiredSeq != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4278,6 +4370,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.MoreClients {
 		n += 3
+	}
+	if m.ExpiredSeq != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredSeq))
 	}
 	if m.SnapshotSeq != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotSeq))
@@ -4449,6 +4544,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.NextClientSeq != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextClientSeq))
+	}
+	if m.RetryAfterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
 	}
 	if m.IsDocumentLost {
 		n += 2
@@ -5621,6 +5719,46 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsAlias = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSeq", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownSeq = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstUnacknowledged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstUnacknowledged = bool(v != 0)
 		case 14:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PersonId", wireType)
@@ -5726,6 +5864,45 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresDocument = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAnonymous", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAnonymous = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8228,6 +8405,26 @@ func (m *ClientHistory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Subject = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpirable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpirable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8398,6 +8595,25 @@ func (m *DocumentPart) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Flags |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredSeq", wireType)
+			}
+			m.ExpiredSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9067,6 +9283,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MoreClients = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredSeq", wireType)
+			}
+			m.ExpiredSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotSeq", wireType)
@@ -10151,6 +10386,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextClientSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
+			}
+			m.RetryAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryAfterMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

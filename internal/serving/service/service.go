@@ -56,6 +56,8 @@ type OpenOptions struct {
 	RouteToken []byte
 	// SuspectedSite is a site that the client left because it stopped answering, if any.
 	SuspectedSite string
+	// Elapsed is the time since the gateway received the open. It counts toward RequestTimeout.
+	Elapsed time.Duration
 }
 
 // Session is one client's open document.

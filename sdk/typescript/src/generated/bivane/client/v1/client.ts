@@ -256,7 +256,26 @@ export interface Append {
    * Append only if this is the document's last seq. It requires exactly one edit, and the client
    * sends no later edit before the result. "expected_seq_mismatch" does not consume the client_seq.
    */
-  expectedSeq?: number | undefined;
+  expectedSeq?:
+    | number
+    | undefined;
+  /**
+   * A seq that the document had reached before the client first sent any of these edits with a known_seq
+   * above 0. It lets the document forget the client once over 8,000 others have written since. The edits
+   * then get "client_expired", which means that they may have been applied.
+   *
+   * 0 means that the client knows no recent seq yet. A document that has forgotten clients answers that
+   * with a retryable error. An edit that is applied with 0, or without the field, makes the document
+   * keep a small record of the client permanently.
+   */
+  knownSeq?:
+    | number
+    | undefined;
+  /**
+   * Every earlier edit of the client has been acknowledged. With this and a recent known_seq, a client
+   * that the document has forgotten continues at first_client_seq.
+   */
+  isFirstUnacknowledged: boolean;
 }
 
 /**
@@ -560,7 +579,7 @@ export interface Error {
   message: string;
   retryable: boolean;
   retryAfterMs: number;
-  /** Last seq of the document, for "expected_seq_mismatch" and "snapshot_beyond_end". */
+  /** Last seq of the document, for "expected_seq_mismatch", "snapshot_beyond_end" and "client_expired". */
   seq: number;
   /** For "client_seq_gap", "client_seq_reused" and "already_applied". */
   nextClientSeq: number;
@@ -1790,7 +1809,7 @@ export const Route: MessageFns<Route> = {
 };
 
 function createBaseAppend(): Append {
-  return { firstClientSeq: 0, edits: [], expectedSeq: undefined };
+  return { firstClientSeq: 0, edits: [], expectedSeq: undefined, knownSeq: undefined, isFirstUnacknowledged: false };
 }
 
 export const Append: MessageFns<Append> = {
@@ -1803,6 +1822,12 @@ export const Append: MessageFns<Append> = {
     }
     if (message.expectedSeq !== undefined) {
       writer.uint32(24).uint64(message.expectedSeq);
+    }
+    if (message.knownSeq !== undefined) {
+      writer.uint32(32).uint64(message.knownSeq);
+    }
+    if (message.isFirstUnacknowledged !== false) {
+      writer.uint32(40).bool(message.isFirstUnacknowledged);
     }
     return writer;
   },
@@ -1842,6 +1867,22 @@ export const Append: MessageFns<Append> = {
             }
 
             message.expectedSeq = longToNumber(reader.uint64());
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.knownSeq = longToNumber(reader.uint64());
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.isFirstUnacknowledged = reader.bool();
             continue;
           }
         }
