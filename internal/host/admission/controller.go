@@ -52,6 +52,7 @@ type Controller struct {
 	isIdle, isClosed bool
 	// progressedAt is when the loop last finished an event or stopped being idle.
 	progressedAt time.Duration
+	loans        loans
 	meanDelay    meanDelay
 	memory       memoryBudget
 

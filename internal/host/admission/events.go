@@ -62,7 +62,8 @@ func (c *Controller) RunTurn(endTurn func()) (hasEvents bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, hasEvents = c.events.SelectClass()
-	c.isIdle = !hasEvents
+	hasEvents = hasEvents || c.loans.turnCost > 0
+	c.isIdle, c.loans.turnCost = !hasEvents, 0
 	return hasEvents
 }
 
@@ -76,7 +77,7 @@ func (c *Controller) runEvents() {
 	batchDuration := min(c.getDelay(Edit, startedAt), BusyDelay) / turnsPerDelay
 	for {
 		class, found := c.events.SelectClass()
-		if !found || clock.Now()-startedAt >= max(class.getTurnDuration(), batchDuration) {
+		if !found || clock.Now()-startedAt+c.loans.turnCost >= max(class.getTurnDuration(), batchDuration) {
 			break
 		}
 		next := c.events.Pop(class)

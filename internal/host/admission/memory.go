@@ -39,6 +39,17 @@ func (c *Controller) SetMemory(capacityBytes, liveBytes int) {
 	c.memory.capacityBytes, c.memory.unreservedBytes = capacityBytes, max(0, liveBytes-c.memory.reservedBytes)
 }
 
+// TryReserve is Admit for more bytes of work that has already been admitted, so it ignores the delay.
+func (c *Controller) TryReserve(class Class, sizeBytes int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	canHold := c.memory.canHold(class, sizeBytes)
+	if canHold {
+		c.memory.addBytes(class, sizeBytes)
+	}
+	return canHold
+}
+
 // Reserve accounts for bytes that the node holds whether or not it has the capacity. The caller must Release them.
 func (c *Controller) Reserve(class Class, sizeBytes int) {
 	c.mutex.Lock()

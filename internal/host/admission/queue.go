@@ -35,8 +35,19 @@ func (q *Queue[T]) Push(class Class, item T) {
 	q.classes[class].items = append(q.classes[class].items, item)
 }
 
+// Insert adds item behind the oldest index items of class.
+func (q *Queue[T]) Insert(class Class, index int, item T) {
+	c := &q.classes[class]
+	c.items = slices.Insert(c.items, c.head+index, item)
+}
+
 // Peek returns the oldest item of class, which must have one.
-func (q *Queue[T]) Peek(class Class) T { return q.classes[class].items[q.classes[class].head] }
+func (q *Queue[T]) Peek(class Class) T { return q.Get(class, 0) }
+
+// Get returns the item of class that index others precede.
+func (q *Queue[T]) Get(class Class, index int) T {
+	return q.classes[class].items[q.classes[class].head+index]
+}
 
 // Pop removes and returns the oldest item of class, which must have one.
 func (q *Queue[T]) Pop(class Class) (item T) {

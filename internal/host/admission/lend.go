@@ -1,0 +1,46 @@
+package admission
+
+import "time"
+
+// loans is the state of Lend.
+type loans struct {
+	// waitingCounts has the number of events at the front of each class that are loans.
+	waitingCounts [ClassCount]int
+	// turnCost is the time that the current turn has lent.
+	turnCost time.Duration
+}
+
+// Lend schedules cost of CPU time for another goroutine, which start wakes. That time counts toward the
+// turn and toward the share of class, like an event's. A loan continues admitted work, so it precedes the
+// other events of its class. After Close, Lend returns false and never calls start.
+//
+// Go runs goroutines in order of arrival, and polls the network only when a processor has none to run. A
+// thousand that each encode a page would therefore delay an edit, whatever the order of the loop's events.
+// For the same reason, RunTurn returns true after a loan, so that the next one does not wake the loop early.
+func (c *Controller) Lend(class Class, cost time.Duration, start func()) bool {
+	now := c.config.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return false
+	}
+	index, postedAt := c.loans.waitingCounts[class], now
+	if index < c.events.Len(class) {
+		// The loan takes the age of the event that it passes, which it would otherwise hide from getWait.
+		postedAt = c.events.Get(class, index).postedAt
+	}
+	c.events.Insert(class, index, event{postedAt: postedAt, run: func() {
+		c.mutex.Lock()
+		c.loans.waitingCounts[class]--
+		c.loans.turnCost += cost
+		c.events.Charge(class, int64(cost))
+		c.mutex.Unlock()
+		start()
+	}})
+	c.loans.waitingCounts[class]++
+	if c.isIdle {
+		c.isIdle, c.progressedAt = false, now
+		c.config.Wake()
+	}
+	return true
+}
