@@ -40,6 +40,7 @@ func TestLoansCountTowardTheShareOfTheirClass(t *testing.T) {
 		loop.Lend(admission.Read, cost, borrow)
 	}
 	borrow()
+	borrow() // A class has its share only while it always has an event waiting.
 	loop.runFor(time.Second, 0)
 	require.InEpsilon(t, *editTime/2, lent, 0.05)
 }
