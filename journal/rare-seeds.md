@@ -38,11 +38,26 @@ the best log, but did not know that the joint configuration was committed, so it
 were behind their minimum. The commit of a configuration travelled only in election messages, and nobody could send one. Signals now
 carry it too. `TestIncomingVoterLearnsItsPromotionWithoutACampaign` fails without that.
 
-**2053387, still failing: the monitor is too strict.** A1 stopped cleanly with B1 as the only token holder of the group, because C1's
-acknowledgement did not arrive. Its next boot was paused with B1's acceptance in flight, and was cloned. When it resumed, it used that acceptance, as
-rule 7 allows. The monitor excuses a resumed replica only if it has kept all its promises, and it counts the clone's later promises too. It
-should compare with the promises at the time of the acceptance. The run ends at the report, so it does not show that the fence then stops the
-process.
+**2053387, and 3024216 at f60f6f6: the monitor was wrong.** The second is the only failure of seeds 3000001 to 3040000. In both, a node
+stopped cleanly, and its next boot was paused while an acceptance of its token was in flight. A clone then recovered by a full survey and
+acknowledged entries. When the original continued, it resumed by the acceptance, and the monitor blamed it for not knowing the clone's promises.
 
-Of seeds 3000001 to 3040000 at f60f6f6, only 3024216 fails. It has the same report, also at the end of a pause of a node whose token had been
-accepted. Its cause is not confirmed.
+| seed | group | promises at the last acceptance | the clone's promises | rest of the run without the report |
+|---|---|---|---|---|
+| 2053387 | A document with 3 voters and one holder | term 3, no entry | term 3, index 36 | 161 edits, no violation |
+| 3024216 | A home shard with 5 voters | term 5, index 24 | term 7, index 27 | 130 edits, no violation |
+
+No rule can prevent that resumption. A process that pauses just before it resumes has the same inputs as one that pauses just afterwards, and
+the second is the ordinary paused original. The clone's survey has given its boot to every member durably (rules 2 and 9), so each refuses
+the original (rule 8). A member forgets that only with its disk, which is a second lost failure domain while the clone counts as the first.
+
+`TestProcessThatResumesByTokenAfterItsCloneIsFenced` tries to lose an edit this way. Only the clone and the holder have the edit, the holder is
+paused, and clients write at the original and at the third voter, which together are a quorum. The clone runs, is paused or is destroyed, or the third
+voter restarts. No write succeeds. With the planted bugs `superseded-boot-accepted` and `superseded-boot-handles-messages`, the third voter wins an
+election without the edit, so the script does reach the fence.
+
+The monitor now excuses a promise only if a boot that started later made it after the last acceptance was sent. Excusing every promise after
+the acceptance, which was the first plan, would have missed a token that is wrongly accepted while an earlier boot still runs.
+With each of five
+planted token bugs, the old and the new monitor give the same reports for the seeds 1 to 1500 that the old one fails: 16 for `one-token-holder-suffices`, and none for the others, which
+only scripted tests find.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
 // These tests cover rules 6 and 7 of docs/recovery.md.
@@ -141,4 +143,45 @@ func TestHaltedNodeAcknowledgesNothing(t *testing.T) {
 	require.False(t, isAcknowledged())
 	s.getNode("B").Crash()
 	s.healAndVerify()
+}
+
+// A's next boot pauses while the acceptance of its only holder B is in flight, and a clone acknowledges an
+// edit. The original then resumes without that edit. C is no holder and lacks the edit too, so the two
+// would be a quorum that loses it.
+func TestProcessThatResumesByTokenAfterItsCloneIsFenced(t *testing.T) {
+	for name, disturb := range map[string]func(s *script, clone *world.Node){
+		"clone runs":           func(*script, *world.Node) {},
+		"clone is paused":      func(_ *script, clone *world.Node) { clone.Pause() },
+		"clone is destroyed":   func(s *script, clone *world.Node) { s.destroyNode(clone) },
+		"third voter restarts": func(s *script, clone *world.Node) { clone.Pause(); s.restartNodes(s.getNode("C")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			heal := s.partitionSites("A", "C")
+			s.stopSiteCleanly("A")
+			s.writeAt("B")
+			s.getNode("A").Start()
+			_, _, message := s.runUntilStep(stepReport, "B", "A")
+			require.True(t, message.GetReportBatch().Reports[0].AcceptsToken)
+			heal()
+			original, clone := s.replaceByClone("A")
+			require.True(t, s.isOwner("B"))
+			s.dropStep(stepAppend, anySite, "C")
+			s.writeAt("B")
+
+			s.getNode("B").Pause()
+			s.monitor.NoteDiskLoss(original)
+			disturb(s, clone)
+			require.True(t, s.isRecovering("A"))
+			original.Resume()
+			s.runUntil(func() bool { return !s.isRecovering("A") })
+			writers := []*client{s.startWriteAtNode(original), s.startWriteAtNode(s.getNode("C"))}
+			s.runFor(15 * time.Second)
+			require.Zero(t, writers[0].AckedCount()+writers[1].AckedCount())
+
+			s.destroyNode(clone)
+			s.getNode("B").Resume()
+			s.healAndVerify()
+		})
+	}
 }

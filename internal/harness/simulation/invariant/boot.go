@@ -15,7 +15,9 @@ import (
 type bootHistory struct {
 	host.Store
 	// written reads the store without finding its damage, which would change the run.
-	written  host.Reader
+	written host.Reader
+	// number orders the boots of all nodes by their start.
+	number   int
 	monitor  *Monitor
 	node     *world.Node
 	env      *host.Environment
@@ -56,11 +58,13 @@ type replicaHistory struct {
 	reporters []string
 	// acceptors holds those whose intact replica has accepted the boot's stop token.
 	acceptors []string
+	// promiseAtAcceptance is the highest promise of any boot when a holder last sent an acceptance, or nil.
+	promiseAtAcceptance *raft.Position
 }
 
 func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *bootHistory {
 	b := &bootHistory{
-		Store: env.Disk.Store, written: node.Disk.Written(), monitor: monitor, node: node, env: env,
+		Store: env.Disk.Store, written: node.Disk.Written(), number: len(monitor.bootLossCounts), monitor: monitor, node: node, env: env,
 		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{},
 		undeliveredQueries: map[uint64][]*wire.QueryBatch{},
 		queries:            map[namedCall][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},

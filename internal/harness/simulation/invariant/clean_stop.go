@@ -1,6 +1,7 @@
 package invariant
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,22 +12,55 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
+// promiseHistory holds, by boot number, the highest term of a replica's votes and acks, and the highest
+// index that it has acknowledged in that term.
+type promiseHistory map[int]raft.Position
+
+// getHighest returns the highest promise of the boots up to lastBootNumber, or floor if that is higher.
+func (h promiseHistory) getHighest(lastBootNumber int, floor raft.Position) raft.Position {
+	for bootNumber, promise := range h {
+		if bootNumber <= lastBootNumber && floor.IsBefore(promise) {
+			floor = promise
+		}
+	}
+	return floor
+}
+
 // notePromise takes a granted vote or an ack.
-func (g *Group) notePromise(response *wire.RaftMessage) {
+func (g *Group) notePromise(bootNumber int, response *wire.RaftMessage) {
 	promise := raft.Position{Term: response.Term}
 	if raftpb.MessageType(response.Type) == raftpb.MsgAppResp {
 		promise.Index = response.Index
 	}
-	if g.promises[response.From].IsBefore(promise) {
-		g.promises[response.From] = promise
+	if g.promises[response.From] == nil {
+		g.promises[response.From] = promiseHistory{}
+	}
+	if history := g.promises[response.From]; history[bootNumber].IsBefore(promise) {
+		history[bootNumber] = promise
 	}
 }
 
-// hasKeptPromises reports whether the replica of key has forgotten no vote and no ack of any boot. Only
-// then may it resume by a token, whatever the holders have said.
-func (b *bootHistory) hasKeptPromises(key string) bool {
+// noteAcceptances takes the reports that a holder is sending to this boot.
+func (b *bootHistory) noteAcceptances(answered namedCall, reports []*wire.Report) {
+	b.visitReports(answered, reports, func(key string, replicaID uint64, replica *replicaHistory, report *wire.Report) {
+		if report.AcceptsToken {
+			replica.promiseAtAcceptance = new(b.monitor.GetGroup(key).promises[replicaID].getHighest(math.MaxInt, raft.Position{}))
+		}
+	})
+}
+
+// hasKeptPromises reports whether the replica of key has forgotten no vote and no ack. Only then may it
+// resume by a token, whatever the holders have said.
+//
+// It need not know what a later boot has promised after the last acceptance was sent. A process that
+// pauses just before it resumes has the same inputs as one that pauses just afterwards, and rule 8 fences both.
+func (b *bootHistory) hasKeptPromises(key string, replica *replicaHistory) bool {
 	state := ReadState(b.written, key)
-	promise := b.monitor.GetGroup(key).promises[state.ReplicaId]
+	history := b.monitor.GetGroup(key).promises[state.ReplicaId]
+	promise := history.getHighest(math.MaxInt, raft.Position{})
+	if replica.promiseAtAcceptance != nil {
+		promise = history.getHighest(b.number, *replica.promiseAtAcceptance)
+	}
 	return state.Term > promise.Term || b.mayLackSyncedKeys(key) ||
 		state.Term == promise.Term && replication.HasStoredEntry(b.written, state, raft.Position{Index: promise.Index})
 }

@@ -35,8 +35,7 @@ type Group struct {
 	partPrefixes map[uint64][]byte
 	// repairedLossCounts holds, by replica ID, the number of its node's disk losses that do not damage the replica.
 	repairedLossCounts map[uint64]int
-	// promises holds, by replica ID, the highest term of a vote or an ack, and the highest index acknowledged in it.
-	promises map[uint64]raft.Position
+	promises           map[uint64]promiseHistory // by replica ID
 	registration
 }
 

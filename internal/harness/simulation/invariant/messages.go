@@ -30,6 +30,9 @@ func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) 
 		boot.undeliveredQueries[message.CallId] = append(boot.undeliveredQueries[message.CallId], body.QueryBatch)
 	case *wire.Message_ReportBatch:
 		boot.checkReports(call{to, message.ReplyTo}, body.ReportBatch.Reports)
+		if asker := m.boots[to]; asker != nil {
+			asker.noteAcceptances(namedCall{from.Self.Name, message.ReplyTo}, body.ReportBatch.Reports)
+		}
 	}
 }
 
@@ -61,11 +64,7 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 		return
 	}
 	answered := namedCall{from.Self.Name, message.ReplyTo}
-	for _, batch := range boot.queries[answered] {
-		if reports := message.GetReportBatch().Reports; len(reports) == len(batch.Queries) {
-			boot.noteReports(from.Self.Name, batch.Queries, reports)
-		}
-	}
+	boot.noteReports(answered, message.GetReportBatch().Reports)
 	delete(boot.queries, answered)
 }
 
@@ -122,7 +121,7 @@ func (b *bootHistory) checkRaftMessage(key string, message *wire.RaftMessage) {
 	if messageType == raftpb.MsgAppResp && message.Index == 0 {
 		return // It only tells a stale leader of a later term.
 	}
-	b.monitor.GetGroup(key).notePromise(message)
+	b.monitor.GetGroup(key).notePromise(b.number, message)
 	synced := b.node.Disk.Synced()
 	state := ReadState(synced, key)
 	isDurable := state.GetReplicaId() == message.From && state.Term >= message.Term

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
@@ -122,7 +121,7 @@ func (m *Monitor) GetGroup(key string) *Group {
 	if group == nil {
 		group = &Group{
 			OnEffect: func(Effect) {}, key: key, leaders: map[uint64]leader{}, clientSeqs: map[string][]uint64{},
-			repairedLossCounts: map[uint64]int{}, partPrefixes: map[uint64][]byte{}, promises: map[uint64]raft.Position{},
+			repairedLossCounts: map[uint64]int{}, partPrefixes: map[uint64][]byte{}, promises: map[uint64]promiseHistory{},
 		}
 		m.groups[key] = group
 	}

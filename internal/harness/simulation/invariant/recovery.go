@@ -8,23 +8,31 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-func (b *bootHistory) noteReports(reporter string, queries []*wire.Query, reports []*wire.Report) {
-	if len(reports) != len(queries) {
-		return // The reply is to a call of another boot or machine.
-	}
-	for index, query := range queries {
-		state := ReadState(b.written, query.Key)
-		if state == nil {
-			continue
+// visitReports calls visit for each of reports that answers a query of this boot about a stored replica.
+func (b *bootHistory) visitReports(
+	answered namedCall, reports []*wire.Report, visit func(key string, replicaID uint64, replica *replicaHistory, report *wire.Report),
+) {
+	for _, batch := range b.queries[answered] {
+		if len(reports) != len(batch.Queries) {
+			continue // The reply is to a call of another boot or machine.
 		}
-		replica := b.replicas[getReplicaName(state)]
-		if !slices.Contains(replica.reporters, reporter) {
-			replica.reporters = append(replica.reporters, reporter)
-		}
-		if replica.isRecovering && reports[index].AcceptsToken && reports[index].Intact {
-			replica.acceptors = append(replica.acceptors, reporter)
+		for index, query := range batch.Queries {
+			if state := ReadState(b.written, query.Key); state != nil {
+				visit(query.Key, state.ReplicaId, b.replicas[getReplicaName(state)], reports[index])
+			}
 		}
 	}
+}
+
+func (b *bootHistory) noteReports(answered namedCall, reports []*wire.Report) {
+	b.visitReports(answered, reports, func(_ string, _ uint64, replica *replicaHistory, report *wire.Report) {
+		if !slices.Contains(replica.reporters, answered.peerName) {
+			replica.reporters = append(replica.reporters, answered.peerName)
+		}
+		if replica.isRecovering && report.AcceptsToken && report.Intact {
+			replica.acceptors = append(replica.acceptors, answered.peerName)
+		}
+	})
 }
 
 // checkReporters checks I8 and I9 against the configurations that were the newest at some time in this
@@ -39,7 +47,8 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.acceptors, member.Node.Name)
 	}
 	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
-	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.written, key).Record.Configuration, hasAccepted) && b.hasKeptPromises(key) {
+	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.written, key).Record.Configuration, hasAccepted) &&
+		b.hasKeptPromises(key, replica) {
 		replica.committed = raft.Position{}
 		return
 	}
