@@ -42,8 +42,9 @@ type Config struct {
 // except those that belong to the event loop.
 type Controller struct {
 	config Config
-	// pacers belongs to the event loop.
-	pacers [ClassCount]pacer
+	// pacers and inputDelay belong to the event loop.
+	inputDelay time.Duration
+	pacers     [ClassCount]pacer
 
 	mutex       sync.Mutex
 	hasCapacity sync.Cond

@@ -28,10 +28,13 @@ func (m *meanDelay) recordSample(now, delay time.Duration) {
 	}
 }
 
-// sampleDelay includes the lateness of timers. The work of a process that gets little CPU waits in its
-// sockets and not in the queue, so only its timers show the shortage.
+// SetInputDelay reports how long input now waits before it is posted. Only the event loop calls it.
+func (c *Controller) SetInputDelay(delay time.Duration) { c.inputDelay = delay }
+
+// sampleDelay includes the lateness of timers, because a process that the kernel gives little CPU has
+// empty queues whenever it runs.
 func (c *Controller) sampleDelay(now time.Duration) {
-	delay := max(c.getWait(Control, now), c.getWait(Edit, now))
+	delay := max(c.inputDelay, c.getWait(Control, now), c.getWait(Edit, now))
 	if deadline, found := c.config.Clock.NextDeadline(); found {
 		delay = max(delay, now-deadline)
 	}

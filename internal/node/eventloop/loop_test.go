@@ -87,3 +87,18 @@ func TestCallEndsWithItsResultItsContextOrTheLoop(t *testing.T) {
 		require.ErrorIs(t, err, ErrStopped)
 	})
 }
+
+func TestLoopIsBusyWhileItsInputWaitsForThePoller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := New(func(onExpiry func()) testAlarm {
+			return newTestAlarm(func() { time.AfterFunc(2*admission.BusyDelay, onExpiry) })
+		})
+		go loop.Run(func() {}, func() {})
+		defer loop.Stop()
+		for range 2000 {
+			loop.Post(func() {})
+			time.Sleep(time.Millisecond)
+		}
+		require.True(t, loop.Admission().IsBusy())
+	})
+}
