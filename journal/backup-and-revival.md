@@ -37,5 +37,9 @@ ready with a single ring neighbour, which had no record either. The overlay give
 ## A second inspection of home shards
 
 With two disks wiped and a third node restarted, `revive` on a busy machine found some home shards intact and then could not list them. Eight
-of eight concurrent runs failed, and a second command always succeeded. Why those shards stop answering is not established. The command now probes
-the shards that it found intact, and inspects again those that do not answer. Eight of eight concurrent runs then succeeded at once.
+of eight concurrent runs failed, and a second command always succeeded. The first fix treated the symptom: the command probed the shards that it
+had found intact, and inspected again those that did not answer.
+
+A scripted test then gave the same wrong diagnosis. The inspection counted only members that had answered "lost", so a shard with one such member, one
+wiped member that was still starting, and one restarted member passed as intact. A member that does not answer now counts as possibly lost. Such a shard
+is intact only if its owner answers, and otherwise its members are asked once more. The probes of the first fix are gone.

@@ -70,15 +70,39 @@ func TestSplitIsRevivedOnlyAfterItsQuorumIsDeclaredLost(t *testing.T) {
 	require.Equal(t, []string{"a", "b", "c"}, c.readEdits(6, 0))
 }
 
-func TestHomeShardIsRevivedAfterMostOfItsDisksAreWiped(t *testing.T) {
-	c, key := newCluster(t), location.HomeShardKey(location.DocumentKey(documentID))
-	var holders []*world.Node
+func (c *cluster) listShardHolders(key string) (holders []*world.Node) {
 	for _, node := range c.Nodes() {
 		if getFabric(node).Engine().FindState(key) != nil {
 			holders = append(holders, node)
 		}
 	}
-	require.Len(t, holders, 5)
+	require.Len(c.t, holders, 5)
+	return holders
+}
+
+func TestHomeShardIsNotIntactWhileASecondWipedNodeIsStillStarting(t *testing.T) {
+	c, key := newCluster(t), location.HomeShardKey(location.DocumentKey(documentID))
+	holders := c.listShardHolders(key)
+	for _, node := range holders[:3] {
+		node.Crash()
+	}
+	holders[0].Disk.Wipe()
+	holders[1].Disk.Wipe()
+	holders[1].Start()
+	holders[2].Start()
+	c.RunFor(10 * time.Second)
+
+	var diagnosis *wire.Diagnosis
+	c.startInspection(key, true, func(result *wire.Diagnosis) { diagnosis = result })
+	c.RunFor(time.Second)
+	holders[0].Start()
+	require.True(t, c.RunUntil(time.Minute, func() bool { return diagnosis != nil }))
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, diagnosis.Condition)
+}
+
+func TestHomeShardIsRevivedAfterMostOfItsDisksAreWiped(t *testing.T) {
+	c, key := newCluster(t), location.HomeShardKey(location.DocumentKey(documentID))
+	holders := c.listShardHolders(key)
 	for _, node := range holders[:3] {
 		node.Crash()
 		node.Disk.Wipe()

@@ -47,7 +47,6 @@ type ReviveOptions struct {
 // FindLostQuorums reports the groups that have lost their quorum, and revives them if asked to.
 func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) error {
 	var reportMutex sync.Mutex
-	var intactShardKeys []string
 	inspectGroup := func(ctx context.Context, group *wire.KeyedRecord) error {
 		inspection := &wire.Inspection{Record: group.Record, Revive: options.Revive}
 		result, err := c.Call(ctx, &wire.MaintenanceCall{
@@ -62,12 +61,10 @@ func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) er
 		if !location.IsShardKey(group.Key) {
 			c.Progress.DocumentCount.Add(1)
 		}
-		reportMutex.Lock()
-		defer reportMutex.Unlock()
 		if result.GetDiagnosis().GetCondition() != wire.Condition_CONDITION_INTACT {
+			reportMutex.Lock()
+			defer reportMutex.Unlock()
 			options.OnFinding(newFinding(group.Key, result.Diagnosis))
-		} else if location.IsShardKey(group.Key) {
-			intactShardKeys = append(intactShardKeys, group.Key)
 		}
 		return nil
 	}
@@ -88,32 +85,7 @@ func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) er
 	if len(documentKeys) > 0 {
 		return inspectKeys(documentKeys)
 	}
-	// A home shard that was found intact may be unavailable by the time the others are revived.
-	if options.Revive {
-		if err := inspectKeys(c.listUnavailableShards(ctx, intactShardKeys)); err != nil {
-			return err
-		}
-	}
 	return c.visitDocuments(ctx, Partition{Count: 1}, inspectGroup)
-}
-
-// listUnavailableShards returns those of shardKeys that answer no listing.
-func (c *Cluster) listUnavailableShards(ctx context.Context, shardKeys []string) []string {
-	unavailable := slices.Clone(shardKeys)
-	var probes errgroup.Group
-	probes.SetLimit(c.Concurrency)
-	for index, key := range shardKeys {
-		probes.Go(func() error {
-			// Every document's key sorts before a shard's, so the listing is empty.
-			request := &wire.Request{Operation: &wire.Request_ShardList{ShardList: &wire.ShardList{AfterKey: key}}}
-			if _, err := c.submitRequest(ctx, "", key, request); err == nil {
-				unavailable[index] = ""
-			}
-			return nil
-		})
-	}
-	_ = probes.Wait() // No probe returns an error.
-	return slices.DeleteFunc(unavailable, func(key string) bool { return key == "" })
 }
 
 // listKeys returns the keys of documentIDs and of their home shards, or of all home shards without any.

@@ -25,6 +25,8 @@ type inspection struct {
 	pending          []*wire.Configuration
 	answers          []*answer
 	outstandingCount int
+	// isRepeated is true once the members have been asked a second time.
+	isRepeated bool
 }
 
 type answer struct {
@@ -136,8 +138,9 @@ func (i *inspection) queryMember(member *wire.Member) {
 func (i *inspection) diagnoseGroup(answers []*answer) (diagnosis *wire.Diagnosis, survivor *answer) {
 	configuration := i.newest.Configuration
 	isPresent := func(member *wire.Member) bool { return i.findAnswer(member).isPresent() }
-	// A restarted replica of a home shard never recovers while two others are lost (I8).
-	absent := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool { return a.report == nil || a.isPresent() })
+	// A restarted replica of a home shard never recovers while two others are lost (I8), and a member that
+	// has not answered may be lost.
+	absent := slices.DeleteFunc(slices.Clone(answers), (*answer).isPresent)
 	if location.HasQuorum(configuration, isPresent) && (!location.IsShardKey(i.key) || len(absent) < 2) {
 		return &wire.Diagnosis{}, nil
 	}

@@ -31,7 +31,8 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 		})
 		return
 	}
-	if isIntact || diagnosis.Condition == wire.Condition_CONDITION_UNDECIDED {
+	isUndecided := diagnosis.Condition == wire.Condition_CONDITION_UNDECIDED
+	if isIntact || isUndecided && (i.isRepeated || !location.IsShardKey(i.key)) {
 		done(diagnosis)
 		return
 	}
@@ -39,6 +40,10 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 		switch {
 		case !response.Error.IsRetryable():
 			done(&wire.Diagnosis{})
+		case isUndecided:
+			// A node with an empty disk boots twice, so it misses queries just after an operator has started it.
+			i.answers, i.isRepeated = nil, true
+			i.queryMembers()
 		case shouldRevive && survivor != nil:
 			i.reviveSurvivor(survivor, diagnosis, done)
 		default:
