@@ -1,6 +1,9 @@
 package host
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Reader reads an ordered key-value store. Reads return no error: one whose range overlaps damaged keys
 // panics with a *DamageError, and after any other failure the store stops the node.
@@ -31,8 +34,8 @@ type Store interface {
 	EraseRange(start, end []byte)
 	// NewSnapshot returns a view of the writes up to the last Commit.
 	NewSnapshot() Snapshot
-	// Commit ends an atomic batch of writes. If syncID is not 0, the host calls
-	// Disk.HandleSynced(syncID) on the event loop when all writes so far are durable.
+	// Commit ends an atomic batch of writes. If syncID is not 0, the host calls Disk.MarkSynced when all
+	// writes so far are durable, and then Disk.HandleSynced on the event loop.
 	Commit(syncID uint64)
 }
 
@@ -43,6 +46,8 @@ type Disk struct {
 	waiting    []func()
 	inProgress []pendingSync
 	lastSyncID uint64
+	// completedSyncID may be ahead of inProgress, while HandleSynced waits for the event loop.
+	completedSyncID atomic.Uint64
 	// lastSyncDuration is how long the last finished sync took.
 	lastSyncDuration time.Duration
 }
@@ -75,11 +80,15 @@ func (d *Disk) Flush() {
 	d.Commit(d.lastSyncID)
 }
 
+// MarkSynced records that every sync up to syncID is complete. The host calls it outside the event loop,
+// so that a busy loop does not look like a stalled disk.
+func (d *Disk) MarkSynced(syncID uint64) { d.completedSyncID.Store(syncID) }
+
 // HandleSynced runs the callbacks of every sync up to syncID.
 func (d *Disk) HandleSynced(syncID uint64) {
 	for len(d.inProgress) > 0 && d.inProgress[0].id <= syncID {
 		callbacks := d.inProgress[0].callbacks
-		d.lastSyncDuration = d.StallDuration()
+		d.lastSyncDuration = d.clock.Now() - d.inProgress[0].startedAt
 		d.inProgress[0].callbacks = nil
 		d.inProgress = d.inProgress[1:]
 		for _, callback := range callbacks {
@@ -90,11 +99,14 @@ func (d *Disk) HandleSynced(syncID uint64) {
 
 // StallDuration returns how long the oldest unfinished sync has taken, or 0 without one.
 func (d *Disk) StallDuration() time.Duration {
-	if len(d.inProgress) == 0 {
-		return 0
+	completedID := d.completedSyncID.Load()
+	for _, pending := range d.inProgress {
+		if pending.id > completedID {
+			return d.clock.Now() - pending.startedAt
+		}
 	}
-	return d.clock.Now() - d.inProgress[0].startedAt
+	return 0
 }
 
-// SyncDuration estimates how long the next sync takes, up to a second.
+// SyncDuration estimates how long the next sync takes until its callbacks run, up to a second.
 func (d *Disk) SyncDuration() time.Duration { return min(d.lastSyncDuration, time.Second) }

@@ -25,6 +25,8 @@ type Network interface {
 	// Send encodes frame before it returns, and returns the encoded size. A connection whose
 	// bounded queue overflows fails.
 	Send(connection ConnectionID, frame *wire.Frame) int
+	// SetPacingRate limits the rate at which the connection's packets leave, also those that are queued.
+	SetPacingRate(connection ConnectionID, bytesPerSecond int)
 	// Close discards the connection. Events for it that were already queued may still arrive.
 	Close(connection ConnectionID)
 }

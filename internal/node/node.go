@@ -21,7 +21,6 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/network/transport"
@@ -179,7 +178,7 @@ func (n *node) endTurn() {
 func (n *node) buildTransportConfig() transport.Config {
 	return transport.Config{
 		Listener: n.platform.WrapListener(n.peerListener), Credentials: n.secrets.credentials,
-		Now: n.loop.Now, Logger: n.logger, Post: func(event func()) { n.loop.Admission().PostBlocking(admission.Control, event) },
+		Now: n.loop.Now, Logger: n.logger, Admission: n.loop.Admission(),
 		Dial: n.platform.Dial, MaxInboundHandshakes: n.descriptors.peerHandshakes,
 	}
 }

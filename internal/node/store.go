@@ -60,6 +60,7 @@ func (n *node) waitForDiskSpace(ctx context.Context) {
 }
 
 func (n *node) handleSync(syncID uint64, duration time.Duration) {
+	n.env.Disk.MarkSynced(syncID)
 	n.loop.Post(func() { n.env.Disk.HandleSynced(syncID) })
 	if duration > 0 {
 		n.metrics.recordSync(duration)

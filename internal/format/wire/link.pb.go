@@ -44,7 +44,11 @@ type Frame struct {
 	RefusalDetail *RefusalDetail `protobuf:"bytes,11,opt,name=refusal_detail,json=refusalDetail,proto3" json:"refusal_detail,omitempty"`
 	ClusterUpdate *ClusterUpdate `protobuf:"bytes,12,opt,name=cluster_update,json=clusterUpdate,proto3" json:"cluster_update,omitempty"`
 	// The same for the lazy entries, for which no message waits. It is merged before cluster_update.
-	LazyUpdate    *ClusterUpdate `protobuf:"bytes,13,opt,name=lazy_update,json=lazyUpdate,proto3" json:"lazy_update,omitempty"`
+	LazyUpdate *ClusterUpdate `protobuf:"bytes,13,opt,name=lazy_update,json=lazyUpdate,proto3" json:"lazy_update,omitempty"`
+	// If not 0, the sender is busy, and a frame waits this long for its event loop.
+	BusyDelayMs uint32 `protobuf:"varint,14,opt,name=busy_delay_ms,json=busyDelayMs,proto3" json:"busy_delay_ms,omitempty"`
+	// Only busy_delay_ms is set with it.
+	BusyNotice    *BusyNotice `protobuf:"bytes,15,opt,name=busy_notice,json=busyNotice,proto3" json:"busy_notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +174,66 @@ func (x *Frame) GetLazyUpdate() *ClusterUpdate {
 	return nil
 }
 
+func (x *Frame) GetBusyDelayMs() uint32 {
+	if x != nil {
+		return x.BusyDelayMs
+	}
+	return 0
+}
+
+func (x *Frame) GetBusyNotice() *BusyNotice {
+	if x != nil {
+		return x.BusyNotice
+	}
+	return nil
+}
+
+// BusyNotice answers a ping that still waits for the event loop.
+type BusyNotice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Time since that loop last finished an event.
+	StallMs       uint32 `protobuf:"varint,1,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BusyNotice) Reset() {
+	*x = BusyNotice{}
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BusyNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BusyNotice) ProtoMessage() {}
+
+func (x *BusyNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BusyNotice.ProtoReflect.Descriptor instead.
+func (*BusyNotice) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BusyNotice) GetStallMs() uint32 {
+	if x != nil {
+		return x.StallMs
+	}
+	return 0
+}
+
 // RefusalDetail is the part of a refusal that the refused node acts on.
 type RefusalDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +253,7 @@ type RefusalDetail struct {
 
 func (x *RefusalDetail) Reset() {
 	*x = RefusalDetail{}
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +265,7 @@ func (x *RefusalDetail) String() string {
 func (*RefusalDetail) ProtoMessage() {}
 
 func (x *RefusalDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +278,7 @@ func (x *RefusalDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalDetail.ProtoReflect.Descriptor instead.
 func (*RefusalDetail) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{1}
+	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RefusalDetail) GetClusterId() uint64 {
@@ -295,7 +359,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +371,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +384,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetWireVersion() uint32 {
@@ -461,7 +525,7 @@ type BulkAcknowledgement struct {
 
 func (x *BulkAcknowledgement) Reset() {
 	*x = BulkAcknowledgement{}
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +537,7 @@ func (x *BulkAcknowledgement) String() string {
 func (*BulkAcknowledgement) ProtoMessage() {}
 
 func (x *BulkAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_link_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +550,7 @@ func (x *BulkAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkAcknowledgement.ProtoReflect.Descriptor instead.
 func (*BulkAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BulkAcknowledgement) GetRank() uint64 {
@@ -507,7 +571,7 @@ var File_bivane_wire_v1_link_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xf9\x04\n" +
+	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xda\x05\n" +
 	"\x05Frame\x123\n" +
 	"\bmessages\x18\x01 \x03(\v2\x17.bivane.wire.v1.MessageR\bmessages\x127\n" +
 	"\tpiggyback\x18\x02 \x01(\v2\x19.bivane.wire.v1.PiggybackR\tpiggyback\x12\x16\n" +
@@ -523,7 +587,13 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x0erefusal_detail\x18\v \x01(\v2\x1d.bivane.wire.v1.RefusalDetailR\rrefusalDetail\x12D\n" +
 	"\x0ecluster_update\x18\f \x01(\v2\x1d.bivane.wire.v1.ClusterUpdateR\rclusterUpdate\x12>\n" +
 	"\vlazy_update\x18\r \x01(\v2\x1d.bivane.wire.v1.ClusterUpdateR\n" +
-	"lazyUpdate\"\xeb\x01\n" +
+	"lazyUpdate\x12\"\n" +
+	"\rbusy_delay_ms\x18\x0e \x01(\rR\vbusyDelayMs\x12;\n" +
+	"\vbusy_notice\x18\x0f \x01(\v2\x1a.bivane.wire.v1.BusyNoticeR\n" +
+	"busyNotice\"'\n" +
+	"\n" +
+	"BusyNotice\x12\x19\n" +
+	"\bstall_ms\x18\x01 \x01(\rR\astallMs\"\xeb\x01\n" +
 	"\rRefusalDetail\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12,\n" +
@@ -572,33 +642,35 @@ func file_bivane_wire_v1_link_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_link_proto_rawDescData
 }
 
-var file_bivane_wire_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_bivane_wire_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_bivane_wire_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),               // 0: bivane.wire.v1.Frame
-	(*RefusalDetail)(nil),       // 1: bivane.wire.v1.RefusalDetail
-	(*Hello)(nil),               // 2: bivane.wire.v1.Hello
-	(*BulkAcknowledgement)(nil), // 3: bivane.wire.v1.BulkAcknowledgement
-	(*Message)(nil),             // 4: bivane.wire.v1.Message
-	(*Piggyback)(nil),           // 5: bivane.wire.v1.Piggyback
-	(*ClusterUpdate)(nil),       // 6: bivane.wire.v1.ClusterUpdate
-	(*ClusterEntry)(nil),        // 7: bivane.wire.v1.ClusterEntry
-	(*Node)(nil),                // 8: bivane.wire.v1.Node
+	(*BusyNotice)(nil),          // 1: bivane.wire.v1.BusyNotice
+	(*RefusalDetail)(nil),       // 2: bivane.wire.v1.RefusalDetail
+	(*Hello)(nil),               // 3: bivane.wire.v1.Hello
+	(*BulkAcknowledgement)(nil), // 4: bivane.wire.v1.BulkAcknowledgement
+	(*Message)(nil),             // 5: bivane.wire.v1.Message
+	(*Piggyback)(nil),           // 6: bivane.wire.v1.Piggyback
+	(*ClusterUpdate)(nil),       // 7: bivane.wire.v1.ClusterUpdate
+	(*ClusterEntry)(nil),        // 8: bivane.wire.v1.ClusterEntry
+	(*Node)(nil),                // 9: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_link_proto_depIdxs = []int32{
-	4, // 0: bivane.wire.v1.Frame.messages:type_name -> bivane.wire.v1.Message
-	5, // 1: bivane.wire.v1.Frame.piggyback:type_name -> bivane.wire.v1.Piggyback
-	2, // 2: bivane.wire.v1.Frame.hello:type_name -> bivane.wire.v1.Hello
-	3, // 3: bivane.wire.v1.Frame.bulk_acknowledgements:type_name -> bivane.wire.v1.BulkAcknowledgement
-	1, // 4: bivane.wire.v1.Frame.refusal_detail:type_name -> bivane.wire.v1.RefusalDetail
-	6, // 5: bivane.wire.v1.Frame.cluster_update:type_name -> bivane.wire.v1.ClusterUpdate
-	6, // 6: bivane.wire.v1.Frame.lazy_update:type_name -> bivane.wire.v1.ClusterUpdate
-	7, // 7: bivane.wire.v1.RefusalDetail.entry:type_name -> bivane.wire.v1.ClusterEntry
-	8, // 8: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: bivane.wire.v1.Frame.messages:type_name -> bivane.wire.v1.Message
+	6,  // 1: bivane.wire.v1.Frame.piggyback:type_name -> bivane.wire.v1.Piggyback
+	3,  // 2: bivane.wire.v1.Frame.hello:type_name -> bivane.wire.v1.Hello
+	4,  // 3: bivane.wire.v1.Frame.bulk_acknowledgements:type_name -> bivane.wire.v1.BulkAcknowledgement
+	2,  // 4: bivane.wire.v1.Frame.refusal_detail:type_name -> bivane.wire.v1.RefusalDetail
+	7,  // 5: bivane.wire.v1.Frame.cluster_update:type_name -> bivane.wire.v1.ClusterUpdate
+	7,  // 6: bivane.wire.v1.Frame.lazy_update:type_name -> bivane.wire.v1.ClusterUpdate
+	1,  // 7: bivane.wire.v1.Frame.busy_notice:type_name -> bivane.wire.v1.BusyNotice
+	8,  // 8: bivane.wire.v1.RefusalDetail.entry:type_name -> bivane.wire.v1.ClusterEntry
+	9,  // 9: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_link_proto_init() }
@@ -616,7 +688,7 @@ func file_bivane_wire_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_link_proto_rawDesc), len(file_bivane_wire_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,8 @@ type Controller struct {
 	// pacers and inputDelay belong to the event loop.
 	inputDelay time.Duration
 	pacers     [ClassCount]pacer
+	// eventWait belongs to the event loop too.
+	eventWait time.Duration
 
 	mutex       sync.Mutex
 	hasCapacity sync.Cond

@@ -89,7 +89,9 @@ func (c *Controller) runEvents() {
 		// An event never sees a time before its arrival, or an RTT sample could be too low.
 		clock.SetNow(next.postedAt)
 		eventStartedAt := clock.Now()
+		c.eventWait = eventStartedAt - next.postedAt
 		next.run()
+		c.eventWait = 0
 		clock.SetNow(c.config.Now())
 		c.mutex.Lock()
 		c.progressedAt = clock.Now()
@@ -98,6 +100,9 @@ func (c *Controller) runEvents() {
 	}
 	c.mutex.Unlock()
 }
+
+// GetEventWait returns how long the running event has waited in the queue. Only the event loop calls it.
+func (c *Controller) GetEventWait() time.Duration { return c.eventWait }
 
 func (c Class) getTurnDuration() time.Duration {
 	if c <= Edit {

@@ -28,3 +28,7 @@ func transferBytes(number, descriptor uintptr, data []byte) (int, error) {
 
 // yieldThread runs a kernel worker that is bound to this CPU, such as the one that completes a sync.
 func yieldThread() { unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+
+func setPacingRate(descriptor uintptr, bytesPerSecond int) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
+}

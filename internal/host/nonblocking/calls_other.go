@@ -15,3 +15,5 @@ func callWrite(descriptor uintptr, data []byte) (int, error) {
 }
 
 func yieldThread() {}
+
+func setPacingRate(uintptr, int) {}

@@ -73,6 +73,11 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 	return call.byteCount, call.err
 }
 
+// SetPacingRate has the kernel spread the connection's packets, where it can.
+func (c *Conn) SetPacingRate(bytesPerSecond int) {
+	_ = c.raw.Control(func(descriptor uintptr) { setPacingRate(descriptor, bytesPerSecond) })
+}
+
 type socketCall struct {
 	data      []byte
 	byteCount int

@@ -338,3 +338,5 @@ func startPair(t testing.TB) (n *network, a, b *process) {
 	b.messages, a.frameCount, b.frameCount = nil, 0, 0
 	return n, a, b
 }
+
+func (p *process) SetPacingRate(host.ConnectionID, int) {}

@@ -55,7 +55,7 @@ func (m *Manager) acknowledgeOnControl(bulk *connection) {
 func (m *Manager) HandleFrame(id host.ConnectionID, frame *wire.Frame) {
 	c := m.connections[id]
 	switch {
-	case c == nil:
+	case c == nil || frame.BusyNotice != nil:
 	case frame.Refusal != "":
 		m.handleRefusal(c, frame)
 	case c.duplicateCheck != nil:

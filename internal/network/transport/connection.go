@@ -10,8 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/security/pki"
 )
 
@@ -23,6 +27,10 @@ const (
 	writeBatchBytes = 64 << 10
 	// maxPooledBytes is the largest read buffer that is kept for reuse.
 	maxPooledBytes = 1 << 20
+	// maxUnhandledBytes bounds the frames of one connection that wait for the event loop. Each counts
+	// with frameOverheadBytes for its decoded form.
+	maxUnhandledBytes  = 512 << 10
+	frameOverheadBytes = 1 << 10
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -31,10 +39,11 @@ type connection struct {
 	transport *Transport
 	id        host.ConnectionID
 	// The cause of ctx is why the connection ended; context.Canceled means a local close.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	socket *bufferedSocket
-	stream *tls.Conn
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	socket    *bufferedSocket
+	stream    *tls.Conn
+	unhandled *semaphore.Weighted
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex             sync.Mutex
@@ -42,6 +51,8 @@ type connection struct {
 	queue             [][]byte
 	queuedBytes       int
 	largestFrameBytes int
+	// pacingRate is 0 without a limit.
+	pacingRate int
 }
 
 func (c *connection) runHandshake(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn) error {
@@ -50,7 +61,7 @@ func (c *connection) runHandshake(raw net.Conn, wrap func(net.Conn, *tls.Config)
 	startedAt := t.config.Now()
 	c.socket = newBufferedSocket(raw)
 	c.stream = wrap(c.socket, t.config.Credentials.PeerConfig())
-	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, timeouts.Handshake)
 	defer cancel()
 	if err := c.stream.HandshakeContext(ctx); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
@@ -60,11 +71,14 @@ func (c *connection) runHandshake(raw net.Conn, wrap func(net.Conn, *tls.Config)
 		return err
 	}
 	handshake := host.Handshake{Site: identity.Site, Node: identity.Node, StartedAt: startedAt}
-	t.config.Post(func() { t.handler.HandleOpen(c.id, handshake) })
+	t.config.Admission.Post(admission.Control, func() { t.handler.HandleOpen(c.id, handshake) })
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isOpen, c.socket.isHandshakeComplete = true, true
+	if c.pacingRate > 0 {
+		c.socket.setPacingRate(c.pacingRate)
+	}
 	if len(c.queue) > 0 {
 		c.startWriter()
 	}
@@ -77,11 +91,48 @@ func (c *connection) readFrames() error {
 		if _, err := io.ReadFull(c.stream, header[:]); err != nil {
 			return err
 		}
-		frame, err := c.readFrame(int(binary.BigEndian.Uint32(header[:])))
+		size := int(binary.BigEndian.Uint32(header[:]))
+		frame, err := c.readFrame(size)
 		if err != nil {
 			return err
 		}
-		c.transport.config.Post(func() { c.transport.handler.HandleFrame(c.id, frame) })
+		if err := c.postFrame(frame, size); err != nil {
+			return err
+		}
+	}
+}
+
+// postFrame waits only for this connection's own frames, so a flood from one peer cannot keep the probes
+// of another from being read.
+func (c *connection) postFrame(frame *wire.Frame, size int) error {
+	controller := c.transport.config.Admission
+	if notice := host.AnswerProbe(controller, frame); notice != nil {
+		if err := c.sendNotice(notice); err != nil {
+			return err
+		}
+	}
+	cost := int64(min(size+frameOverheadBytes, maxUnhandledBytes))
+	if err := c.unhandled.Acquire(c.ctx, cost); err != nil {
+		return err
+	}
+	controller.Post(admission.Control, func() {
+		c.unhandled.Release(cost)
+		c.transport.handler.HandleFrame(c.id, frame)
+	})
+	return nil
+}
+
+func (c *connection) sendNotice(notice *wire.Frame) error {
+	size := headerBytes + notice.SizeVT()
+	return c.sendFrame(notice, size, make([]byte, size))
+}
+
+func (c *connection) setPacingRate(bytesPerSecond int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pacingRate = bytesPerSecond
+	if c.isOpen {
+		c.socket.setPacingRate(bytesPerSecond)
 	}
 }
 
@@ -127,7 +178,7 @@ func (c *connection) readBody(body []byte) error {
 			reportAt = config.Now() + host.ProgressInterval
 		case config.Now() >= reportAt:
 			reportAt = config.Now() + host.ProgressInterval
-			config.Post(func() { c.transport.handler.HandleProgress(c.id) })
+			config.Admission.Post(admission.Control, func() { c.transport.handler.HandleProgress(c.id) })
 		}
 	}
 	return nil
@@ -139,8 +190,8 @@ func encodeFrame(buffer []byte, frame *wire.Frame) error {
 	return err
 }
 
-// sendFrame writes or queues frame, whose encoding with its header has size bytes.
-func (c *connection) sendFrame(frame *wire.Frame, size int) error {
+// sendFrame writes or queues frame, whose encoding with its header has size bytes. It does not retain scratch.
+func (c *connection) sendFrame(frame *wire.Frame, size int, scratch []byte) error {
 	if err := checkFrameSize(size - headerBytes); err != nil {
 		return err
 	}
@@ -149,10 +200,10 @@ func (c *connection) sendFrame(frame *wire.Frame, size int) error {
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	if !c.isOpen || c.isWriting || size > maxInlineBytes {
+	if !c.isOpen || c.isWriting || size > len(scratch) {
 		return c.enqueueFrame(frame, size)
 	}
-	buffer := c.transport.encodeBuffer[:size]
+	buffer := scratch[:size]
 	if err := encodeFrame(buffer, frame); err != nil {
 		return err
 	}

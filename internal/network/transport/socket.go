@@ -12,6 +12,11 @@ type NonBlockingWriter interface {
 	TryWrite(data []byte) (int, error)
 }
 
+// PacedWriter is implemented by a net.Conn wrapper that can spread its packets over time.
+type PacedWriter interface {
+	SetPacingRate(bytesPerSecond int)
+}
+
 var writeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // bufferedSocket lies below TLS, which cannot resume a partial write. After the handshake its
@@ -50,6 +55,12 @@ func (s *bufferedSocket) Write(data []byte) (written int, err error) {
 	s.isBuffering = true
 	s.buffer.Write(data[written:])
 	return len(data), nil
+}
+
+func (s *bufferedSocket) setPacingRate(bytesPerSecond int) {
+	if paced, canPace := s.Conn.(PacedWriter); canPace {
+		paced.SetPacingRate(bytesPerSecond)
+	}
 }
 
 func (s *bufferedSocket) startBuffering() {

@@ -15,16 +15,17 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/security/pki"
 )
 
 const (
-	// handshakeTimeout also bounds how long a silent connection holds one of MaxInboundHandshakes.
-	handshakeTimeout = 6 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 	warningInterval  = 10 * time.Second
 )
@@ -37,11 +38,9 @@ type Config struct {
 	// MaxInboundHandshakes bounds the resources that unauthenticated connections hold.
 	MaxInboundHandshakes int
 	// Now returns the current time on the scale of host.Clock. It is safe for concurrent use.
-	Now func() time.Duration
-	// Post runs an event on the event loop, in order. It may block while the loop's queue is full,
-	// but must return once the loop has stopped.
-	Post   func(event func())
-	Logger *slog.Logger
+	Now       func() time.Duration
+	Admission *admission.Controller
+	Logger    *slog.Logger
 }
 
 // Transport implements host.Network.
@@ -92,7 +91,7 @@ func (t *Transport) Shutdown() {
 // Dial implements host.Network.
 func (t *Transport) Dial(address string) host.ConnectionID {
 	return t.startConnection(func(c *connection) error {
-		ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+		ctx, cancel := context.WithTimeout(c.ctx, timeouts.Handshake)
 		defer cancel()
 		raw, err := t.config.Dial(ctx, address)
 		if err != nil {
@@ -106,11 +105,18 @@ func (t *Transport) Dial(address string) host.ConnectionID {
 func (t *Transport) Send(id host.ConnectionID, frame *wire.Frame) int {
 	size := headerBytes + frame.SizeVT()
 	if c := t.findConnection(id); c != nil {
-		if err := c.sendFrame(frame, size); err != nil {
+		if err := c.sendFrame(frame, size, t.encodeBuffer[:]); err != nil {
 			c.cancel(err)
 		}
 	}
 	return size
+}
+
+// SetPacingRate implements host.Network.
+func (t *Transport) SetPacingRate(id host.ConnectionID, bytesPerSecond int) {
+	if c := t.findConnection(id); c != nil {
+		c.setPacingRate(bytesPerSecond)
+	}
 }
 
 // Close implements host.Network.
@@ -130,7 +136,7 @@ func (t *Transport) startConnection(open func(*connection) error) host.Connectio
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lastID++
-	c := &connection{transport: t, id: t.lastID}
+	c := &connection{transport: t, id: t.lastID, unhandled: semaphore.NewWeighted(maxUnhandledBytes)}
 	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
 	t.connections[c.id] = c
 	run := func() {
@@ -157,7 +163,7 @@ func (t *Transport) endConnection(c *connection, err error) {
 	t.mutex.Unlock()
 	if cause := context.Cause(c.ctx); !errors.Is(cause, context.Canceled) {
 		t.warnOnTLSError(c, cause)
-		t.config.Post(func() { t.handler.HandleClose(c.id, cause) })
+		t.config.Admission.Post(admission.Control, func() { t.handler.HandleClose(c.id, cause) })
 	}
 }
 

@@ -17,6 +17,8 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/transport"
 	"github.com/bivane/fabric/internal/security/pki"
 )
@@ -26,7 +28,11 @@ type endpoint struct {
 	*transport.Transport
 	address     string
 	credentials *pki.Credentials
-	events      chan func()
+	admission   *admission.Controller
+	wakeups     chan struct{}
+	// loopTime is the time of admission, and events holds the effects of its last turn.
+	loopTime    atomic.Int64
+	events      []func()
 	hidesSocket bool
 	// Each reading of the clock adds clockStep to elapsed.
 	clockStep, elapsed atomic.Int64
@@ -39,13 +45,29 @@ type endpoint struct {
 }
 
 func (e *endpoint) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
-	e.lastID, e.handshake = id, handshake
+	e.events = append(e.events, func() { e.lastID, e.handshake = id, handshake })
 }
-func (e *endpoint) HandleFrame(_ host.ConnectionID, frame *wire.Frame) { e.frame = frame }
-func (e *endpoint) HandleProgress(host.ConnectionID)                   { e.progressCount++ }
-func (e *endpoint) HandleClose(_ host.ConnectionID, cause error)       { e.cause = cause }
 
-func (e *endpoint) runEvent() { (<-e.events)() }
+func (e *endpoint) HandleFrame(_ host.ConnectionID, frame *wire.Frame) {
+	e.events = append(e.events, func() { e.frame = frame })
+}
+
+func (e *endpoint) HandleProgress(host.ConnectionID) { e.progressCount++ }
+
+func (e *endpoint) HandleClose(_ host.ConnectionID, cause error) {
+	e.events = append(e.events, func() { e.cause = cause })
+}
+
+func (e *endpoint) runEvent() {
+	for len(e.events) == 0 {
+		<-e.wakeups
+		for e.admission.RunTurn(func() {}) {
+			continue
+		}
+	}
+	e.events[0]()
+	e.events = e.events[1:]
+}
 
 func (e *endpoint) waitForClose() error {
 	for e.cause = nil; e.cause == nil; {
@@ -67,7 +89,11 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	e := &endpoint{address: listener.Addr().String(), credentials: credentials, events: make(chan func(), 4)}
+	e := &endpoint{address: listener.Addr().String(), credentials: credentials, wakeups: make(chan struct{}, 1)}
+	e.admission = admission.New(admission.Config{
+		Clock: host.NewClock(time.Time{}), Wake: func() { e.wakeups <- struct{}{} },
+		Now: func() time.Duration { return time.Duration(e.loopTime.Load()) },
+	})
 	e.Transport = transport.New(transport.Config{
 		Listener: listener, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		MaxInboundHandshakes: 2048,
@@ -79,12 +105,7 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 			}
 			return conn, err
 		},
-		Post: func(event func()) {
-			select {
-			case e.events <- event:
-			case <-t.Context().Done():
-			}
-		},
+		Admission: e.admission,
 	})
 	e.Start(e)
 	t.Cleanup(e.Shutdown)
@@ -130,6 +151,17 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 		a.Close(id)
 		require.Error(t, b.waitForClose())
 	}
+}
+
+func TestProbeIsAnsweredWhileTheLoopIsBehind(t *testing.T) {
+	a, b := startPair(t)
+	connectEndpoints(a, b)
+	b.admission.Post(admission.Control, func() {})
+	b.loopTime.Store(int64(timeouts.ProbeStep))
+	a.Send(a.lastID, &wire.Frame{Ping: true})
+	a.runEvent()
+	require.NotNil(t, a.frame.BusyNotice)
+	require.EqualValues(t, timeouts.ProbeStep.Milliseconds(), a.frame.BusyDelayMs)
 }
 
 func TestSlowFrameReportsProgress(t *testing.T) {

@@ -100,5 +100,6 @@ func (d *Disk) finishSync(syncID uint64) {
 	}
 	d.store.CompleteSync(syncID)
 	b := d.node.boot
+	b.environment.Disk.MarkSynced(syncID)
 	b.postAction(func() { b.environment.Disk.HandleSynced(syncID) })
 }

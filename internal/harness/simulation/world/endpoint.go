@@ -44,6 +44,7 @@ type endpoint struct {
 	unsent            []packet // frames that wait for the handshake
 	busyUntil         time.Duration
 	largestFrameBytes int
+	pacingRate        int // 0 without a limit
 
 	// Packets in flight toward this end, in order. One arrival event is queued if there are any.
 	inbound               []packet
@@ -68,6 +69,9 @@ func (e *endpoint) transmitPacket(outgoing packet) {
 	startedAt := e.busyUntil
 	if w.config.BytesPerSecond > 0 {
 		e.busyUntil += time.Duration(len(outgoing.data)) * time.Second / time.Duration(w.config.BytesPerSecond)
+	}
+	if e.pacingRate > 0 {
+		e.busyUntil = max(e.busyUntil, startedAt+time.Duration(len(outgoing.data))*time.Second/time.Duration(e.pacingRate))
 	}
 	for sentAt := startedAt + host.ProgressInterval; sentAt < e.busyUntil; sentAt += host.ProgressInterval {
 		e.enqueueAtPeer(packet{kind: packetProgress, arrivesAt: sentAt + delay})

@@ -62,6 +62,13 @@ func (b *boot) Send(connection host.ConnectionID, frame *wire.Frame) int {
 	return len(data)
 }
 
+// SetPacingRate implements host.Network.
+func (b *boot) SetPacingRate(connection host.ConnectionID, bytesPerSecond int) {
+	if sender := b.endpoints[connection]; sender != nil {
+		sender.pacingRate = bytesPerSecond
+	}
+}
+
 // Close implements host.Network. The peer receives the frames in flight first.
 func (b *boot) Close(connection host.ConnectionID) {
 	closing := b.endpoints[connection]
