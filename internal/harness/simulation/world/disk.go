@@ -101,5 +101,6 @@ func (d *Disk) finishSync(syncID uint64) {
 	d.store.CompleteSync(syncID)
 	b := d.node.boot
 	b.environment.Disk.MarkSynced(syncID)
+	b.environment.Disk.MarkSynced(d.elapsedSyncID)
 	b.postAction(func() { b.environment.Disk.HandleSynced(syncID) })
 }

@@ -18,6 +18,8 @@ type packetKind uint8
 const (
 	packetFrame packetKind = iota
 	packetDroppedFrame
+	// packetBusyNotice is a frame that cannot carry messages.
+	packetBusyNotice
 	// packetProgress is a part of a frame whose transmission takes long.
 	packetProgress
 	packetClientHello
@@ -32,19 +34,27 @@ type packet struct {
 	arrivesAt time.Duration
 }
 
+// getCost returns the CPU time of the packet's receiver outside its event loop.
+func (p packet) getCost() time.Duration {
+	if p.kind == packetClientHello || p.kind == packetServerHello {
+		return HandshakeCost
+	}
+	return getBytesCost(len(p.data))
+}
+
 // endpoint is one end of a connection.
 type endpoint struct {
-	boot              *boot
-	id                host.ConnectionID
-	remote            *Node
-	peer              *endpoint // nil before the TCP handshake ends
-	startedAt         time.Duration
-	isOpen            bool
-	isClosed          bool
-	unsent            []packet // frames that wait for the handshake
-	busyUntil         time.Duration
-	largestFrameBytes int
-	pacingRate        int // 0 without a limit
+	boot      *boot
+	id        host.ConnectionID
+	remote    *Node
+	peer      *endpoint // nil before the TCP handshake ends
+	startedAt time.Duration
+	isOpen    bool
+	isClosed  bool
+	unsent    []packet // frames that wait for the handshake
+	// reader performs the handshake and decodes the frames.
+	reader Goroutine
+	writeQueue
 
 	// Packets in flight toward this end, in order. One arrival event is queued if there are any.
 	inbound               []packet
@@ -59,39 +69,6 @@ type endpoint struct {
 	reordered, stale []*wire.Message
 }
 
-func (e *endpoint) transmitPacket(outgoing packet) {
-	w := e.boot.node.world
-	delay := w.config.RTT(e.boot.node, e.remote) / 2
-	if w.config.Jitter > 0 {
-		delay += time.Duration(float64(delay) * w.config.Jitter * w.Random.Float64())
-	}
-	e.busyUntil = max(e.busyUntil, w.now)
-	startedAt := e.busyUntil
-	if w.config.BytesPerSecond > 0 {
-		e.busyUntil += time.Duration(len(outgoing.data)) * time.Second / time.Duration(w.config.BytesPerSecond)
-	}
-	if e.pacingRate > 0 {
-		e.busyUntil = max(e.busyUntil, startedAt+time.Duration(len(outgoing.data))*time.Second/time.Duration(e.pacingRate))
-	}
-	for sentAt := startedAt + host.ProgressInterval; sentAt < e.busyUntil; sentAt += host.ProgressInterval {
-		e.enqueueAtPeer(packet{kind: packetProgress, arrivesAt: sentAt + delay})
-	}
-	outgoing.arrivesAt = e.busyUntil + delay + e.passUplink(outgoing.kind)
-	e.enqueueAtPeer(outgoing)
-}
-
-func (e *endpoint) enqueueAtPeer(outgoing packet) {
-	w := e.boot.node.world
-	receiver := e.peer
-	if outgoing.kind == packetFrame {
-		receiver.undeliveredFrameCount++
-	}
-	receiver.inbound = append(receiver.inbound, outgoing)
-	if len(receiver.inbound) == 1 {
-		w.events.pushEvent(outgoing.arrivesAt, receiver.arrivalCallback)
-	}
-}
-
 func (e *endpoint) handleArrival() {
 	w := e.boot.node.world
 	if e.holdCount > 0 {
@@ -104,17 +81,13 @@ func (e *endpoint) handleArrival() {
 	}
 	e.retransmissionTimeout = 0
 	arrived := e.inbound[0]
-	e.inbound[0] = packet{}
-	if len(e.inbound) == 1 {
-		e.inbound = e.inbound[:0]
-	} else {
-		e.inbound = e.inbound[1:]
+	if e.inbound = removeFirstPacket(e.inbound); len(e.inbound) > 0 {
 		w.events.pushEvent(max(e.inbound[0].arrivesAt, w.now), e.arrivalCallback)
 	}
 	switch {
 	case e.isClosed:
 	case e.boot.isAlive():
-		e.boot.postAction(func() { e.receivePacket(arrived) })
+		e.reader.Run(arrived.getCost(), func() { e.receivePacket(arrived) })
 	default:
 		// The machine lost power and has started again, so it does not know the connection.
 		e.removeConnection()
@@ -134,14 +107,14 @@ func (e *endpoint) scheduleRetransmission() {
 	e.boot.node.world.AfterFunc(e.retransmissionTimeout, e.arrivalCallback)
 }
 
-// receivePacket runs in the receiver's turn.
+// receivePacket runs outside the event loop.
 func (e *endpoint) receivePacket(arrived packet) {
 	if e.isClosed {
 		return
 	}
 	switch arrived.kind {
 	case packetClientHello:
-		e.startedAt = e.boot.environment.Clock.Now()
+		e.startedAt = e.boot.getUptime()
 		e.transmitPacket(packet{kind: packetServerHello})
 	case packetServerHello:
 		e.transmitPacket(packet{kind: packetFinished})
@@ -149,15 +122,34 @@ func (e *endpoint) receivePacket(arrived packet) {
 	case packetFinished:
 		e.openConnection()
 	case packetClose:
-		e.failConnection(ErrReset)
+		e.postEvent(func() { e.failConnection(ErrReset) })
 	case packetProgress:
-		e.boot.program.Connections().HandleProgress(e.id)
+		e.postEvent(func() { e.boot.program.Connections().HandleProgress(e.id) })
 	case packetDroppedFrame:
-		e.delayMessages(decodeFrame(arrived.data))
+		e.postEvent(func() { e.delayMessages(decodeFrame(arrived.data)) })
 	case packetFrame:
-		e.undeliveredFrameCount--
-		e.deliverFrame(decodeFrame(arrived.data))
+		frame := decodeFrame(arrived.data)
+		if notice := host.AnswerProbe(e.boot.environment.Admission, frame); notice != nil {
+			e.boot.Send(e.id, notice)
+			e.reader.Run(WriteCost, func() {})
+		}
+		e.postEvent(func() {
+			e.undeliveredFrameCount--
+			e.applyMessageFaults(frame)
+			e.deliverFrame(frame)
+		})
+	case packetBusyNotice:
+		e.postEvent(func() { e.deliverFrame(decodeFrame(arrived.data)) })
 	}
+}
+
+// postEvent runs action on the event loop, unless the connection is closed by then.
+func (e *endpoint) postEvent(action func()) {
+	e.boot.postAction(func() {
+		if !e.isClosed {
+			action()
+		}
+	})
 }
 
 func (e *endpoint) openConnection() {
@@ -167,12 +159,12 @@ func (e *endpoint) openConnection() {
 	}
 	e.unsent = nil
 	handshake := host.Handshake{Site: e.remote.Self.Site, Node: e.remote.Self.Name, StartedAt: e.startedAt}
-	e.boot.program.Connections().HandleOpen(e.id, handshake)
+	e.postEvent(func() { e.boot.program.Connections().HandleOpen(e.id, handshake) })
 }
 
 func (e *endpoint) deliverFrame(frame *wire.Frame) {
 	w := e.boot.node.world
-	e.applyMessageFaults(frame)
+	e.boot.loop.addCost(time.Duration(max(1, len(frame.Messages))) * MessageCost)
 	if w.OnReceive != nil {
 		w.OnReceive(e.remote, e.boot.node, frame)
 	}

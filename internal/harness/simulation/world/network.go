@@ -45,6 +45,7 @@ func (b *boot) Send(connection host.ConnectionID, frame *wire.Frame) int {
 		return len(data)
 	}
 	b.node.SentBytes += len(data)
+	b.loop.addCost(WriteCost + time.Duration(len(frame.Messages))*sentMessageCost + getBytesCost(len(data)))
 	w.fingerprint = w.fingerprint*31 + xxhash.Sum64(data) + uint64(w.now)
 	if w.OnSend != nil && !w.OnSend(b.node, sender.remote, frame) || !b.isAlive() {
 		return len(data)
@@ -52,6 +53,8 @@ func (b *boot) Send(connection host.ConnectionID, frame *wire.Frame) int {
 	outgoing := packet{kind: packetFrame, data: data}
 	if w.DrawBool(w.MessageFaults.DropProbability) {
 		outgoing.kind = packetDroppedFrame
+	} else if frame.BusyNotice != nil {
+		outgoing.kind = packetBusyNotice
 	}
 	if sender.isOpen {
 		sender.transmitPacket(outgoing)
@@ -60,13 +63,6 @@ func (b *boot) Send(connection host.ConnectionID, frame *wire.Frame) int {
 		sender.unsent = append(sender.unsent, outgoing)
 	}
 	return len(data)
-}
-
-// SetPacingRate implements host.Network.
-func (b *boot) SetPacingRate(connection host.ConnectionID, bytesPerSecond int) {
-	if sender := b.endpoints[connection]; sender != nil {
-		sender.pacingRate = bytesPerSecond
-	}
 }
 
 // Close implements host.Network. The peer receives the frames in flight first.
@@ -89,7 +85,7 @@ func (b *boot) closeConnections() {
 
 func (b *boot) addEndpoint() *endpoint {
 	b.lastConnectionID++
-	added := &endpoint{boot: b, id: b.lastConnectionID}
+	added := &endpoint{boot: b, id: b.lastConnectionID, reader: Goroutine{processor: &b.processor}}
 	added.arrivalCallback = added.handleArrival
 	b.endpoints[added.id] = added
 	return added
@@ -139,18 +135,6 @@ func (e *endpoint) connectTo(address string, attemptCount int) {
 			e.transmitPacket(packet{kind: packetClientHello})
 		}
 	})
-}
-
-// failIfOverflowing ends a connection whose write queue is full, and discards the queue.
-func (e *endpoint) failIfOverflowing(frameBytes int) {
-	w := e.boot.node.world
-	e.largestFrameBytes = max(e.largestFrameBytes, frameBytes)
-	if queuedBytes := int((e.busyUntil - w.now).Seconds() * float64(w.config.BytesPerSecond)); queuedBytes-e.largestFrameBytes <= host.MaxQueuedBytes {
-		return
-	}
-	e.peer.inbound, e.busyUntil = e.peer.inbound[:1], w.now
-	e.boot.Close(e.id)
-	e.boot.postAction(func() { e.boot.program.Connections().HandleClose(e.id, ErrOverflow) })
 }
 
 func (e *endpoint) failAfter(delay time.Duration, cause error) {

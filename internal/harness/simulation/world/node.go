@@ -28,7 +28,11 @@ type Node struct {
 	Disk  *Disk
 	// SentBytes counts the encoded frames of all boots.
 	SentBytes int
-	// Uplink limits the packets that the node sends. Nil is unlimited.
+	// OverflowCount counts the connections that failed with ErrOverflow.
+	OverflowCount int
+	// CPUTime is the time for which all boots have used the processor.
+	CPUTime time.Duration
+	// Uplink limits what the node sends to other sites. Nil is unlimited.
 	Uplink *Uplink
 
 	world        *World
@@ -36,6 +40,7 @@ type Node struct {
 	boot         *boot // nil while the node is stopped
 	isPoweredOff bool
 	clockOffset  time.Duration
+	cpuSlowdown  float64
 }
 
 // AddNode adds a node and starts it. Each start calls newProgram. An empty self.Address is set to
@@ -83,37 +88,41 @@ func (n *Node) Start() {
 		return
 	}
 	w := n.world
-	b := &boot{node: n, startedAt: w.now, endpoints: map[host.ConnectionID]*endpoint{}}
-	b.wakeCallback = b.handleWake
 	clock := host.NewClock(calendarStart.Add(w.now + n.clockOffset))
+	b := newBoot(n, clock)
 	b.environment = &host.Environment{
 		Self:      n.Self,
 		BootID:    w.Random.Uint64() | 1,
 		Clock:     clock,
-		Admission: admission.New(admission.Config{Clock: clock, Now: func() time.Duration { return w.now - b.startedAt }, Wake: func() { b.scheduleTurn(w.now) }}),
+		Admission: admission.New(admission.Config{Clock: &b.loop, Now: b.getUptime, Wake: b.loop.wake}),
 		Random:    rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
 		Network:   b,
-		Disk:      host.NewDisk(n.Disk.openStore(b), clock),
+		Disk:      host.NewDisk(meteredStore{n.Disk.openStore(b), &b.loop}, clock),
 		Logger:    w.newLogger(n),
-		Restart:   b.scheduleRestart,
+		Restart:   func() { w.AfterFunc(0, b.restartProcess) },
 	}
 	n.boot, n.isPoweredOff = b, false
 	b.restartOnDamage(func() {
 		b.program = n.newProgram(b.environment)
-		b.scheduleTurn(w.now)
+		b.loop.scheduleTurn(w.now)
 	})
 }
 
 // Do runs action in a turn of the node: before it returns, or as soon as possible if a turn is in
-// progress or the node is paused. A stopped node ignores it.
+// progress, the node is paused or its CPU time is not free. A stopped node ignores it.
 func (n *Node) Do(action func()) {
 	b := n.boot
 	if b == nil {
 		return
 	}
 	b.postAction(action)
-	if !n.world.isInTurn && !b.isPaused {
-		b.runTurn()
+	n.RunEvents()
+}
+
+// RunEvents starts a turn for the events that were posted to the node's admission.Controller, as soon as Do would.
+func (n *Node) RunEvents() {
+	if n.IsRunning() && n.world.runningLoop == nil {
+		n.boot.loop.startTurn()
 	}
 }
 
@@ -146,7 +155,8 @@ func (n *Node) Pause() {
 func (n *Node) Resume() {
 	if n.IsPaused() {
 		n.boot.isPaused = false
-		n.boot.scheduleTurn(n.world.now)
+		n.boot.loop.scheduleTurn(n.world.now)
+		n.boot.processor.resume()
 	}
 }
 

@@ -8,32 +8,36 @@ const (
 	lossProbability = 0.03
 	// handshakePacketCount is the cost of one flight of a handshake, with its share of TCP's own.
 	handshakePacketCount = 3
+	// uplinkBufferDelay is the queue that TCP builds before it slows down.
+	uplinkBufferDelay = 200 * time.Millisecond
 )
 
-// Uplink is a queue that nodes share for their packets to other sites.
+// Uplink is a FIFO queue that the connections of one or more nodes share for their packets to other
+// sites. A rate of 0 is unlimited.
 type Uplink struct {
-	PacketsPerSecond int
-	busyUntil        time.Duration
+	PacketsPerSecond, BytesPerSecond int
+	// BusyTime is the time that the uplink needs for all that it has accepted.
+	BusyTime  time.Duration
+	busyUntil time.Duration
 }
 
-// enqueuePackets returns the delay that the queue, and the retransmission after a loss, add.
-func (u *Uplink) enqueuePackets(w *World, packetCount int) time.Duration {
-	u.busyUntil = max(u.busyUntil, w.now) + time.Duration(packetCount)*time.Second/time.Duration(u.PacketsPerSecond)
-	delay := u.busyUntil - w.now
-	if delay > lossyQueueDelay && w.DrawBool(lossProbability) {
-		delay += minRetransmissionTimeout + u.enqueuePackets(w, 1)
+// enqueueSegment returns the time until the segment has left the uplink.
+func (u *Uplink) enqueueSegment(w *World, kind packetKind, sizeBytes int) time.Duration {
+	const headerBytes = 80 // of IP, TCP and TLS
+	packetCount := 1
+	if kind == packetClientHello || kind == packetServerHello || kind == packetFinished {
+		packetCount, sizeBytes = handshakePacketCount, packetBytes
 	}
-	return delay
+	duration := max(getTransmissionTime(packetCount, u.PacketsPerSecond), getTransmissionTime(headerBytes+sizeBytes, u.BytesPerSecond))
+	u.BusyTime += duration
+	u.busyUntil = max(u.busyUntil, w.now) + duration
+	return u.busyUntil - w.now
 }
 
-func (e *endpoint) passUplink(kind packetKind) time.Duration {
-	node := e.boot.node
-	switch {
-	case node.Uplink == nil || node.Self.Site == e.remote.Self.Site:
+// drawLossDelay returns 0, or the time that the retransmission of the last segment takes.
+func (u *Uplink) drawLossDelay(w *World) time.Duration {
+	if u.busyUntil-w.now <= lossyQueueDelay || !w.DrawBool(lossProbability) {
 		return 0
-	case kind == packetFrame:
-		return node.Uplink.enqueuePackets(node.world, 1)
-	default:
-		return node.Uplink.enqueuePackets(node.world, handshakePacketCount)
 	}
+	return minRetransmissionTimeout + u.enqueueSegment(w, packetFrame, packetBytes) + u.drawLossDelay(w)
 }

@@ -1,4 +1,4 @@
-// Package world runs the state machines of many nodes in one goroutine, on simulated time,
+// Package world runs the state machines of many nodes, one at a time, on simulated time, processors,
 // connections and disks. One seed gives exactly one run. It knows nothing of the programs it runs.
 package world
 
@@ -44,14 +44,16 @@ type World struct {
 	// IsUnusedAddressSilent makes a dial to an address without a node time out. Otherwise it is refused.
 	IsUnusedAddressSilent bool
 
-	config      Config
-	now         time.Duration
-	events      eventQueue
-	nodes       []*Node
-	byAddress   map[string]*Node
-	backends    map[string][]*Node // by the address of their load balancer
-	partitions  []*Partition
-	isInTurn    bool
+	config     Config
+	now        time.Duration
+	events     eventQueue
+	nodes      []*Node
+	byAddress  map[string]*Node
+	backends   map[string][]*Node // by the address of their load balancer
+	partitions []*Partition
+	// runningLoop is the loop whose code is running, or nil.
+	runningLoop *eventLoop
+	coroutines  coroutinePool
 	fingerprint uint64
 }
 
