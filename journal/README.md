@@ -91,6 +91,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [independent-check.md](independent-check.md): checking the promises from outside, against what clients sent and received.
 - [editor-check.md](editor-check.md): checking the editors' interfaces from outside, and the faults that it found.
 - [emulation.md](emulation.md): giving real processes wide-area delays without root.
+- [tcp-emulation.md](tcp-emulation.md): packet loss and congestion windows, compared with the kernel.
 - [bench-design.md](bench-design.md): how the bench measures and checks 45 million edits.
 - [baseline.md](baseline.md): the first build that later versions are measured against.
 - [past-runs.md](past-runs.md): the benchmark results of earlier builds.

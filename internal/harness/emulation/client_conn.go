@@ -27,9 +27,12 @@ type Path struct {
 	RTT time.Duration
 	// Jitter is the largest fraction by which a message takes longer.
 	Jitter float64
+	TCP    TCP
 	// IsBlocked, if set, reports whether the path drops all traffic now. It must not block.
 	IsBlocked func() bool
 }
+
+func (p Path) getRTT() time.Duration { return p.RTT }
 
 func (p Path) drawDelay() time.Duration { return drawOneWayDelay(p.RTT, p.Jitter) }
 
@@ -48,6 +51,7 @@ func DialClient(ctx context.Context, address string, path Path) (net.Conn, error
 	}
 	c := &clientConn{poller: pollers[rand.N(len(pollers))], localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
 	c.incoming.route, c.outgoing.route, c.readStateChanged.L = path, path, &c.mutex
+	c.incoming.sender, c.outgoing.sender = newTCPSender(path.TCP), newTCPSender(path.TCP)
 	s := c.poller.scheduler
 	c.readTimer = s.newTimer(c.wakeReader)
 	c.deadlineTimer = s.newTimer(c.wakeReader)
@@ -115,7 +119,8 @@ func (c *clientConn) Write(data []byte) (int, error) {
 
 func (c *clientConn) enqueueSegment(data []byte, err error) {
 	c.outgoing.pushSegment(data, err, getNow())
-	if len(c.outgoing.segments) == 1 {
+	// The second segment can make the first due sooner.
+	if len(c.outgoing.segments) <= 2 {
 		c.outgoing.scheduleHead(c.writeTimer)
 	}
 }

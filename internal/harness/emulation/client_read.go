@@ -39,7 +39,7 @@ func (c *clientConn) receiveSegments(isInBurst bool) {
 	defer readBuffers.Put(buffer)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.incoming.segments) == 0 {
+	if len(c.incoming.segments) <= 1 {
 		defer c.incoming.scheduleHead(c.readTimer)
 	}
 	for hasMore := c.lingerUntil == 0; hasMore && c.incoming.byteCount < windowBytes; {

@@ -19,6 +19,8 @@ type Config struct {
 	// Sites has the same order on every node.
 	Sites  []Site  `json:"sites"`
 	Jitter float64 `json:"jitter"`
+	// TCP applies between sites.
+	TCP TCP `json:"tcp"`
 	// HostRTT is the real RTT to the nodes of other hosts, which counts toward Site.RTT.
 	HostRTT time.Duration `json:"host_rtt_ns"`
 	// NodeMbit caps a node's inter-site traffic in each direction. 0 is unlimited.

@@ -18,6 +18,7 @@ const (
 
 // route describes one direction of a connection at the current time.
 type route interface {
+	getRTT() time.Duration
 	drawDelay() time.Duration
 	isBlocked() bool
 }
@@ -54,13 +55,16 @@ type segment struct {
 	data  []byte
 	err   error
 	dueAt time.Duration
+	// earliestDueAt is below dueAt while the last packet waits for a timeout.
+	earliestDueAt time.Duration
 	// hasArrived is set once no fault or bandwidth cap can delay the segment further.
 	hasArrived bool
 }
 
 // delayQueue holds the segments of one direction of a connection until they are due.
 type delayQueue struct {
-	route route
+	route  route
+	sender tcpSender
 	// flow is nil without a bandwidth cap.
 	flow      *flow
 	segments  []segment
@@ -69,8 +73,18 @@ type delayQueue struct {
 	backoff time.Duration
 }
 
-func (q *delayQueue) pushSegment(data []byte, err error, sentAt time.Duration) {
-	q.segments = append(q.segments, segment{data: data, err: err, dueAt: sentAt + q.route.drawDelay()})
+func (q *delayQueue) pushSegment(data []byte, err error, writtenAt time.Duration) {
+	rtt, delay := q.route.getRTT(), q.route.drawDelay()
+	sent := q.sender.sendBytes(writtenAt, rtt, len(data))
+	if len(q.segments) > 0 {
+		// The ack of the first packet reveals a lost tail of the previous segment.
+		if previous := &q.segments[len(q.segments)-1]; !previous.hasArrived && q.backoff == 0 {
+			previous.dueAt = max(previous.earliestDueAt, min(previous.dueAt, sent.firstSentAt+rtt+delay))
+		}
+	}
+	q.segments = append(q.segments, segment{
+		data: data, err: err, earliestDueAt: sent.completedAt + delay, dueAt: max(sent.completedAt, sent.tailResentAt) + delay,
+	})
 	q.byteCount += len(data)
 }
 

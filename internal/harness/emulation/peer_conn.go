@@ -52,6 +52,10 @@ type peerRoute struct {
 	needsBothDirections bool
 }
 
+func (r peerRoute) getRTT() time.Duration {
+	return r.peer.site.RTT + r.emulator.faults.Load().getLinkDelay(r.peer, r.emulator.self)
+}
+
 func (r peerRoute) drawDelay() time.Duration {
 	return drawOneWayDelay(r.peer.injectedRTT, r.emulator.Jitter) + r.emulator.faults.Load().getLinkDelay(r.peer, r.emulator.self)/2
 }
@@ -74,6 +78,7 @@ func (c *peerConn) setPeer(peer *endpoint) {
 	c.incoming.route = peerRoute{emulator: e, peer: peer}
 	if peer.site != e.self.site {
 		c.incoming.flow, c.egress = e.ingress.newFlow(), e.egress.newFlow()
+		c.incoming.sender = newTCPSender(e.TCP)
 	}
 }
 

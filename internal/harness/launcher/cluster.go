@@ -28,6 +28,7 @@ type Config struct {
 	// NodeCounts has the number of nodes of each site. Nil means one each.
 	NodeCounts       []int
 	Jitter, NodeMbit float64
+	TCP              emulation.TCP
 	// EmulateDisk keeps the data on tmpfs until Close, and makes each sync take 0.5 ms.
 	EmulateDisk            bool
 	Placement, CentralSite string

@@ -36,7 +36,8 @@ func (c *Cluster) getEmulationFile(site string) string {
 func (c *Cluster) writeNodeFiles() error {
 	localNodes := c.listLocalNodes()
 	world := emulation.Config{
-		Jitter: c.config.Jitter, NodeMbit: c.config.NodeMbit, FaultsFile: c.getFaultsFile(), EventDirectory: c.getEventDirectory(),
+		Jitter: c.config.Jitter, NodeMbit: c.config.NodeMbit, TCP: c.config.TCP,
+		FaultsFile: c.getFaultsFile(), EventDirectory: c.getEventDirectory(),
 		Processors: cmp.Or(c.config.Processors, min(max(runtime.GOMAXPROCS(0)/max(len(localNodes), 1), 1), maxNodeProcessors)),
 		HostRTT:    c.config.HostRTT,
 	}

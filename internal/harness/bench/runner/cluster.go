@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/harness/launcher"
 )
 
@@ -51,6 +52,7 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 	r.cluster, err = launcher.New(launcher.Config{
 		Binary: r.NodeBinary, Directory: directory, Map: r.plan.Map, NodeCounts: r.plan.NodeCounts,
 		Jitter: topology.Jitter, NodeMbit: topology.NodeMbit, EmulateDisk: r.Disk == DiskEmulated,
+		TCP:       emulation.TCP{Loss: topology.Loss, CongestionControl: emulation.CongestionControl(topology.CongestionControl)},
 		Placement: r.Placement, CentralSite: r.plan.Sites[0].Name, ReplicaCount: r.ReplicaCount, BasePort: basePort,
 		Hosts: r.Hosts, HostIndex: r.HostIndex, NodeHosts: r.nodeHosts, HostRTT: r.hostRTT, Secret: r.Secret,
 		OnProgress: func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,

@@ -53,6 +53,8 @@ type Topology struct {
 	NodesPerSite          Range[int]     `toml:"nodes_per_site"`
 	AccessRTTMs           Range[float64] `toml:"access_rtt_ms"`
 	Jitter                float64        `toml:"jitter"`
+	Loss                  float64        `toml:"loss"`
+	CongestionControl     string         `toml:"congestion_control"`
 	NodeMbit              float64        `toml:"node_mbit"`
 	SessionsPerConnection int            `toml:"sessions_per_connection"`
 }

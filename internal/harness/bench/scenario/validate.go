@@ -108,6 +108,8 @@ func (v *validator) checkTopology(topology Topology) {
 	checkRange(v, "nodes_per_site", topology.NodesPerSite, 1, maxNodesPerSite)
 	checkRange(v, "access_rtt_ms", topology.AccessRTTMs, 0, maxDelayMs)
 	checkBounds(v, "jitter", topology.Jitter, 0, 10)
+	checkBounds(v, "loss", topology.Loss, 0, 0.5)
+	checkChoice(v, "congestion_control", topology.CongestionControl, "bbr", "cubic", "none")
 	checkBounds(v, "node_mbit", topology.NodeMbit, 0, maxRate)
 	checkBounds(v, "sessions_per_connection", topology.SessionsPerConnection, 1, maxSessionCount)
 }
