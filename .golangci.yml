@@ -17,7 +17,7 @@ linters:
             - "**/internal/{host,operations,operations/maintenance,node/fabric}/*.go"
             - "**/internal/format/{disk,location}/*.go"
             - "**/internal/network/{clusterstate,coordinate,link,liveness,membership,overlay}/*.go"
-            - "**/internal/serving/{routing,service,session}/*.go"
+            - "**/internal/serving/{cache,routing,service,session}/*.go"
             - "!$test"
           deny:
             - { pkg: net, desc: protocol packages do no I/O }

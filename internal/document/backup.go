@@ -5,20 +5,12 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// Backup replies with the next client windows, and after the last ones with the first page.
-func (s *Split) Backup(request *wire.Backup, reply func(*wire.Response)) {
-	s.confirmRead(&wire.Read{}, reply, func(assembled *assembly) *wire.Response {
-		clients, hasMore := s.clients.listHistories(request.AfterClientId)
-		read := &wire.Read{}
-		if hasMore {
-			read.Limit = new(uint32(0))
-		}
-		page := s.readPage(read, assembled)
-		if shared := page.Snapshot; shared != nil {
-			page.Snapshot = &wire.Snapshot{Seq: shared.Seq, Data: shared.Data, IsOpaque: s.state.IsSnapshotOpaque}
-		}
-		return &wire.Response{Clients: clients, MoreClients: hasMore, Page: page}
-	})
+// maxWindowBytes ends the client windows of one response.
+const maxWindowBytes = 1 << 20
+
+// addClientWindows adds the next client windows to the response to a backup's read.
+func (s *Split) addClientWindows(request *wire.Backup, response *wire.Response) {
+	response.Clients, response.MoreClients = s.clients.listHistories(request.AfterClientId)
 }
 
 // listHistories returns the stored windows after afterClientID. The first call also returns those in
@@ -41,7 +33,7 @@ func (t *clientTable) listHistories(afterClientID *string) (histories []*wire.Cl
 	t.values.Scan(start, clientPrefix+"\xff", func(name, value []byte) bool {
 		addHistory(string(name[len(clientPrefix):]), disk.Decode[wire.ClientWindow](value))
 		sizeBytes += len(name) + len(value) + editOverheadBytes
-		return sizeBytes < maxPageBytes
+		return sizeBytes < maxWindowBytes
 	})
-	return histories, sizeBytes >= maxPageBytes
+	return histories, sizeBytes >= maxWindowBytes
 }

@@ -20,8 +20,8 @@ func getAddedFlags(request *wire.Append, state *wire.DocumentState) uint32 {
 	return request.Flags
 }
 
-// readAfterKeepingDeleted commits wire.FlagKeepDeleted, and then runs the read.
-func (s *Split) readAfterKeepingDeleted(request *wire.Read, reply func(*wire.Response)) {
+// confirmAfterKeepingDeleted commits wire.FlagKeepDeleted, and then runs the read.
+func (s *Split) confirmAfterKeepingDeleted(request *wire.Read, reply func(*wire.Response)) {
 	if failure := s.checkRestored(); failure != nil {
 		reply(&wire.Response{Error: failure})
 		return
@@ -31,7 +31,7 @@ func (s *Split) readAfterKeepingDeleted(request *wire.Read, reply func(*wire.Res
 	}
 	s.awaitPipeline(waiterFunc(func(isApplied bool) {
 		if isApplied && s.pipeline != nil {
-			s.Read(request, reply)
+			s.Confirm(request, reply)
 		} else {
 			reply(replication.NewRedirect())
 		}

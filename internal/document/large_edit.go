@@ -11,7 +11,7 @@ import (
 
 // A Yjs change is one edit whatever its size, because it may be a single value, and because an editor
 // must not see half of it. An edit above the ordinary limit is staged in parts, like a large snapshot.
-// Its log entry and its client's window have only its digest, and it is alone in its page.
+// Its log entry and its client's window have only its digest.
 
 // maxPushedBytes is the size above which subscribers read an edit, which waits for capacity on their links.
 const maxPushedBytes = 16 << 20
@@ -71,13 +71,4 @@ func (b *batch) listPushedEdits() []*wire.Edit {
 	default:
 		return nil
 	}
-}
-
-func (s *Split) findLargeEdit(seq uint64) *wire.LargeEdit {
-	for _, large := range s.state.LargeEdits {
-		if large.Seq == seq {
-			return large
-		}
-	}
-	return nil
 }

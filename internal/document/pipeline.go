@@ -34,8 +34,6 @@ type pipeline struct {
 	contention *contention
 	// staging is nil unless a large snapshot or edit is being written.
 	staging *staging
-	// assemblyWaiters are the reads that wait while a large snapshot or edit is assembled.
-	assemblyWaiters []assemblyWaiter
 }
 
 // batch is one log entry: the commands that arrived in one turn.

@@ -1,128 +1,126 @@
 package document
 
 import (
+	"fmt"
 	"sort"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// A page ends at either limit, which keeps one read from delaying the edits of other documents.
+// A scan ends with the log entry that reaches either limit, so that it is a short event.
 const (
-	maxPageBytes     = 1 << 20
-	maxPageEditCount = 4096
+	maxScanBytes     = 128 << 10
+	maxScanEditCount = 512
 )
 
-// Read replies with a linearizable page.
-func (s *Split) Read(request *wire.Read, reply func(*wire.Response)) {
+// Confirm replies with the linearizable state of the document, which names its content but has none.
+func (s *Split) Confirm(request *wire.Read, reply func(*wire.Response)) {
 	if request.KeepDeleted && s.state.Flags&wire.FlagKeepDeleted == 0 {
-		s.readAfterKeepingDeleted(request, reply)
+		s.confirmAfterKeepingDeleted(request, reply)
 		return
 	}
-	if s.state.SnapshotSeq <= request.After && request.After < request.KnownSeq && request.KnownSeq <= s.state.Seq && !s.needsParts(request) {
-		// Committed edits never change, so even a deposed owner may return them without a quorum.
-		reply(&wire.Response{Page: s.readPage(request, nil)})
-		return
-	}
-	s.confirmRead(request, reply, func(assembled *assembly) *wire.Response {
-		return &wire.Response{Page: s.readPage(request, assembled), SnapshotIndex: s.state.SnapshotIndex, FenceCount: s.state.FenceCounts.GetAppends()}
+	s.log.ReplyWhenConfirmed(reply, func() *wire.Response {
+		if failure := s.checkRestored(); failure != nil {
+			return &wire.Response{Error: failure}
+		}
+		page := s.newPage(s.log.Term(), nil)
+		page.Flags, page.SnapshotIndex = s.state.Flags, s.state.SnapshotIndex
+		response := &wire.Response{
+			Page: page, SnapshotSeq: s.state.SnapshotSeq, IsSnapshotOpaque: s.state.IsSnapshotOpaque, FenceCount: s.state.FenceCounts.GetAppends(),
+		}
+		if request.Backup != nil {
+			s.addClientWindows(request.Backup, response)
+		}
+		return response
 	})
 }
 
-// confirmRead replies with the result of build, which may read the page of request linearizably.
-func (s *Split) confirmRead(request *wire.Read, reply func(*wire.Response), build func(*assembly) *wire.Response) {
-	s.prepareRead(assemblyWaiter{request: request, reply: reply, resume: func(assembled *assembly) {
-		s.log.ReplyWhenConfirmed(reply, func() *wire.Response {
-			if failure := s.checkRestored(); failure != nil {
-				return &wire.Response{Error: failure}
-			}
-			return build(assembled)
-		})
-	}})
+// ReadSnapshot returns the part with the byte at offset of the snapshot at a log index. It returns nil
+// unless that is the applied snapshot. Any replica may call it.
+func (s *Split) ReadSnapshot(index uint64, offset int) (*wire.Page, *wire.Fragment) {
+	if index != s.state.SnapshotIndex {
+		return nil, nil
+	}
+	_, command := s.readCommand(index)
+	snapshot := &wire.Snapshot{Seq: command.Snapshot.Seq, Data: command.Snapshot.Data}
+	var fragment *wire.Fragment
+	if len(command.PartIndexes) > 0 {
+		snapshot.Data, fragment = s.readPart(command.PartIndexes, command.PartBytes, offset)
+	}
+	return &wire.Page{HistoryId: s.getHistoryID(), SnapshotIndex: index, Snapshot: snapshot}, fragment
 }
 
-func (s *Split) needsSnapshot(request *wire.Read) bool {
-	return request.After < s.state.SnapshotSeq && s.getEditLimit(request) > 0
-}
-
-func (s *Split) getEditLimit(request *wire.Read) int {
-	switch {
-	case request.SkipOpaque && s.state.IsSnapshotOpaque:
-		return 0
-	case request.Limit != nil:
-		return min(maxPageEditCount, int(*request.Limit))
-	default:
-		return maxPageEditCount
+// ReadEdits returns some of the applied edits after the seq after, up to endSeq, or nil if the log lacks
+// the first. Of a large edit it returns only the part with the byte at offset. Any replica may call it.
+func (s *Split) ReadEdits(after, endSeq uint64, offset int) (*wire.Page, *wire.Fragment) {
+	if after < s.state.SnapshotSeq || after >= s.state.Seq {
+		return nil, nil
 	}
-}
-
-func (s *Split) readPage(request *wire.Read, assembled *assembly) *wire.Page {
-	page := s.newPage(s.log.Term(), nil)
-	after, limit := request.After, s.getEditLimit(request)
-	page.Flags, page.SnapshotIndex = s.state.Flags, s.state.SnapshotIndex
-	id := s.getAssemblyID(request)
-	if id.snapshotIndex != 0 {
-		after = s.state.SnapshotSeq
-		page.Snapshot = s.finishAssembly(assembled, id)
-	}
-	if id.editSeq != 0 {
-		s.addEdits(page, after, 1)
-		page.Edits[0].Data = s.finishAssembly(assembled, id).Data
-		return page
-	}
+	page := &wire.Page{HistoryId: s.getHistoryID()}
 	for _, large := range s.state.LargeEdits {
+		if large.Seq == after+1 {
+			data, fragment := s.readPart(large.PartIndexes, large.SizeBytes, offset)
+			page.Edits = s.scanEdits(after, large.Seq)
+			page.Edits[0].Data = data
+			return page, fragment
+		}
 		if large.Seq > after {
-			limit = int(min(uint64(limit), large.Seq-after-1))
+			endSeq = min(endSeq, large.Seq-1)
 		}
 	}
-	s.addEdits(page, after, limit)
-	return page
+	page.Edits = s.scanEdits(after, min(endSeq, s.state.Seq))
+	return page, nil
 }
 
-func (s *Split) addEdits(page *wire.Page, after uint64, limit int) {
+func (s *Split) readPart(partIndexes []uint64, totalBytes uint64, offset int) ([]byte, *wire.Fragment) {
+	expectedIndex := partIndexes[offset/partBytes]
+	index, part := s.readCommand(expectedIndex)
+	if index != expectedIndex {
+		panic(fmt.Sprintf("the part at log index %d is missing", expectedIndex))
+	}
+	return part.SnapshotPart, &wire.Fragment{Offset: uint64(offset - offset%partBytes), TotalBytes: totalBytes}
+}
+
+// scanEdits returns at least one edit. Most scans continue the last one or start the log, and need no search.
+func (s *Split) scanEdits(after, endSeq uint64) (edits []*wire.Edit) {
+	if first, _ := s.log.AppliedRange(); after == 0 {
+		edits = s.scanFrom(first, after, endSeq)
+	} else if after == s.lastScanEnd.seq {
+		edits = s.scanFrom(max(first, s.lastScanEnd.index+1), after, endSeq)
+	}
+	// A search is also cheaper than a scan over the parts of a snapshot.
+	if len(edits) == 0 {
+		edits = s.scanFrom(s.findIndex(after), after, endSeq)
+	}
+	return edits
+}
+
+func (s *Split) scanFrom(index, after, endSeq uint64) (edits []*wire.Edit) {
 	sizeBytes := 0
-	hasCapacity := func() bool { return after < s.state.Seq && len(page.Edits) < limit && sizeBytes < maxPageBytes }
-	for isAtPart := true; isAtPart && hasCapacity(); {
-		// A search for the next edit is cheaper than a scan over the parts of a snapshot.
-		s.log.ScanCommands(s.findScanStart(after), func(entry *wire.Entry) bool {
-			command := disk.Decode[wire.DocumentCommand](entry.Data)
-			for _, edit := range command.Edits {
-				if edit.Seq > after && hasCapacity() {
-					page.Edits = append(page.Edits, edit)
-					after = edit.Seq
-					sizeBytes += len(edit.Data)
-				}
+	s.log.ScanCommands(index, func(entry *wire.Entry) bool {
+		command := disk.Decode[wire.DocumentCommand](entry.Data)
+		for _, edit := range command.Edits {
+			if edit.Seq > after && edit.Seq <= endSeq {
+				edits, after = append(edits, edit), edit.Seq
 			}
-			isAtPart = len(command.SnapshotPart) > 0 && after > 0
-			if !isAtPart && !hasCapacity() {
-				s.lastPageEnd = pageEnd{after, entry.Index}
-			}
-			return !isAtPart && hasCapacity()
-		})
-	}
+		}
+		if after == command.PreviousSeq+uint64(len(command.Edits)) {
+			s.lastScanEnd = scanEnd{after, entry.Index}
+		}
+		sizeBytes += len(entry.Data)
+		return after < endSeq && len(edits) < maxScanEditCount && sizeBytes < maxScanBytes
+	})
+	return edits
 }
 
-// pageEnd is the last edit of a page and the log index of its entry.
-type pageEnd struct{ seq, index uint64 }
-
-// findScanStart is findIndex, without a search for a page that continues the last one. A scan from the
-// result may pass earlier edits.
-func (s *Split) findScanStart(seq uint64) uint64 {
-	end := s.lastPageEnd
-	s.lastPageEnd = pageEnd{}
-	if first, _ := s.log.AppliedRange(); seq > 0 && end.seq == seq && end.index >= first {
-		return end.index
-	}
-	return s.findIndex(seq)
-}
+// scanEnd is the log index at which a scan ended, and the document's seq after that entry.
+type scanEnd struct{ seq, index uint64 }
 
 // findIndex returns a log index whose next command holds the edit that follows seq. Without such an
 // edit, that command is the last one.
 func (s *Split) findIndex(seq uint64) uint64 {
 	first, last := s.log.AppliedRange()
-	if seq == 0 {
-		return first
-	}
 	laterOffset := sort.Search(int(last-first+1), func(offset int) bool {
 		_, command := s.readCommand(first + uint64(offset))
 		return command == nil || command.PreviousSeq > seq

@@ -50,7 +50,7 @@ type Split struct {
 	clients clientTable
 	// pipeline is nil unless the owner has accepted a command in its epoch.
 	pipeline    *pipeline
-	lastPageEnd pageEnd
+	lastScanEnd scanEnd
 }
 
 // New loads a split from its last checkpoint.

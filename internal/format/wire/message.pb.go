@@ -64,7 +64,6 @@ type Message struct {
 	//	*Message_SiteStatus
 	//	*Message_Survey
 	//	*Message_SurveyResult
-	//	*Message_LargeResponse
 	//	*Message_ContentChunk
 	//	*Message_WallTime
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -427,15 +426,6 @@ func (x *Message) GetSurveyResult() *SurveyResult {
 	return nil
 }
 
-func (x *Message) GetLargeResponse() *LargeResponse {
-	if x != nil {
-		if x, ok := x.Body.(*Message_LargeResponse); ok {
-			return x.LargeResponse
-		}
-	}
-	return nil
-}
-
 func (x *Message) GetContentChunk() *ContentChunk {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ContentChunk); ok {
@@ -590,10 +580,6 @@ type Message_SurveyResult struct {
 	SurveyResult *SurveyResult `protobuf:"bytes,61,opt,name=survey_result,json=surveyResult,proto3,oneof"`
 }
 
-type Message_LargeResponse struct {
-	LargeResponse *LargeResponse `protobuf:"bytes,40,opt,name=large_response,json=largeResponse,proto3,oneof"`
-}
-
 type Message_ContentChunk struct {
 	ContentChunk *ContentChunk `protobuf:"bytes,42,opt,name=content_chunk,json=contentChunk,proto3,oneof"`
 }
@@ -667,8 +653,6 @@ func (*Message_SiteStatus) isMessage_Body() {}
 func (*Message_Survey) isMessage_Body() {}
 
 func (*Message_SurveyResult) isMessage_Body() {}
-
-func (*Message_LargeResponse) isMessage_Body() {}
 
 func (*Message_ContentChunk) isMessage_Body() {}
 
@@ -961,66 +945,11 @@ func (x *ReachabilityCheck) GetSuspicion() *Suspicion {
 	return nil
 }
 
-// LargeResponse precedes a response whose transfer may outlast the request's timeout.
-type LargeResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// With Message.key, this message would wait behind the key's earlier responses.
-	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The call that the response answers.
-	CallId        uint64 `protobuf:"varint,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LargeResponse) Reset() {
-	*x = LargeResponse{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LargeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LargeResponse) ProtoMessage() {}
-
-func (x *LargeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LargeResponse.ProtoReflect.Descriptor instead.
-func (*LargeResponse) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *LargeResponse) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *LargeResponse) GetCallId() uint64 {
-	if x != nil {
-		return x.CallId
-	}
-	return 0
-}
-
 var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xcc\x11\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x84\x11\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1063,8 +992,7 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\vsite_status\x18G \x01(\v2\x1a.bivane.wire.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x120\n" +
 	"\x06survey\x18< \x01(\v2\x16.bivane.wire.v1.SurveyH\x00R\x06survey\x12C\n" +
-	"\rsurvey_result\x18= \x01(\v2\x1c.bivane.wire.v1.SurveyResultH\x00R\fsurveyResult\x12F\n" +
-	"\x0elarge_response\x18( \x01(\v2\x1d.bivane.wire.v1.LargeResponseH\x00R\rlargeResponse\x12C\n" +
+	"\rsurvey_result\x18= \x01(\v2\x1c.bivane.wire.v1.SurveyResultH\x00R\fsurveyResult\x12C\n" +
 	"\rcontent_chunk\x18* \x01(\v2\x1c.bivane.wire.v1.ContentChunkH\x00R\fcontentChunk\x127\n" +
 	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTimeB\x06\n" +
 	"\x04body\"\x84\x02\n" +
@@ -1087,10 +1015,7 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\"L\n" +
 	"\x11ReachabilityCheck\x127\n" +
-	"\tsuspicion\x18\x01 \x01(\v2\x19.bivane.wire.v1.SuspicionR\tsuspicion\":\n" +
-	"\rLargeResponse\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\x04R\x06callIdB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\tsuspicion\x18\x01 \x01(\v2\x19.bivane.wire.v1.SuspicionR\tsuspicionB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_message_proto_rawDescOnce sync.Once
@@ -1104,7 +1029,7 @@ func file_bivane_wire_v1_message_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_message_proto_rawDescData
 }
 
-var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Message)(nil),           // 0: bivane.wire.v1.Message
 	(*Routed)(nil),            // 1: bivane.wire.v1.Routed
@@ -1112,84 +1037,82 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Initialize)(nil),        // 3: bivane.wire.v1.Initialize
 	(*Suspicion)(nil),         // 4: bivane.wire.v1.Suspicion
 	(*ReachabilityCheck)(nil), // 5: bivane.wire.v1.ReachabilityCheck
-	(*LargeResponse)(nil),     // 6: bivane.wire.v1.LargeResponse
-	(*RaftMessage)(nil),       // 7: bivane.wire.v1.RaftMessage
-	(*Request)(nil),           // 8: bivane.wire.v1.Request
-	(*Response)(nil),          // 9: bivane.wire.v1.Response
-	(*Delivery)(nil),          // 10: bivane.wire.v1.Delivery
-	(*Interest)(nil),          // 11: bivane.wire.v1.Interest
-	(*PresenceUpdate)(nil),    // 12: bivane.wire.v1.PresenceUpdate
-	(*Revive)(nil),            // 13: bivane.wire.v1.Revive
-	(*Signal)(nil),            // 14: bivane.wire.v1.Signal
-	(*Lookup)(nil),            // 15: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),      // 16: bivane.wire.v1.LookupResult
-	(*Hint)(nil),              // 17: bivane.wire.v1.Hint
-	(*OverlayMessage)(nil),    // 18: bivane.wire.v1.OverlayMessage
-	(*Outcome)(nil),           // 19: bivane.wire.v1.Outcome
-	(*Removal)(nil),           // 20: bivane.wire.v1.Removal
-	(*Prepare)(nil),           // 21: bivane.wire.v1.Prepare
-	(*Start)(nil),             // 22: bivane.wire.v1.Start
-	(*QueryBatch)(nil),        // 23: bivane.wire.v1.QueryBatch
-	(*ReportBatch)(nil),       // 24: bivane.wire.v1.ReportBatch
-	(*ComparisonRequest)(nil), // 25: bivane.wire.v1.ComparisonRequest
-	(*StopToken)(nil),         // 26: bivane.wire.v1.StopToken
-	(*UnreachablePeers)(nil),  // 27: bivane.wire.v1.UnreachablePeers
-	(*Reserve)(nil),           // 28: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 29: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 30: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),          // 31: bivane.wire.v1.ChunkAck
-	(*OperatorRequest)(nil),   // 32: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 33: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 34: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 35: bivane.wire.v1.SurveyResult
-	(*ContentChunk)(nil),      // 36: bivane.wire.v1.ContentChunk
-	(*Node)(nil),              // 37: bivane.wire.v1.Node
+	(*RaftMessage)(nil),       // 6: bivane.wire.v1.RaftMessage
+	(*Request)(nil),           // 7: bivane.wire.v1.Request
+	(*Response)(nil),          // 8: bivane.wire.v1.Response
+	(*Delivery)(nil),          // 9: bivane.wire.v1.Delivery
+	(*Interest)(nil),          // 10: bivane.wire.v1.Interest
+	(*PresenceUpdate)(nil),    // 11: bivane.wire.v1.PresenceUpdate
+	(*Revive)(nil),            // 12: bivane.wire.v1.Revive
+	(*Signal)(nil),            // 13: bivane.wire.v1.Signal
+	(*Lookup)(nil),            // 14: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),      // 15: bivane.wire.v1.LookupResult
+	(*Hint)(nil),              // 16: bivane.wire.v1.Hint
+	(*OverlayMessage)(nil),    // 17: bivane.wire.v1.OverlayMessage
+	(*Outcome)(nil),           // 18: bivane.wire.v1.Outcome
+	(*Removal)(nil),           // 19: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 20: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 21: bivane.wire.v1.Start
+	(*QueryBatch)(nil),        // 22: bivane.wire.v1.QueryBatch
+	(*ReportBatch)(nil),       // 23: bivane.wire.v1.ReportBatch
+	(*ComparisonRequest)(nil), // 24: bivane.wire.v1.ComparisonRequest
+	(*StopToken)(nil),         // 25: bivane.wire.v1.StopToken
+	(*UnreachablePeers)(nil),  // 26: bivane.wire.v1.UnreachablePeers
+	(*Reserve)(nil),           // 27: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 28: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 29: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),          // 30: bivane.wire.v1.ChunkAck
+	(*OperatorRequest)(nil),   // 31: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 32: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 33: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 34: bivane.wire.v1.SurveyResult
+	(*ContentChunk)(nil),      // 35: bivane.wire.v1.ContentChunk
+	(*Node)(nil),              // 36: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
-	7,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
-	8,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
-	9,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
-	10, // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
-	11, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
-	12, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
-	13, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
-	14, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
-	15, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
-	16, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
-	17, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
+	6,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
+	7,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
+	8,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
+	9,  // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
+	10, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
+	11, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
+	12, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
+	13, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
+	14, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
+	15, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
+	16, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
 	1,  // 11: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
-	18, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
-	19, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
-	20, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
-	21, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
-	22, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
-	23, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
-	24, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	25, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
-	26, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
-	27, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
-	28, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	29, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	30, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	31, // 25: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
+	17, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
+	18, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
+	19, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
+	20, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
+	21, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
+	22, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
+	23, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
+	24, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
+	25, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
+	26, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
+	27, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	28, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	29, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	30, // 25: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
 	3,  // 26: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
 	4,  // 27: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
 	5,  // 28: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	32, // 29: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	33, // 30: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	34, // 31: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	35, // 32: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	6,  // 33: bivane.wire.v1.Message.large_response:type_name -> bivane.wire.v1.LargeResponse
-	36, // 34: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	2,  // 35: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 36: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	37, // 37: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	4,  // 38: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 29: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	32, // 30: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	33, // 31: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	34, // 32: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	35, // 33: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	2,  // 34: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 35: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	36, // 36: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	4,  // 37: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1240,7 +1163,6 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_SiteStatus)(nil),
 		(*Message_Survey)(nil),
 		(*Message_SurveyResult)(nil),
-		(*Message_LargeResponse)(nil),
 		(*Message_ContentChunk)(nil),
 		(*Message_WallTime)(nil),
 	}
@@ -1250,7 +1172,7 @@ func file_bivane_wire_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_message_proto_rawDesc), len(file_bivane_wire_v1_message_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

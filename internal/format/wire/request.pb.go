@@ -262,8 +262,6 @@ type Request struct {
 	GroupId uint64 `protobuf:"fixed64,7,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// The client's route token, from a gateway only. It is untrusted.
 	RouteToken []byte `protobuf:"bytes,30,opt,name=route_token,json=routeToken,proto3" json:"route_token,omitempty"`
-	// For a read: the sender keeps the snapshot of one read with this ID for the others.
-	ReadBatchId uint64 `protobuf:"fixed64,40,opt,name=read_batch_id,json=readBatchId,proto3" json:"read_batch_id,omitempty"`
 	// If not 0, the request creates no document, and one with another history refuses it.
 	HistoryId uint64 `protobuf:"varint,31,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The fence count for the operation, as the gateway knows it. The owner refuses any other (I11).
@@ -288,7 +286,6 @@ type Request struct {
 	//	*Request_ShardRead
 	//	*Request_ShardBatchRead
 	//	*Request_ShardList
-	//	*Request_Backup
 	//	*Request_Restore
 	//	*Request_Relocate
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
@@ -387,13 +384,6 @@ func (x *Request) GetRouteToken() []byte {
 		return x.RouteToken
 	}
 	return nil
-}
-
-func (x *Request) GetReadBatchId() uint64 {
-	if x != nil {
-		return x.ReadBatchId
-	}
-	return 0
 }
 
 func (x *Request) GetHistoryId() uint64 {
@@ -537,15 +527,6 @@ func (x *Request) GetShardList() *ShardList {
 	return nil
 }
 
-func (x *Request) GetBackup() *Backup {
-	if x != nil {
-		if x, ok := x.Operation.(*Request_Backup); ok {
-			return x.Backup
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetRestore() *Restore {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_Restore); ok {
@@ -612,10 +593,6 @@ type Request_ShardList struct {
 	ShardList *ShardList `protobuf:"bytes,50,opt,name=shard_list,json=shardList,proto3,oneof"`
 }
 
-type Request_Backup struct {
-	Backup *Backup `protobuf:"bytes,51,opt,name=backup,proto3,oneof"`
-}
-
 type Request_Restore struct {
 	Restore *Restore `protobuf:"bytes,52,opt,name=restore,proto3,oneof"`
 }
@@ -645,8 +622,6 @@ func (*Request_ShardRead) isRequest_Operation() {}
 func (*Request_ShardBatchRead) isRequest_Operation() {}
 
 func (*Request_ShardList) isRequest_Operation() {}
-
-func (*Request_Backup) isRequest_Operation() {}
 
 func (*Request_Restore) isRequest_Operation() {}
 
@@ -874,7 +849,8 @@ func (x *CompactedSize) GetSizeBytes() uint64 {
 	return 0
 }
 
-// Read is a linearizable read of one page.
+// Read is a linearizable read of one page. Between nodes, the response confirms the document's state,
+// and has only the start of the content that the sender lacks.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -884,7 +860,7 @@ type Read struct {
 	Create bool `protobuf:"varint,3,opt,name=create,proto3" json:"create,omitempty"`
 	// If set, the sender also subscribes.
 	Subscribe *Interest `protobuf:"bytes,4,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
-	// If it is above after, the sender needs only the edits up to this committed seq, not the document's last seq.
+	// If not 0, the sender needs no confirmation, but only the content from cached up to this committed seq.
 	KnownSeq uint64 `protobuf:"varint,15,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
 	// The limit is 0 if the stored snapshot is opaque.
 	SkipOpaque bool `protobuf:"varint,14,opt,name=skip_opaque,json=skipOpaque,proto3" json:"skip_opaque,omitempty"`
@@ -1907,7 +1883,7 @@ func (x *ShardListing) GetMore() bool {
 	return false
 }
 
-// Backup is a linearizable read of the next client windows. The answer with the last ones also has
+// Backup makes a Read return the next client windows. The answer with the last ones also has
 // the document's first page; every other has a page without content.
 type Backup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2217,10 +2193,6 @@ type Response struct {
 	Registered *Record `protobuf:"bytes,11,opt,name=registered,proto3" json:"registered,omitempty"`
 	// For a redirect: the responder reaches no quorum or not the owner, so another voter may do better.
 	IsCutOff bool `protobuf:"varint,40,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
-	// The page's snapshot has no data, because the answer to another read of the batch had it.
-	RepeatsSnapshot bool `protobuf:"varint,41,opt,name=repeats_snapshot,json=repeatsSnapshot,proto3" json:"repeats_snapshot,omitempty"`
-	// For Read: log index of the current snapshot. Its seq does not identify it, because it may be replaced.
-	SnapshotIndex uint64 `protobuf:"varint,42,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// For ERROR_CODE_FENCED, the fence count for the operation. For Read, that for appends.
 	FenceCount uint64 `protobuf:"varint,43,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	// For Read: the seq of the current snapshot, and its Snapshot.is_opaque.
@@ -2352,20 +2324,6 @@ func (x *Response) GetIsCutOff() bool {
 		return x.IsCutOff
 	}
 	return false
-}
-
-func (x *Response) GetRepeatsSnapshot() bool {
-	if x != nil {
-		return x.RepeatsSnapshot
-	}
-	return false
-}
-
-func (x *Response) GetSnapshotIndex() uint64 {
-	if x != nil {
-		return x.SnapshotIndex
-	}
-	return 0
 }
 
 func (x *Response) GetFenceCount() uint64 {
@@ -3061,8 +3019,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xa0\n" +
-	"\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xca\t\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -3076,8 +3033,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"entry_site\x18\x06 \x01(\tR\tentrySite\x12\x19\n" +
 	"\bgroup_id\x18\a \x01(\x06R\agroupId\x12\x1f\n" +
 	"\vroute_token\x18\x1e \x01(\fR\n" +
-	"routeToken\x12\"\n" +
-	"\rread_batch_id\x18( \x01(\x06R\vreadBatchId\x12\x1d\n" +
+	"routeToken\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x1f \x01(\x04R\thistoryId\x12\x1f\n" +
 	"\vfence_count\x18\x12 \x01(\x04R\n" +
@@ -3099,8 +3055,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"shard_read\x18\x10 \x01(\v2\x19.bivane.wire.v1.ShardReadH\x00R\tshardRead\x12J\n" +
 	"\x10shard_batch_read\x18< \x01(\v2\x1e.bivane.wire.v1.ShardBatchReadH\x00R\x0eshardBatchRead\x12:\n" +
 	"\n" +
-	"shard_list\x182 \x01(\v2\x19.bivane.wire.v1.ShardListH\x00R\tshardList\x120\n" +
-	"\x06backup\x183 \x01(\v2\x16.bivane.wire.v1.BackupH\x00R\x06backup\x123\n" +
+	"shard_list\x182 \x01(\v2\x19.bivane.wire.v1.ShardListH\x00R\tshardList\x123\n" +
 	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestore\x126\n" +
 	"\brelocate\x185 \x01(\v2\x18.bivane.wire.v1.RelocateH\x00R\brelocateB\v\n" +
 	"\toperation\"\xc2\x04\n" +
@@ -3226,7 +3181,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xb9\a\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xe7\x06\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3246,9 +3201,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"registered\x18\v \x01(\v2\x16.bivane.wire.v1.RecordR\n" +
 	"registered\x12\x1c\n" +
 	"\n" +
-	"is_cut_off\x18( \x01(\bR\bisCutOff\x12)\n" +
-	"\x10repeats_snapshot\x18) \x01(\bR\x0frepeatsSnapshot\x12%\n" +
-	"\x0esnapshot_index\x18* \x01(\x04R\rsnapshotIndex\x12\x1f\n" +
+	"is_cut_off\x18( \x01(\bR\bisCutOff\x12\x1f\n" +
 	"\vfence_count\x18+ \x01(\x04R\n" +
 	"fenceCount\x12!\n" +
 	"\fsnapshot_seq\x18< \x01(\x04R\vsnapshotSeq\x12,\n" +
@@ -3419,50 +3372,49 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	18, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
 	19, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
 	21, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	23, // 11: bivane.wire.v1.Request.backup:type_name -> bivane.wire.v1.Backup
-	26, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	16, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	5,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	33, // 15: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	7,  // 16: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	23, // 17: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	30, // 18: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	8,  // 19: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	32, // 20: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	11, // 21: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	35, // 22: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	36, // 23: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	36, // 24: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	36, // 25: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	37, // 26: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	20, // 27: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	36, // 28: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	24, // 29: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	10, // 30: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	29, // 31: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	25, // 32: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	32, // 33: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	37, // 34: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	28, // 35: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	30, // 36: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	31, // 37: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	37, // 38: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	8,  // 39: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	22, // 40: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	24, // 41: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	10, // 42: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	29, // 43: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	37, // 44: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 45: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 46: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 47: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	30, // 48: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	32, // 49: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	26, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	16, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	5,  // 13: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	33, // 14: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	7,  // 15: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	23, // 16: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	30, // 17: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	8,  // 18: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	32, // 19: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	11, // 20: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	35, // 21: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	36, // 22: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	36, // 23: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	36, // 24: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	37, // 25: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	20, // 26: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	36, // 27: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	24, // 28: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	10, // 29: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	29, // 30: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	25, // 31: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	32, // 32: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	37, // 33: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	28, // 34: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	30, // 35: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	31, // 36: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	37, // 37: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	8,  // 38: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	22, // 39: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	24, // 40: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	10, // 41: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	29, // 42: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	37, // 43: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 44: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 45: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 46: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	30, // 47: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	32, // 48: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -3483,7 +3435,6 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_ShardRead)(nil),
 		(*Request_ShardBatchRead)(nil),
 		(*Request_ShardList)(nil),
-		(*Request_Backup)(nil),
 		(*Request_Restore)(nil),
 		(*Request_Relocate)(nil),
 	}

@@ -34,7 +34,6 @@ func (m *Request) CloneVT() *Request {
 	r.ForwardCount = m.ForwardCount
 	r.EntrySite = m.EntrySite
 	r.GroupId = m.GroupId
-	r.ReadBatchId = m.ReadBatchId
 	r.HistoryId = m.HistoryId
 	r.FenceCount = m.FenceCount
 	r.HasAbandonedAttempt = m.HasAbandonedAttempt
@@ -155,15 +154,6 @@ func (m *Request_ShardList) CloneVT() isRequest_Operation {
 	}
 	r := new(Request_ShardList)
 	r.ShardList = m.ShardList.CloneVT()
-	return r
-}
-
-func (m *Request_Backup) CloneVT() isRequest_Operation {
-	if m == nil {
-		return (*Request_Backup)(nil)
-	}
-	r := new(Request_Backup)
-	r.Backup = m.Backup.CloneVT()
 	return r
 }
 
@@ -711,8 +701,6 @@ func (m *Response) CloneVT() *Response {
 	r.Location = m.Location.CloneVT()
 	r.Registered = m.Registered.CloneVT()
 	r.IsCutOff = m.IsCutOff
-	r.RepeatsSnapshot = m.RepeatsSnapshot
-	r.SnapshotIndex = m.SnapshotIndex
 	r.FenceCount = m.FenceCount
 	r.SnapshotSeq = m.SnapshotSeq
 	r.IsSnapshotOpaque = m.IsSnapshotOpaque
@@ -965,14 +953,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
-	}
-	if m.ReadBatchId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadBatchId))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc1
 	}
 	if m.IsFencedByClient {
 		i--
@@ -1277,27 +1257,6 @@ func (m *Request_ShardList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Request_Backup) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Request_Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Backup != nil {
-		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x9a
 	}
 	return len(dAtA) - i, nil
 }
@@ -2882,25 +2841,6 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
-	if m.SnapshotIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotIndex))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd0
-	}
-	if m.RepeatsSnapshot {
-		i--
-		if m.RepeatsSnapshot {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
-	}
 	if m.IsCutOff {
 		i--
 		if m.IsCutOff {
@@ -3608,9 +3548,6 @@ func (m *Request) SizeVT() (n int) {
 	if m.IsFencedByClient {
 		n += 3
 	}
-	if m.ReadBatchId != 0 {
-		n += 10
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3731,18 +3668,6 @@ func (m *Request_ShardList) SizeVT() (n int) {
 	_ = l
 	if m.ShardList != nil {
 		l = m.ShardList.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Request_Backup) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Backup != nil {
-		l = m.Backup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4348,12 +4273,6 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IsCutOff {
 		n += 3
-	}
-	if m.RepeatsSnapshot {
-		n += 3
-	}
-	if m.SnapshotIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotIndex))
 	}
 	if m.FenceCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceCount))
@@ -5298,16 +5217,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFencedByClient = bool(v != 0)
-		case 40:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadBatchId", wireType)
-			}
-			m.ReadBatchId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReadBatchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardList", wireType)
@@ -5347,47 +5256,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Request_ShardList{ShardList: v}
-			}
-			iNdEx = postIndex
-		case 51:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Backup", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Operation.(*Request_Backup); ok {
-				if err := oneof.Backup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Backup{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Operation = &Request_Backup{Backup: v}
 			}
 			iNdEx = postIndex
 		case 52:
@@ -9135,45 +9003,6 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCutOff = bool(v != 0)
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsSnapshot", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RepeatsSnapshot = bool(v != 0)
-		case 42:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotIndex", wireType)
-			}
-			m.SnapshotIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SnapshotIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 43:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FenceCount", wireType)

@@ -92,7 +92,7 @@ func TestBackupKeepsSubjectsOfWindowsAndEdits(t *testing.T) {
 	require.Nil(t, source.appendAsSubject("alice", "compacted", 1).Error)
 	require.Nil(t, source.appendAsSubject("bob", "recent", 1).Error)
 	require.Nil(t, source.submitRequest(0, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1}}}).Error)
-	backup := source.submitRequest(0, &wire.Request{Operation: &wire.Request_Backup{Backup: &wire.Backup{}}})
+	backup := source.submitRequest(0, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Backup: &wire.Backup{}}}})
 	restore := &wire.Restore{RestoreId: 1, PartCount: 1, Part: &wire.DocumentPart{
 		Clients: backup.Clients, Snapshot: backup.Page.Snapshot, Edits: backup.Page.Edits,
 	}}

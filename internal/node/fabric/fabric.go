@@ -24,6 +24,7 @@ import (
 	"github.com/bivane/fabric/internal/operations/maintenance"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/placement/repair"
+	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/session"
@@ -70,6 +71,7 @@ type Statistics struct {
 	Replication        replication.Statistics
 	Routing            routing.Statistics
 	Migration          migration.Statistics
+	Cache              cache.Statistics
 	Sessions           int
 	Repairs, Failovers uint64
 	// Moves counts the documents that moved here from another site, and Reversals the moves that
@@ -135,7 +137,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	})
 	f.maintenance = &maintenance.Executor{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership,
-		Engine: f.engine, Router: f.router, Directory: f.directory, Placer: f.placer,
+		Engine: f.engine, Router: f.router, Cache: f.sessions.Cache(), Directory: f.directory, Placer: f.placer,
 	}
 	f.operations = operations.NewManager(operations.Dependencies{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine,
@@ -218,7 +220,7 @@ func (f *Fabric) Statistics() Statistics {
 	return Statistics{
 		Replication: f.engine.Statistics(), Routing: f.router.Statistics(), Migration: f.migrator.Statistics(),
 		Sessions: f.sessions.SessionCount(), Repairs: f.repairer.CompletedCount(), Failovers: f.failoverCount,
-		Moves: f.moveCount, Reversals: f.placer.ReversalCount(),
+		Cache: f.sessions.Cache().Statistics(), Moves: f.moveCount, Reversals: f.placer.ReversalCount(),
 	}
 }
 

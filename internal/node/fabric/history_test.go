@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -43,8 +44,15 @@ func TestRequestForAnotherHistoryIsRefused(t *testing.T) {
 	require.Equal(t, []string{"a"}, listContents(page))
 }
 
+func (c *cluster) reviveDocument(lost []*world.Node) {
+	key := location.DocumentKey(documentID)
+	c.declareNodesLost(lost)
+	c.inspectGroup(location.HomeShardKey(key), true)
+	require.Equal(c.t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+}
+
 func TestRevivalEndsLiveSessionsAndFeedsFollowItsLowerSeqs(t *testing.T) {
-	c, key := newCluster(t), location.DocumentKey(documentID)
+	c := newCluster(t)
 	historyID := c.appendEdits(0, 1, "a")[0].HistoryId
 	live := c.openSession(6, service.OpenOptions{})
 	c.RunFor(time.Second)
@@ -59,9 +67,7 @@ func TestRevivalEndsLiveSessionsAndFeedsFollowItsLowerSeqs(t *testing.T) {
 	// This session keeps the gateway's feed, which has seen seq 3, open across the revival.
 	waiting := &recorder{node: live.node}
 	live.node.Do(func() { getFabric(live.node).Service().Open(service.OpenOptions{DocumentID: documentID}, waiting) })
-	c.declareNodesLost(lost)
-	c.inspectGroup(location.HomeShardKey(key), true)
-	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	c.reviveDocument(lost)
 
 	require.True(t, c.RunUntil(time.Minute, func() bool { return waiting.isOpened }))
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, live.failure.GetCode())

@@ -52,8 +52,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.migrator.HandleOffer(from, message)
 	case *wire.Message_Survey:
 		w.placer.HandleSurvey(from, message)
-	case *wire.Message_LargeResponse:
-		w.router.HandleLargeResponse(from, body.LargeResponse)
+	case *wire.Message_ContentChunk:
+		w.sessions.Cache().HandleChunk(from, message)
 	case *wire.Message_Suspicion:
 		w.router.HandleSuspicion(from, message)
 	case *wire.Message_ReachabilityCheck:

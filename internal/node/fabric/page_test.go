@@ -13,9 +13,9 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// sendCatchUpRead sends read to the router of the first site, as an open session does.
+// sendCatchUpRead sends read to the owner, as the cache of a site does.
 func (c *cluster) sendCatchUpRead(read *wire.Read) (page *wire.Page) {
-	node, request := c.getSiteNodes(0)[0], &wire.Request{FromGateway: true, Operation: &wire.Request_Read{Read: read}}
+	node, request := c.listHolders()[0], &wire.Request{Operation: &wire.Request_Read{Read: read}}
 	node.Do(func() {
 		getFabric(node).Links().Self().Call(wire.NewRequestMessage(location.DocumentKey(documentID), request), time.Second, func(reply *wire.Message, _ error) {
 			page = reply.GetResponse().GetPage()
@@ -27,17 +27,20 @@ func (c *cluster) sendCatchUpRead(read *wire.Read) (page *wire.Page) {
 
 func TestOnlyACatchUpReadWithinAKnownSeqSkipsTheQuorum(t *testing.T) {
 	c, edits := newCluster(t), []string{"a", "b", "c", "d", "e"}
-	c.appendEdits(0, 1, edits[:3]...)
+	historyID := c.appendEdits(0, 1, edits[:3]...)[0].HistoryId
 	c.startSnapshots(0, makeLargeSnapshot(1, 1))()
 	c.appendEdits(0, 4, edits[3:]...)
 	for _, knownSeq := range []uint64{0, 5, 6} {
 		for after := uint64(1); after < 5; after++ {
 			read, startedAt := &wire.Read{After: after, Limit: new(uint32(1)), KnownSeq: knownSeq}, c.Now()
-			require.Equal(t, edits[after:after+1], listContents(c.sendCatchUpRead(read)))
-			require.Equal(t, knownSeq == 5, (c.Now()-startedAt).Milliseconds() == 0, "no other site is within 1 ms")
+			read.Cached = &wire.CachedContent{HistoryId: historyID, Seq: after}
+			page := c.sendCatchUpRead(read)
+			require.Equal(t, edits[after:after+1], listContents(page))
+			require.Equal(t, knownSeq == 0, page.Seq != 0, "only a confirmed page states the last seq")
+			require.Equal(t, knownSeq != 0, (c.Now()-startedAt).Milliseconds() == 0, "no other site is within 1 ms")
 
 			startedAt = c.Now()
-			page := c.submitRequest(0, &wire.Request{Operation: &wire.Request_Read{Read: read}}).Page
+			page = c.submitRequest(0, &wire.Request{Operation: &wire.Request_Read{Read: read}}).Page
 			require.Equal(t, edits[after:after+1], listContents(page))
 			require.Greater(t, c.Now()-startedAt, time.Millisecond, "a submitted read always needs a quorum")
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/cache"
 )
 
 // NewStateMachine implements replication.Handler.
@@ -17,6 +18,26 @@ func (w wiring) NewStateMachine(replica *replication.Replica) replication.StateM
 		return directory.NewShard(replica)
 	}
 	return document.New(replica, w.env.Clock, w.env.Self.Site, func(page *wire.Page) { w.sessions.Publish(replica.Key(), page) })
+}
+
+// ReadReplica implements session.Handler. What a replica has applied is committed, whatever its role.
+func (w wiring) ReadReplica(key string, start cache.Position, endSeq uint64) (page *wire.Page, fragment *wire.Fragment) {
+	replica := w.engine.Find(key)
+	if replica == nil || !replica.IsInService() || replica.IsRecovering() {
+		return nil, nil
+	}
+	if historyID, _ := replica.History(); historyID != start.HistoryID {
+		return nil, nil
+	}
+	replica.TryRead(func() {
+		split, _ := replica.StateMachine().(*document.Split)
+		if start.SnapshotIndex != 0 {
+			page, fragment = split.ReadSnapshot(start.SnapshotIndex, start.Offset)
+		} else {
+			page, fragment = split.ReadEdits(start.Seq, endSeq, start.Offset)
+		}
+	})
+	return page, fragment
 }
 
 // HandleElected implements replication.Handler.

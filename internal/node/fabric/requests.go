@@ -47,11 +47,9 @@ func (w wiring) serveDocument(
 		if interest := operation.Read.Subscribe; interest != nil && request.ForwardCount == 0 {
 			reply = w.sessions.SubscribeSite(replica, from, interest, reply)
 		}
-		split.Read(operation.Read, w.sessions.ReportEditorAbsence(replica.Key(), reply))
+		w.sessions.Cache().ServeSite(from, replica.Key(), request, split.Confirm, w.sessions.ReportEditorAbsence(replica.Key(), reply))
 	case *wire.Request_Snapshot:
 		split.WriteSnapshot(operation.Snapshot, reply)
-	case *wire.Request_Backup:
-		split.Backup(operation.Backup, reply)
 	case *wire.Request_Restore:
 		split.Restore(operation.Restore, reply)
 	case *wire.Request_Create:

@@ -93,12 +93,12 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 			d.largeDocuments.Release(1)
 		}
 	}()
-	response, err := d.submitRequest(ctx, &wire.Request{Operation: &wire.Request_Backup{Backup: &wire.Backup{}}})
+	response, err := d.submitRequest(ctx, newRead(0, &wire.Backup{}))
 	firstSeq := response.GetPage().GetSeq()
 	for err == nil && response.MoreClients {
 		d.addPart(response)
 		next := &wire.Backup{AfterClientId: &response.Clients[len(response.Clients)-1].ClientId}
-		response, err = d.submitRequest(ctx, &wire.Request{Operation: &wire.Request_Backup{Backup: next}})
+		response, err = d.submitRequest(ctx, newRead(0, next))
 	}
 	for endSeq := response.GetPage().GetSeq(); err == nil; {
 		if snapshot := response.Page.Snapshot; snapshot != nil && (snapshot.Seq > firstSeq || d.document.Seq > 0) {
@@ -108,13 +108,13 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 		if d.document.Seq >= endSeq {
 			break
 		}
-		response, err = d.submitRequest(ctx, newRead(d.document.Seq))
+		response, err = d.submitRequest(ctx, newRead(d.document.Seq, nil))
 	}
 	return err
 }
 
-func newRead(after uint64) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: after}}}
+func newRead(after uint64, windows *wire.Backup) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: after, Backup: windows}}}
 }
 
 func (d *documentCopy) submitRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {

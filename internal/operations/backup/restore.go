@@ -151,7 +151,7 @@ func (r *documentRestore) writeParts(ctx context.Context, parts [][]byte) (*cont
 func (r *documentRestore) verifyContent(ctx context.Context, expected *contentDigest) error {
 	actual := newContentDigest()
 	for hasMore := true; hasMore && actual.seq < expected.seq; {
-		response, err := r.cluster.submitRequest(ctx, r.site, r.key, newRead(actual.seq))
+		response, err := r.cluster.submitRequest(ctx, r.site, r.key, newRead(actual.seq, nil))
 		if err != nil {
 			return err
 		}

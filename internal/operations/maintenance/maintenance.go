@@ -16,6 +16,7 @@ import (
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 )
 
@@ -33,6 +34,7 @@ type Executor struct {
 	Membership *membership.Membership
 	Engine     *replication.Engine
 	Router     *routing.Router
+	Cache      *cache.Cache
 	Directory  *directory.Directory
 	Placer     *placement.Placer
 }
@@ -51,6 +53,8 @@ func (e *Executor) Execute(call *wire.MaintenanceCall, done func(*wire.Maintenan
 		e.inspectGroup(call.Key, call.GetInspection(), func(diagnosis *wire.Diagnosis) {
 			done(&wire.MaintenanceResult{Diagnosis: diagnosis})
 		})
+	case call.GetRequest().GetRead() != nil:
+		e.Cache.ReadForBackup(call.Key, call.GetRequest(), respond)
 	case call.EntrySite == "":
 		e.Router.Submit(call.Key, call.GetRequest(), func(response *wire.Response, _ *link.Peer) { respond(response) })
 	default:
@@ -80,7 +84,7 @@ func hasMemberNodes(record *wire.Record) bool {
 
 func isAllowed(request *wire.Request) bool {
 	switch request.GetOperation().(type) {
-	case *wire.Request_ShardList, *wire.Request_Backup, *wire.Request_Restore, *wire.Request_Delete, *wire.Request_Read:
+	case *wire.Request_ShardList, *wire.Request_Restore, *wire.Request_Delete, *wire.Request_Read:
 		return request.GetRead().GetSubscribe() == nil
 	default:
 		return false

@@ -158,7 +158,6 @@ func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
 	if a.isInDoubt {
 		ResolveRetry(a.request, response)
 	}
-	response = a.reducePage(response)
 	response.ForwardCount = a.forwardCount
 	if location.VersionOf(record).IsAfter(a.getFollowedVersion()) {
 		response.Record = record
@@ -166,6 +165,5 @@ func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
 	if found := response.Location; found != nil && found.Path[0] != a.from.Node().Site {
 		found.Path = append([]string{a.from.Node().Site}, found.Path...)
 	}
-	a.announceLargeResponse(response.Page)
 	a.from.Reply(a.message, wire.NewResponseMessage(response))
 }

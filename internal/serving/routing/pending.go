@@ -8,17 +8,12 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// receiveGracePeriod is the step by which a deadline is extended while the response is in transfer.
-const receiveGracePeriod = time.Second
-
 type pendingRequest struct {
 	request   *wire.Request
 	done      func(*wire.Response, *link.Peer)
 	sizeBytes int
 	deadline  time.Duration
 	call      *link.Call
-	// answeredCall is the last call whose response was announced as large.
-	answeredCall *link.Call
 
 	redirectCount, lookupHops uint32
 	hasCreated                bool
@@ -31,13 +26,10 @@ func (p *pendingRequest) abandonAttempt() {
 	p.call, p.isInDoubt, p.hasAbandonedAttempt = nil, true, true
 }
 
-// isReceiving reports whether the response is in transfer.
-func (p *pendingRequest) isReceiving() bool { return p.call != nil && p.call == p.answeredCall }
-
 // isLarge reports whether the request is sent again only after its own attempt has failed, because a
 // cancelled attempt would still occupy the link.
 func (p *pendingRequest) isLarge() bool {
-	return p.isReceiving() || len(p.request.GetSnapshot().GetData()) > largeSnapshotBytes
+	return len(p.request.GetSnapshot().GetData()) > largeSnapshotBytes
 }
 
 func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
@@ -75,9 +67,6 @@ func (t *route) expireRequests() {
 	now := t.router.env.Clock.Now()
 	var expired []*pendingRequest
 	for _, pending := range t.requests {
-		if pending.isReceiving() {
-			pending.deadline = max(pending.deadline, now+receiveGracePeriod)
-		}
 		if pending.deadline <= now {
 			expired = append(expired, pending)
 		} else {
@@ -111,7 +100,6 @@ func (t *route) removeRequest(pending *pendingRequest) bool {
 	}
 	pending.call.Cancel()
 	t.requests = slices.Delete(t.requests, index, index+1)
-	t.endReadBatch()
 	t.releaseAdmission()
 	t.router.countRequest(pending, -1)
 	if t.isClosed() {

@@ -43,7 +43,6 @@ type route struct {
 	suspectedSite string
 	// isAppendHeld is set while an append waits for capacity on the link to target.
 	isAppendHeld bool
-	reads        readBatch
 }
 
 func (r *Router) openRoute(key string, token []byte) *route {
@@ -111,9 +110,6 @@ func (t *route) sendRequest(pending *pendingRequest) {
 		return
 	}
 	target, request := t.target, stampRequest(pending.request, t.record, pending.hasAbandonedAttempt)
-	if request.GetRead() != nil && !target.IsSelf() {
-		request.ReadBatchId = t.getReadBatchID()
-	}
 	t.reportOwner()
 	t.watchDial()
 	if request.GetRead().GetSubscribe().GetEditorCount() > 0 {
@@ -128,7 +124,7 @@ func (t *route) sendRequest(pending *pendingRequest) {
 
 func (t *route) handleResponse(pending *pendingRequest, response *wire.Response, responder *link.Peer) {
 	switch code := response.GetError().GetCode(); {
-	case response == nil || !t.completePage(response):
+	case response == nil:
 	case code == wire.ErrorCode_ERROR_CODE_REDIRECT:
 		pending.redirectCount++
 		t.router.statistics.Redirects++
@@ -223,7 +219,7 @@ func (t *route) restartAttempt(delay time.Duration, staysInFlight func(*pendingR
 			pending.abandonAttempt()
 		}
 	}
-	t.target, t.reads.id = nil, 0
+	t.target = nil
 	t.failuresExpireAt = t.router.env.Clock.Now() + failureLifetime
 	t.dialTimer.Stop()
 	t.retryTimer.Reset(delay)

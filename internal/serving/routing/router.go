@@ -75,8 +75,6 @@ type Router struct {
 	nextSearchAt time.Duration
 	reports      suspicionReports
 	cold         coldWindow
-	// sentSnapshots holds the last large snapshot that each peer was sent.
-	sentSnapshots map[*link.Peer]sentSnapshot
 	// partitionChecks has entries only for overdue peers.
 	partitionChecks map[*link.Peer]*partitionCheck
 	statistics      Statistics
@@ -86,7 +84,7 @@ type Router struct {
 func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine, handler Handler) *Router {
 	r := &Router{
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
-		routes: map[string]*route{}, partitionChecks: map[*link.Peer]*partitionCheck{}, sentSnapshots: map[*link.Peer]sentSnapshot{},
+		routes: map[string]*route{}, partitionChecks: map[*link.Peer]*partitionCheck{},
 	}
 	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)
 	return r

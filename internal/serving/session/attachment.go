@@ -52,20 +52,17 @@ func (f *feed) sendInterest(peer *link.Peer, isClosed bool) {
 	peer.Send(&wire.Message{Key: f.key, Body: &wire.Message_Interest{Interest: interest}})
 }
 
-// readAndAttach sends a read up the tree that also subscribes this feed.
-func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire.Response)) {
-	interest := f.newInterest()
+// GetTier implements cache.Upstream.
+func (f *feed) GetTier() wire.Tier { return f.tier }
+
+// SubmitRead implements cache.Upstream. The read also subscribes this feed.
+func (f *feed) SubmitRead(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
+	read, interest := request.GetRead(), f.newInterest()
 	interest.SuspectedSite = read.Subscribe.GetSuspectedSite()
-	request := &wire.Request{RouteToken: routeToken, Operation: &wire.Request_Read{
-		Read: &wire.Read{After: read.After, Limit: read.Limit, Create: read.Create, KeepDeleted: read.KeepDeleted, Subscribe: interest},
-	}}
-	submit := f.manager.router.Submit
-	if f.tier == wire.Tier_TIER_GATEWAY {
-		submit = f.manager.submitToSite
-	}
+	read.Subscribe = interest
 	f.readCount++
 	f.reportedEditors = f.editors
-	submit(f.key, request, func(response *wire.Response, responder *link.Peer) {
+	upstream{f.manager, f.tier}.SubmitRead(key, request, func(response *wire.Response, responder *link.Peer) {
 		isAttached := response.Subscribed && interest.Version > f.releasedVersion
 		f.readCount--
 		switch {
@@ -84,22 +81,25 @@ func (f *feed) readAndAttach(read *wire.Read, routeToken []byte, done func(*wire
 				f.sendInterest(responder, false)
 			}
 		}
-		f.publishMissedEdits(response.Page, read.After)
-		done(response)
+		f.publishMissedEdits(response)
+		done(response, responder)
 		f.scheduleAttach()
 	})
 }
 
-// publishMissedEdits tells the subscribers of what they missed while the feed was detached.
-func (f *feed) publishMissedEdits(page *wire.Page, after uint64) {
-	switch {
+// publishMissedEdits tells the subscribers of what they missed while the feed was detached. They read
+// whatever the response lacks.
+func (f *feed) publishMissedEdits(response *wire.Response) {
+	switch page := response.Page; {
 	case page == nil:
 	case f.head == nil:
 		f.advanceHead(page)
-	case after >= f.head.Seq:
-		f.publishPage(page)
 	default:
-		f.publishPage(page.CopyHeader(nil))
+		missed := page.CopyHeader(nil)
+		if unseen, _ := trimPage(page, f.head.Seq); unseen != nil && response.Fragment == nil {
+			missed.Edits = unseen.Edits
+		}
+		f.publishPage(missed)
 	}
 }
 
@@ -173,7 +173,7 @@ func (f *feed) reattachUpstream() {
 		read.Limit = new(uint32(0))
 	}
 	f.isReattaching = true
-	f.readAndAttach(read, nil, func(response *wire.Response) {
+	f.SubmitRead(f.key, &wire.Request{Operation: &wire.Request_Read{Read: read}}, func(response *wire.Response, _ *link.Peer) {
 		f.isReattaching = false
 		f.reportFailure(response.Error)
 	})
@@ -183,6 +183,9 @@ func (f *feed) reattachUpstream() {
 func (f *feed) reportFailure(failure *wire.Error) {
 	if failure == nil {
 		return
+	}
+	if failure.Code == wire.ErrorCode_ERROR_CODE_DELETED {
+		f.manager.cache.RemoveDocument(f.key)
 	}
 	// A released feed repeats the read. It gets any other error at once, but these only after another timeout.
 	if failure.Code == wire.ErrorCode_ERROR_CODE_UNAVAILABLE || failure.Code == wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED {
@@ -198,10 +201,9 @@ func (f *feed) reportFailure(failure *wire.Error) {
 }
 
 // HandleRoute moves the site's subscription when record shows that its owner has been replaced.
-// A new record also shows that the document is in use, so its queued sessions open.
 func (m *Manager) HandleRoute(key string, record *wire.Record) {
-	if gatewayFeed := m.feeds[feedID{key, wire.Tier_TIER_GATEWAY}]; gatewayFeed != nil && gatewayFeed.upstream == nil {
-		m.env.Clock.AfterFunc(0, func() { m.opens.startFeedSessions(gatewayFeed) })
+	if record.Configuration.GetDeleted() {
+		m.env.Clock.AfterFunc(0, func() { m.cache.RemoveDocument(key) })
 	}
 	version := location.Version{Generation: record.Configuration.GetGeneration(), Epoch: record.Epoch}
 	if siteFeed := m.feeds[feedID{key, wire.Tier_TIER_SITE}]; siteFeed != nil &&

@@ -170,6 +170,9 @@ func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Del
 	if target.upstream != from && target.readCount == 0 {
 		target.sendInterest(from, true)
 	}
+	if !from.IsSelf() {
+		m.cache.AddPush(key, delivery.Page)
+	}
 	target.publishPage(delivery.Page)
 }
 
@@ -192,6 +195,7 @@ func (f *feed) advanceHead(page *wire.Page) bool {
 	}
 	hasAdvanced := page.Seq > f.head.Seq || page.Epoch > f.head.Epoch
 	f.head.Seq = max(f.head.Seq, page.Seq)
+	f.head.Flags |= page.Flags
 	if page.Epoch > f.head.Epoch {
 		f.head.Epoch, f.head.Owner = page.Epoch, page.Owner
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 )
 
@@ -26,6 +27,8 @@ const versionBits = 48
 type Handler interface {
 	// CheckReady returns why the node serves no client yet, or nil.
 	CheckReady() *wire.Error
+	// ReadReplica implements cache.Sources.ReadReplica.
+	ReadReplica(key string, start cache.Position, endSeq uint64) (*wire.Page, *wire.Fragment)
 	// HandleEditorChange reports that the editors of an owned document have changed.
 	HandleEditorChange(replica *replication.Replica)
 	// HandleEditorLoss precedes the change by which a link failure, and not a close, removes the editors of site.
@@ -39,6 +42,7 @@ type Manager struct {
 	overlay *overlay.Overlay
 	router  *routing.Router
 	handler Handler
+	cache   *cache.Cache
 
 	feeds      map[feedID]*feed
 	localPages localPages
@@ -47,7 +51,6 @@ type Manager struct {
 	// linkCounts is the number of subscriptions, in either direction, on the link to each peer.
 	linkCounts      link.WatchCounts
 	interestVersion uint64
-	opens           openQueue
 	presenceVersion uint64
 	sessionCount    int
 }
@@ -57,8 +60,9 @@ func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overla
 	m := &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{},
-		opens: openQueue{clock: env.Clock}, fenceCounts: map[fenceID]uint64{},
+		fenceCounts: map[fenceID]uint64{},
 	}
+	m.cache = cache.New(env, cache.Sources{ReadReplica: handler.ReadReplica, ChooseUpstream: m.chooseUpstream})
 	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)
 	return m
 }
@@ -68,14 +72,16 @@ func (m *Manager) SessionCount() int { return m.sessionCount }
 
 // Submit implements service.Service.
 func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
-	if read := request.GetRead(); read != nil {
-		// Only the catch-up of an open session may skip the quorum, because its page equals a delayed push.
-		read.KnownSeq = 0
-	}
-	m.submitToSite(location.DocumentKey(documentID), request, func(response *wire.Response, _ *link.Peer) {
+	key := location.DocumentKey(documentID)
+	respond := func(response *wire.Response, _ *link.Peer) {
 		response.Error = checkHistory(request.HistoryId, response)
 		done(response)
-	})
+	}
+	if request.GetRead() == nil {
+		m.submitToSite(key, request, respond)
+		return
+	}
+	m.cache.Read(key, request, upstream{m, wire.Tier_TIER_GATEWAY}, cache.LargePage, func(response *wire.Response) { respond(response, nil) })
 }
 
 // HandleGatewayRequest routes a request for a gateway of this site.
@@ -83,19 +89,18 @@ func (m *Manager) HandleGatewayRequest(gateway *link.Peer, message *wire.Message
 	request := message.GetRequest()
 	reply := func(response *wire.Response) {
 		response.Record = nil
-		gateway.Reply(message, wire.NewResponseMessage(routing.LimitBacklog(gateway, response)))
+		gateway.Reply(message, wire.NewResponseMessage(response))
 	}
-	read := request.GetRead()
-	if read.GetSubscribe() == nil {
-		m.router.Submit(message.Key, request, func(response *wire.Response, _ *link.Peer) { reply(response) })
+	if request.GetRead() != nil {
+		m.serveGatewayRead(gateway, message.Key, request, reply)
 		return
 	}
-	siteFeed := m.getFeed(feedID{message.Key, wire.Tier_TIER_SITE})
-	siteFeed.readAndAttach(read, request.RouteToken, siteFeed.addSubscriber(gateway, read.Subscribe, reply))
+	m.router.Submit(message.Key, request, func(response *wire.Response, _ *link.Peer) { reply(response) })
 }
 
 // HandleLinkFailure ends the subscriptions on the link to peer, which may have lost a push.
 func (m *Manager) HandleLinkFailure(peer *link.Peer) {
+	m.cache.HandleLinkFailure(peer)
 	if m.linkCounts[peer] == 0 {
 		return
 	}

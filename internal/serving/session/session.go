@@ -7,23 +7,17 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 )
-
-// overloadDelay follows a refused read, for which the owner has read and discarded a page.
-const overloadDelay = time.Second
 
 // phase is a step in the life of a session. It only advances, and phaseClosed may follow any other.
 type phase uint8
 
 const (
-	// phaseQueued waits in the openQueue.
-	phaseQueued phase = iota
 	// phaseOpening repeats a subscribing read until one succeeds.
-	phaseOpening
+	phaseOpening phase = iota
 	// phaseOpen receives pushes, and reads whatever it has missed.
 	phaseOpen
 	// phaseClosed reports nothing to its listener, but its appends still finish.
@@ -50,9 +44,6 @@ type session struct {
 	isReading bool
 	// isPaused is set while the listener accepts no page.
 	isPaused bool
-	queuedAt time.Duration
-	// slotTimer runs while the open counts as active, and expiryTimer until its first answer if it was queued.
-	slotTimer, expiryTimer *host.Timer
 }
 
 // Open implements service.Service.
@@ -68,7 +59,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 		gatewayFeed.collectEditors()
 	}
 	m.sessionCount++
-	m.opens.addSession(opened)
+	opened.catchUp()
 	return opened
 }
 
@@ -79,34 +70,29 @@ func (s *session) catchUp() {
 		return
 	}
 	s.isReading = true
-	read := &wire.Read{After: s.cursor}
 	if s.phase == phaseOpen {
-		read.KnownSeq = s.cursor + 1
-		request := &wire.Request{HistoryId: s.options.HistoryID, Operation: &wire.Request_Read{Read: read}}
-		s.feed.manager.submitToSite(s.feed.key, request, func(response *wire.Response, _ *link.Peer) { s.handleRead(response) })
+		s.feed.manager.cache.ReadCommitted(s.feed.key, s.feed.head, s.cursor, s.handleRead)
 		return
 	}
-	read.Create = s.options.Editor && s.options.HistoryID == 0
-	read.KeepDeleted = s.options.KeepsDeleted
-	read.Subscribe = &wire.Interest{SuspectedSite: s.options.SuspectedSite}
+	read := &wire.Read{
+		After: s.cursor, Create: s.options.Editor && s.options.HistoryID == 0, KeepDeleted: s.options.KeepsDeleted,
+		Subscribe: &wire.Interest{SuspectedSite: s.options.SuspectedSite},
+	}
 	if s.options.SkipHistory {
 		read.Limit = new(uint32(0))
 	}
-	s.feed.readAndAttach(read, s.options.RouteToken, s.handleRead)
+	request := &wire.Request{RouteToken: s.options.RouteToken, ElapsedMs: uint32(s.options.Elapsed.Milliseconds()), Operation: &wire.Request_Read{Read: read}}
+	s.options.Elapsed = 0
+	s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, s.handleRead)
 }
 
 func (s *session) handleRead(response *wire.Response) {
-	if s.slotTimer.IsPending() {
-		s.slotTimer.Reset(0)
-	}
-	s.expiryTimer.Stop()
-	s.slotTimer, s.expiryTimer = nil, nil
 	if s.phase == phaseClosed {
 		return
 	}
 	if failure := checkHistory(s.options.HistoryID, response); failure != nil {
 		s.handleError(failure)
-		s.feed.manager.scheduleRead(getRetryDelay(failure), func() {
+		s.feed.manager.scheduleRead(max(reattachDelay, time.Duration(failure.RetryAfterMs)*time.Millisecond), func() {
 			s.isReading = false
 			s.catchUp()
 		})
@@ -126,13 +112,6 @@ func (s *session) handleRead(response *wire.Response) {
 		s.feed.verifyPresence(&s.presence)
 	}
 	s.handlePages(page)
-}
-
-func getRetryDelay(failure *wire.Error) time.Duration {
-	if failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED {
-		return overloadDelay
-	}
-	return reattachDelay
 }
 
 func (s *session) handlePages(pages ...*wire.Page) {
@@ -182,10 +161,6 @@ func (s *session) handleError(failure *wire.Error) {
 
 // Append implements service.Session.
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
-	if s.phase == phaseQueued && len(s.options.RouteToken) > 0 {
-		// The client had the document open before it reconnected, so a user is waiting in mid-edit.
-		s.feed.manager.opens.startFeedSessions(s.feed)
-	}
 	edits.Subject, edits.AllowsAlias = s.options.Subject, true
 	edits.PersonId, edits.IsBot = s.personID, s.options.IsBot
 	s.appends.addAppend(edits, done)

@@ -1,0 +1,103 @@
+package cache
+
+import (
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const (
+	// inlineBytes is the content in a response, which stays small enough for the control connection.
+	inlineBytes = 12 << 10
+	// forwardedInlineBytes replaces it for a forwarded request, whose sender the owner cannot stream to.
+	forwardedInlineBytes = 512 << 10
+)
+
+// ServeGateway answers the read of a gateway of this site. upstream confirms it.
+func (c *Cache) ServeGateway(gateway *link.Peer, key string, request *wire.Request, upstream Upstream, reply func(*wire.Response)) {
+	d, read := c.acquireDocument(key), request.GetRead()
+	respond := func(response *wire.Response) {
+		if response.Error == nil {
+			d.addContent(response, d.newStream(gateway, read, response, wire.Tier_TIER_SITE), inlineBytes)
+		}
+		reply(response)
+		d.release()
+	}
+	if read.KnownSeq != 0 {
+		respond(&wire.Response{})
+	} else {
+		d.confirmRead(request, upstream, respond)
+	}
+}
+
+// ServeSite answers a read at the owner. confirm gets the linearizable state of the document.
+func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, confirm func(*wire.Read, func(*wire.Response)), reply func(*wire.Response)) {
+	respond := func(response *wire.Response) {
+		if response.Error != nil {
+			reply(response)
+			return
+		}
+		d, maxBytes := c.acquireDocument(key), inlineBytes
+		if response.Page != nil {
+			d.setVersion(getVersion(response))
+		}
+		s := d.newStream(site, request.GetRead(), response, wire.Tier_TIER_OWNER)
+		if request.ForwardCount > 0 {
+			s.recipient, maxBytes = nil, forwardedInlineBytes
+		}
+		d.loadFromReplica(s.remaining, maxBytes, func(failure *wire.Error) {
+			if failure == nil || failure == errMissing {
+				d.addContent(response, s, maxBytes)
+				reply(response)
+			} else {
+				reply(&wire.Response{Error: failure})
+			}
+			d.release()
+		})
+	}
+	if request.GetRead().KnownSeq != 0 {
+		// Committed content never changes, so even a deposed owner may send it without a quorum.
+		respond(&wire.Response{})
+	} else {
+		confirm(request.GetRead(), respond)
+	}
+}
+
+func getServedSpan(read *wire.Read, response *wire.Response) span {
+	if read.KnownSeq == 0 {
+		return getConfirmedSpan(read, response)
+	}
+	named, _ := parseGap(read.Cached)
+	return named.getSpan(read, read.KnownSeq)
+}
+
+// loadFromReplica calls done when the first sizeBytes of needed are cached, or cannot be.
+func (d *document) loadFromReplica(needed span, sizeBytes int, done func(*wire.Error)) {
+	if missing, cachedBytes := d.skipCached(needed, sizeBytes); missing.isEmpty() || cachedBytes >= sizeBytes {
+		done(nil)
+		return
+	}
+	d.awaitContent(needed, wire.Tier_TIER_OWNER, func(failure *wire.Error) {
+		if failure == nil {
+			d.loadFromReplica(needed, sizeBytes, done)
+		} else {
+			done(failure)
+		}
+	})
+}
+
+// addContent puts the cached start of s into response, and starts s for the remainder.
+func (d *document) addContent(response *wire.Response, s *stream, maxBytes int) {
+	page, fragment := s.takeChunk(maxBytes)
+	if s.transferID == 0 && !s.remaining.isEmpty() {
+		// The recipient has a transfer of this content already, or will start one.
+		return
+	}
+	if response.Fragment = fragment; response.Page == nil {
+		response.Page = page
+	}
+	response.Page.Snapshot, response.Page.Edits = page.Snapshot, page.Edits
+	// The tiers of one node share this cache, and need no stream.
+	if !s.remaining.isEmpty() && s.recipient != nil && !s.recipient.IsSelf() {
+		response.StreamId = s.start()
+	}
+}

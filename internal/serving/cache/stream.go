@@ -1,0 +1,186 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const (
+	chunkBytes = 64 << 10
+	// windowBytes bounds the chunks that a peer has not answered. It allows 400 Mbit/s at an RTT of 165 ms.
+	windowBytes = 8 << 20
+	// The first activeStreamCount streams to a peer take turns. With more, each would finish later, and the
+	// peer would hold the incomplete content of all.
+	activeStreamCount = 8
+	// chunkTimeout is never reached on a link that makes progress. A link that does not fails its calls itself.
+	chunkTimeout = 10 * time.Minute
+)
+
+// stream sends the content for one read of another node, as far as it is cached or arrives.
+type stream struct {
+	document       *document
+	recipient      *link.Peer
+	transferID, id uint64
+	// tier is that of this node, and says where it may get missing content.
+	tier      wire.Tier
+	remaining span
+	sentBytes int
+	nextIndex uint32
+	// pins keeps a snapshot that is partly sent, even if a newer one replaces it.
+	pins       pins
+	failure    *wire.Error
+	isFinished bool
+}
+
+// channel is the flow of chunks between this node and one peer.
+type channel struct {
+	cache *Cache
+	peer  *link.Peer
+	// streams are those that have something to send.
+	streams         []*stream
+	unansweredBytes int
+	isScheduled     bool
+	// receivedAt is the time of the last chunk from peer.
+	receivedAt time.Duration
+}
+
+func (c *Cache) getChannel(peer *link.Peer) *channel {
+	if c.channels[peer] == nil {
+		c.channels[peer] = &channel{cache: c, peer: peer}
+	}
+	return c.channels[peer]
+}
+
+func (c *channel) scheduleSend() {
+	if !c.isScheduled && len(c.streams) > 0 && c.unansweredBytes < windowBytes {
+		c.isScheduled = true
+		c.cache.postEvent(c.sendChunk)
+	}
+}
+
+func (c *channel) sendChunk() {
+	if c.peer.IsSaturated(chunkBytes) {
+		c.peer.AwaitCapacity(chunkBytes, c.sendChunk)
+		return
+	}
+	next := c.streams[0]
+	c.streams, c.isScheduled = slices.Delete(c.streams, 0, 1), false
+	if !next.isFinished {
+		next.sendChunk(c)
+	}
+	c.scheduleSend()
+}
+
+func (d *document) newStream(recipient *link.Peer, read *wire.Read, response *wire.Response, tier wire.Tier) *stream {
+	return &stream{document: d, recipient: recipient, transferID: read.TransferId, tier: tier, remaining: getServedSpan(read, response)}
+}
+
+func (s *stream) start() (streamID uint64) {
+	s.id = s.document.acquire().cache.allocateID()
+	s.enqueue(nil)
+	return s.id
+}
+
+// enqueue gives the stream a turn, in which it sends a chunk or waits for content.
+func (s *stream) enqueue(failure *wire.Error) {
+	if s.isFinished {
+		return
+	}
+	s.failure = failure
+	s.pins.replaceAll(s.document.findSegment(s.remaining.Position))
+	c := s.document.cache.getChannel(s.recipient)
+	index := len(c.streams)
+	if s.nextIndex > 0 {
+		index = min(index, activeStreamCount-1)
+	}
+	c.streams = slices.Insert(c.streams, index, s)
+	c.scheduleSend()
+}
+
+func (s *stream) sendChunk(c *channel) {
+	if s.failure == nil && !s.document.isCached(s.remaining.Position) {
+		s.document.awaitContent(s.remaining, s.tier, s.enqueue)
+		return
+	}
+	chunk := &wire.ContentChunk{Index: s.nextIndex}
+	chunk.Page, chunk.Fragment = s.takeChunk(chunkBytes)
+	chunk.IsLast = s.failure != nil || s.remaining.isEmpty() || s.sentBytes >= readAheadBytes && s.remaining.Offset == 0
+	if s.failure != errMissing {
+		chunk.Error = s.failure
+	}
+	s.nextIndex++
+	sizeBytes := chunk.SizeVT()
+	c.unansweredBytes += sizeBytes
+	c.peer.Call(s.newMessage(chunk), chunkTimeout, func(reply *wire.Message, err error) {
+		c.unansweredBytes -= sizeBytes
+		if err != nil {
+			// The recipient may learn of the stream only after the link has reported the loss to it.
+			c.peer.Send(s.newMessage(&wire.ContentChunk{IsAborted: true}))
+		}
+		if wire.CheckOutcome(reply, err) != nil {
+			s.finish()
+		}
+		c.scheduleSend()
+	})
+	if chunk.IsLast {
+		s.finish()
+	}
+	s.enqueue(nil)
+}
+
+// newMessage sets no key, which would keep the document's edits behind the chunk.
+func (s *stream) newMessage(chunk *wire.ContentChunk) *wire.Message {
+	chunk.TransferId, chunk.StreamId = s.transferID, s.id
+	return &wire.Message{Body: &wire.Message_ContentChunk{ContentChunk: chunk}}
+}
+
+func (s *stream) finish() {
+	if !s.isFinished {
+		s.isFinished = true
+		s.pins.replaceAll(nil)
+		s.document.release()
+	}
+}
+
+// takeChunk returns the next cached content, which may be none, and advances the stream.
+func (s *stream) takeChunk(maxBytes int) (*wire.Page, *wire.Fragment) {
+	page, fragment := s.document.readChunk(s.remaining, maxBytes)
+	if hasContent(page) {
+		s.remaining.Position = s.remaining.skipContent(page, fragment)
+		s.sentBytes += getMemoryBytes(page)
+	}
+	return page, fragment
+}
+
+// readChunk returns at most about maxBytes from the start of needed.
+func (d *document) readChunk(needed span, maxBytes int) (*wire.Page, *wire.Fragment) {
+	page := &wire.Page{HistoryId: needed.HistoryID, SnapshotIndex: needed.SnapshotIndex}
+	for !needed.isEmpty() && d.isCached(needed.Position) && maxBytes > 0 {
+		s := d.findSegment(needed.Position)
+		s.markUsed()
+		data, edits := s.getData(needed.Position), s.listEdits(needed)
+		if needed.Offset > 0 || s.missingBytes > 0 || len(data) > maxBytes {
+			if hasContent(page) {
+				break
+			}
+			if piece := data[needed.Offset:min(len(data), needed.Offset+maxBytes)]; s.snapshot != nil {
+				page.Snapshot = &wire.Snapshot{Seq: needed.Seq, Data: piece}
+			} else {
+				page.Edits = []*wire.Edit{copyEdit(edits[0], piece)}
+			}
+			return page, &wire.Fragment{Offset: uint64(needed.Offset), TotalBytes: uint64(len(data) + s.missingBytes)}
+		}
+		if s.snapshot != nil {
+			page.Snapshot, maxBytes = s.snapshot, maxBytes-len(data)
+		}
+		editCount := 0
+		for ; editCount < len(edits) && len(edits[editCount].Data) <= maxBytes; editCount++ {
+			maxBytes -= edits[editCount].SizeVT()
+		}
+		page.Edits, needed.Position = append(page.Edits, edits[:editCount]...), needed.skipEdits(editCount)
+	}
+	return page, nil
+}
