@@ -84,9 +84,11 @@ type Migrator struct {
 	// waiters holds a timer for each caller of AwaitMoveEnd.
 	waiters map[*replication.Replica][]*host.Timer
 	// outbound holds the running transfers of each owned group.
-	outbound        map[*replication.Replica][]*sender
+	outbound map[*replication.Replica][]*sender
+	// inbound holds the unfinished imports by the ID of their last transfer.
 	inbound         map[uint64]*receiver
-	ingress, egress *admission
+	inboundByKey    map[string]*receiver
+	ingress, egress *throttle
 	offers          *simplelru.LRU[offerID, offer]
 	statistics      Statistics
 }
@@ -108,16 +110,15 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 	return &Migrator{
 		offers: offers, env: env, links: links, engine: engine, handler: handler,
 		moves: map[*replication.Replica]*move{}, outbound: map[*replication.Replica][]*sender{}, inbound: map[uint64]*receiver{},
-		waiters: map[*replication.Replica][]*host.Timer{},
-		ingress: newAdmission(env.Clock, bytesPerSecond),
-		egress:  newAdmission(env.Clock, bytesPerSecond),
+		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{},
+		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond),
 	}
 }
 
 // Statistics returns the current counts.
 func (m *Migrator) Statistics() Statistics {
 	statistics := m.statistics
-	statistics.ActiveMoves, statistics.AdmissionQueueLength = len(m.moves), len(m.ingress.queue)
+	statistics.ActiveMoves, statistics.AdmissionQueueLength = len(m.moves), m.ingress.requestCount
 	return statistics
 }
 

@@ -13,8 +13,8 @@ import (
 const (
 	maxOfferCount = 1024
 	offerLifetime = 2 * time.Second
-	// maxOfferBacklog is how far ahead offers may spend the admission rate.
-	maxOfferBacklog = 50 * time.Millisecond
+	// maxOfferBacklog is the number of waiting admissions that an offer may overtake.
+	maxOfferBacklog = 5
 )
 
 type offerID struct{ key, node string }
@@ -31,9 +31,10 @@ func (m *Migrator) SendOffer(key string, owner *link.Peer, followerCount int) {
 		// The handover has released the subscription, which is opening again.
 		return
 	}
-	if m.handler.CheckCapacity() != nil || !m.ingress.admitIfIdle(maxInlineBytes, maxOfferBacklog) {
+	if m.handler.CheckCapacity() != nil || m.ingress.requestCount > maxOfferBacklog {
 		return
 	}
+	m.ingress.enqueueRequest(&throttleRequest{sizeBytes: chunkBytes, cost: ownerCost, done: func(error) {}})
 	members := []*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}
 	for _, node := range m.handler.ChooseFollowers(key, followerCount, nil) {
 		follower := m.links.GetPeer(node)
@@ -54,7 +55,7 @@ func (m *Migrator) HandleOffer(from *link.Peer, message *wire.Message) {
 
 // takeOffer returns the members that make request to nodes unnecessary, or nil.
 func (m *Migrator) takeOffer(key string, nodes []*wire.Node, request *wire.Reserve) []*wire.Member {
-	if len(nodes) != 1 || request.SizeBytes > maxInlineBytes {
+	if len(nodes) != 1 || request.SizeBytes > chunkBytes {
 		return nil
 	}
 	id := offerID{key, nodes[0].Name}

@@ -1,7 +1,8 @@
 package migration
 
 import (
-	"errors"
+	"fmt"
+	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -9,58 +10,113 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// maxInboundCount bounds the unfinished inbound transfers. One of a single chunk finishes at once.
-const maxInboundCount = 256
+const (
+	// maxInboundCount bounds the unfinished imports. One of a single chunk finishes at once.
+	maxInboundCount = 4096
+	// importLifetime is how long an interrupted import waits for the next transfer of its group.
+	importLifetime = time.Minute
+)
 
-// receiver stores the chunks of one inbound transfer.
+// receiver stores the chunks of one group. A new transfer of the group takes it over from the last one.
 type receiver struct {
+	key        string
 	state      *replication.Import
-	nextNumber uint32
+	transferID uint64
+	chunkCount uint32
 	expiry     *host.Timer
 }
 
-// HandleChunk stores a chunk. Its acknowledgement waits for the disk and for admission, which paces
+// HandleChunk stores a chunk. Its acknowledgement waits for the disk and for the throttle, which paces
 // the sender. The reservation has paid for the first chunk.
 func (m *Migrator) HandleChunk(from *link.Peer, message *wire.Message) {
 	chunk := message.GetChunk()
-	reply := func(err error) { from.Reply(message, wire.NewOutcome(err)) }
-	m.statistics.ReceivedBytes += uint64(chunk.SizeVT())
-	if err := m.storeChunk(from, message.Key, chunk); err != nil {
+	if chunk.IsKeepalive {
+		if transfer := m.inbound[chunk.TransferId]; transfer != nil {
+			transfer.expiry.Reset(importLifetime)
+		}
+		return
+	}
+	// The callbacks below must not retain the chunk's pairs.
+	call, sizeBytes, priority := &wire.Message{CallId: message.CallId}, chunk.SizeVT(), chunk.Priority
+	isThrottled := !chunk.IsLive && chunk.Header == nil
+	if !chunk.IsLive {
+		m.statistics.ReceivedBytes += uint64(sizeBytes)
+	}
+	ack, err := m.storeChunk(from, message.Key, chunk)
+	reply := func(err error) {
+		if err != nil {
+			ack = &wire.ChunkAck{Refusal: err.Error()}
+		}
+		from.Reply(call, &wire.Message{Body: &wire.Message_ChunkAck{ChunkAck: ack}})
+	}
+	if err != nil {
 		reply(err)
 		return
 	}
 	m.env.Disk.AfterSync(func() {
-		if chunk.Header != nil {
-			reply(nil)
+		if isThrottled {
+			m.ingress.enqueueRequest(&throttleRequest{sizeBytes: sizeBytes, priority: priority, done: reply})
 		} else {
-			m.ingress.admitBytes(chunk.SizeVT(), chunk.Priority, reply)
+			// Raft's acknowledgement of the state goes first, because the sender may truncate its log after this one.
+			m.env.Clock.AfterFunc(0, func() { reply(nil) })
 		}
 	})
 }
 
-func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) error {
-	transfer, transferID := m.inbound[chunk.TransferId], chunk.TransferId
+func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*wire.ChunkAck, error) {
+	transfer := m.inbound[chunk.TransferId]
 	if transfer == nil && chunk.Number == 0 {
-		if chunk.Header == nil && len(m.inbound) >= maxInboundCount {
-			return errors.New("too many inbound transfers")
+		if chunk.Header == nil && m.inboundByKey[key] == nil && len(m.inbound) >= maxInboundCount {
+			return nil, fmt.Errorf("%d inbound transfers are unfinished", maxInboundCount)
 		}
-		transfer = &receiver{state: m.engine.NewImport(key)}
-		transfer.expiry = m.env.Clock.NewTimer(func() {
-			delete(m.inbound, transferID)
-			transfer.state.Discard()
-		})
-		m.inbound[transferID] = transfer
+		transfer = m.startReceiver(key, chunk.TransferId)
 	}
-	if transfer == nil || chunk.Number != transfer.nextNumber {
-		return errors.New("the chunk is out of order")
+	if transfer == nil || chunk.Number > transfer.chunkCount {
+		return nil, fmt.Errorf("chunk %d is out of order", chunk.Number)
 	}
-	transfer.nextNumber++
-	transfer.state.WritePairs(chunk.Pairs)
-	if chunk.Header == nil {
-		transfer.expiry.Reset(chunkTimeout)
-		return nil
+	var err error
+	if chunk.Number == transfer.chunkCount {
+		transfer.chunkCount++
+		switch err = transfer.state.WriteChunk(chunk); {
+		case err != nil:
+			m.discardImport(transfer)
+		case chunk.Header != nil:
+			m.removeReceiver(transfer)
+			err = transfer.state.Install(from, chunk.Header)
+		default:
+			transfer.expiry.Reset(importLifetime)
+		}
 	}
+	return &wire.ChunkAck{ChunkCount: transfer.chunkCount, LastIndex: transfer.state.GetLastIndex()}, err
+}
+
+func (m *Migrator) startReceiver(key string, transferID uint64) *receiver {
+	transfer := m.inboundByKey[key]
+	if transfer == nil {
+		transfer = &receiver{key: key, state: m.engine.NewImport(key)}
+		transfer.expiry = m.env.Clock.NewTimer(func() { m.discardImport(transfer) })
+	}
+	delete(m.inbound, transfer.transferID)
+	transfer.transferID, transfer.chunkCount = transferID, 0
+	m.inbound[transferID], m.inboundByKey[key] = transfer, transfer
+	return transfer
+}
+
+// HandleRemoval discards the unfinished import of a document that record marks as deleted. It precedes
+// the engine's HandleRemoval, which erases what has been discarded.
+func (m *Migrator) HandleRemoval(key string, record *wire.Record) {
+	if transfer := m.inboundByKey[key]; transfer != nil && record.GetConfiguration().GetDeleted() {
+		m.discardImport(transfer)
+	}
+}
+
+func (m *Migrator) discardImport(transfer *receiver) {
+	m.removeReceiver(transfer)
+	transfer.state.Discard()
+}
+
+func (m *Migrator) removeReceiver(transfer *receiver) {
 	transfer.expiry.Stop()
-	delete(m.inbound, transferID)
-	return transfer.state.Install(from, chunk.Header)
+	delete(m.inbound, transfer.transferID)
+	delete(m.inboundByKey, transfer.key)
 }

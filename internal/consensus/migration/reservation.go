@@ -10,8 +10,14 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// reserveTimeout covers the wait in the receiver's admission queue.
-const reserveTimeout = time.Minute
+const (
+	// reserveTimeout covers the wait in the receiver's admission queue.
+	reserveTimeout = time.Minute
+	// followerCost is the CPU time that a move costs a new voter. ownerCost adds the election, the
+	// publication of the record and the subscriptions that follow.
+	followerCost = 500 * time.Microsecond
+	ownerCost    = 2 * time.Millisecond
+)
 
 // Reserve asks each of nodes to admit a replica of key. The first also reserves the followers that
 // request asks for. done receives the nodes and their boot IDs, the first node first.
@@ -73,7 +79,7 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 	isOwner := request.FollowerCount > 0
 	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
 		if isOwner {
-			m.ingress.enqueueRequest(&admissionRequest{priority: request.Priority, done: done, isOwner: true})
+			m.ingress.enqueueRequest(&throttleRequest{cost: ownerCost, priority: request.Priority, done: done})
 		} else {
 			done(nil)
 		}
@@ -86,13 +92,16 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 	// The connections are set up while the reply travels.
 	source := m.links.GetPeer(request.Source)
 	source.Probe()
-	if request.SizeBytes > maxInlineBytes*3/4 {
+	if request.SizeBytes > chunkBytes*3/4 {
 		source.PrepareBulk()
 	}
-	m.ingress.enqueueRequest(&admissionRequest{
-		sizeBytes: int(min(request.SizeBytes, chunkBytes)), priority: request.Priority,
+	cost := followerCost
+	if isOwner {
+		cost = ownerCost
+	}
+	m.ingress.enqueueRequest(&throttleRequest{
+		sizeBytes: int(min(request.SizeBytes, chunkBytes)), cost: cost, priority: request.Priority, isFollower: !isOwner,
 		// The node may fill while the request waits.
-		done:    func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
-		isOwner: isOwner, isFollower: !isOwner,
+		done: func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
 	})
 }

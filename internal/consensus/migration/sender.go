@@ -1,25 +1,36 @@
 package migration
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
 const (
-	chunkBytes = 256 << 10
-	// maxInlineBytes of state travel on the ordinary connection, which saves a dial.
-	maxInlineBytes = 120 << 10
-	// windowChunkCount chunks are unacknowledged at most.
-	windowChunkCount = 16
-	chunkTimeout     = time.Minute
+	// chunkBytes is small enough for the ordinary connection, so a transfer of one chunk needs no dial.
+	chunkBytes = 120 << 10
+	// chunkCost is the CPU time of reading and sending a full chunk.
+	chunkCost = 300 * time.Microsecond
+	// These bound the unacknowledged bytes of a transfer. Live chunks have the window of a Raft follower,
+	// because they must keep up with the same writers.
+	backlogWindowBytes = 4 << 20
+	liveWindowBytes    = 16 << 20
+	// The link reports a lost chunk, so chunkTimeout is only a safeguard. It causes a retransmission.
+	chunkTimeout = 10 * time.Minute
+	// retransmitDelay keeps a connection that fails at once from being dialled in a loop.
+	retransmitDelay = 100 * time.Millisecond
+	// keepaliveInterval keeps a transfer from expiring at its receiver, however long a chunk takes.
+	keepaliveInterval = importLifetime / 4
 )
 
-// sender streams the state of an owned group to one member.
+// sender streams the state of a led group to one member.
 type sender struct {
 	migrator  *Migrator
 	replica   *replication.Replica
@@ -27,14 +38,20 @@ type sender struct {
 	peer      *link.Peer
 	priority  *wire.Priority
 	id        uint64
+	keepalive *host.Timer
 
 	// export is nil until the first chunk is admitted.
-	export                *replication.Export
-	remainingBytes        int
-	sentCount, ackedCount uint32
-	// isQueued is set while a chunk waits for admission, and isSent once the last chunk has left.
-	isQueued, isSent bool
-	isStopped        bool
+	export *replication.Export
+	// window holds the chunks after the first ackedCount, and calls the calls of those that are in flight.
+	// The others wait for their retransmission.
+	window      []*wire.Chunk
+	calls       []*link.Call
+	ackedCount  uint32
+	windowBytes int
+	// reservedBytes is what the transfer holds of the node's memory budget.
+	reservedBytes int
+	// isWaiting is set while the next chunk waits for the link, the memory budget or the throttle.
+	isWaiting, isStopped bool
 }
 
 // UpdateTransfers starts the transfers that the members of a led group need, and stops needless ones.
@@ -52,70 +69,135 @@ func (m *Migrator) UpdateTransfers(replica *replication.Replica) {
 			continue
 		}
 		started := &sender{
-			migrator: m, replica: replica, replicaID: member.ReplicaId, peer: status.Peer, id: m.env.NewID(),
-			priority: &wire.Priority{Repair: true}, remainingBytes: int(replica.StateMachine().SizeBytes()),
+			migrator: m, replica: replica, replicaID: member.ReplicaId, peer: status.Peer, id: m.env.NewID(), priority: &wire.Priority{Repair: true},
 		}
 		if own := m.moves[replica]; own != nil {
 			started.priority = own.plan.Priority
 		}
+		started.keepalive = m.env.Clock.AfterFunc(keepaliveInterval, started.sendKeepalive)
 		m.outbound[replica] = append(m.outbound[replica], started)
 		started.queueChunk()
 	}
 }
 
-func (s *sender) queueChunk() {
-	if s.isQueued || s.isSent || s.sentCount-s.ackedCount >= windowChunkCount {
-		return
-	}
-	s.isQueued = true
-	costBytes := min(s.remainingBytes, chunkBytes)
-	if s.remainingBytes <= 0 {
-		// The size was an estimate, and the state is larger.
-		costBytes = chunkBytes
-	}
-	s.migrator.egress.admitBytes(costBytes, s.priority, func(err error) {
-		s.isQueued = false
-		if err != nil || !s.replica.IsLeader() {
-			s.stopTransfer()
-		} else if !s.isStopped {
-			s.sendChunk()
-		}
-	})
-}
-
-func (s *sender) sendChunk() {
-	chunk := &wire.Chunk{TransferId: s.id, Number: s.sentCount, Priority: s.priority}
-	if !s.replica.TryRead(func() {
-		if s.export == nil {
-			s.export = s.replica.NewExport(s.replicaID)
-		}
-		chunk.Pairs, s.isSent = s.export.ReadPairs(chunkBytes)
-	}) {
+// sendKeepalive names no key, so that it waits behind no chunk.
+func (s *sender) sendKeepalive() {
+	if !s.replica.IsLeader() {
 		s.stopTransfer()
 		return
 	}
-	if s.isSent {
-		chunk.Header = s.export.Header
+	s.peer.Send(&wire.Message{Body: &wire.Message_Chunk{Chunk: &wire.Chunk{TransferId: s.id, IsKeepalive: true}}})
+	s.keepalive.Reset(keepaliveInterval)
+}
+
+func (s *sender) isLive() bool { return s.export != nil && !s.export.HasBacklog() }
+
+func (s *sender) canReadChunk() bool {
+	isComplete := len(s.window) > 0 && s.window[len(s.window)-1].Header != nil
+	return !isComplete && (s.windowBytes < backlogWindowBytes || s.isLive() && s.windowBytes < liveWindowBytes)
+}
+
+// queueChunk sends the next chunk when the window, the link, the memory budget and the throttle allow it.
+func (s *sender) queueChunk() {
+	env, isNew := s.migrator.env, len(s.calls) == len(s.window)
+	if s.isWaiting || s.isStopped || isNew && !s.canReadChunk() {
+		return
 	}
-	sizeBytes := chunk.SizeVT()
-	call := s.peer.CallBulk
-	if s.sentCount == 0 && sizeBytes <= maxInlineBytes {
+	s.isWaiting = true
+	sizeBytes, isLive := chunkBytes, s.isLive()
+	if !isNew {
+		sizeBytes, isLive = s.window[len(s.calls)].SizeVT(), s.window[len(s.calls)].IsLive
+	} else if s.export == nil {
+		sizeBytes = int(min(s.replica.StateMachine().SizeBytes(), chunkBytes))
+	}
+	retry := func() {
+		s.isWaiting = false
+		if !s.isStopped && !s.replica.IsLeader() {
+			s.stopTransfer()
+		}
+		s.queueChunk()
+	}
+	if s.peer.IsSaturated(sizeBytes) {
+		s.peer.AwaitCapacity(sizeBytes, retry)
+		return
+	}
+	// Sending what is already in memory needs no admission, and frees that memory.
+	if isNew && (s.export == nil || s.export.CountBufferedBytes() == 0) {
+		if retryAfter, isAdmitted := env.Admission.Admit(getClass(s.priority), 0); !isAdmitted {
+			env.Clock.AfterFunc(retryAfter, retry)
+			return
+		}
+	}
+	if cost := chunkCost * time.Duration(sizeBytes) / chunkBytes; isLive {
+		env.Admission.Defer(admission.Edit, cost, func() { s.sendChunk(nil) })
+	} else {
+		s.migrator.egress.enqueueRequest(&throttleRequest{sizeBytes: sizeBytes, cost: cost, priority: s.priority, done: s.sendChunk})
+	}
+}
+
+func (s *sender) sendChunk(refusal error) {
+	s.isWaiting = false
+	if s.isStopped || refusal != nil || !s.replica.IsLeader() || len(s.calls) == len(s.window) && !s.replica.TryRead(s.readChunk) {
+		s.stopTransfer()
+		return
+	}
+	chunk, call := s.window[len(s.calls)], s.peer.CallBulk
+	if chunk.Number == 0 && chunk.Header != nil {
 		call = s.peer.Call
 	}
-	s.sentCount++
-	s.remainingBytes -= sizeBytes
-	s.migrator.statistics.SentBytes += uint64(sizeBytes)
-	call(&wire.Message{Key: s.replica.Key(), Body: &wire.Message_Chunk{Chunk: chunk}}, chunkTimeout, s.handleAck)
+	if !chunk.IsLive {
+		s.migrator.statistics.SentBytes += uint64(chunk.SizeVT())
+	}
+	s.calls = append(s.calls, call(&wire.Message{Key: s.replica.Key(), Body: &wire.Message_Chunk{Chunk: chunk}}, chunkTimeout, s.handleAck))
 	s.queueChunk()
 }
 
+func (s *sender) readChunk() {
+	if s.export == nil {
+		s.export = s.replica.NewExport(s.replicaID)
+	}
+	chunk := s.export.ReadChunk(chunkBytes)
+	chunk.TransferId, chunk.Number, chunk.Priority = s.id, s.ackedCount+uint32(len(s.window)), s.priority
+	s.window, s.windowBytes = append(s.window, chunk), s.windowBytes+chunk.SizeVT()
+	s.reserveMemory(s.windowBytes + s.export.CountBufferedBytes())
+}
+
+// reserveMemory changes the transfer's part of the memory budget to sizeBytes.
+func (s *sender) reserveMemory(sizeBytes int) {
+	s.migrator.env.Admission.Reserve(getClass(s.priority), sizeBytes-s.reservedBytes)
+	s.reservedBytes = sizeBytes
+}
+
 func (s *sender) handleAck(reply *wire.Message, err error) {
-	s.ackedCount++
-	if wire.CheckOutcome(reply, err) != nil || s.isSent && s.ackedCount == s.sentCount {
+	switch ack := reply.GetChunkAck(); {
+	case errors.Is(err, link.ErrReset) || errors.Is(err, link.ErrTimeout):
+		s.cancelCalls(len(s.calls))
+		s.migrator.env.Clock.AfterFunc(retransmitDelay, s.queueChunk)
+	case ack == nil || ack.Refusal != "" || s.removeAcknowledged(ack.ChunkCount):
 		s.stopTransfer()
-	} else if !s.isStopped {
+	default:
+		s.export.SkipEntries(ack.LastIndex)
+		s.reserveMemory(s.windowBytes + s.export.CountBufferedBytes())
 		s.queueChunk()
 	}
+}
+
+// removeAcknowledged drops the first chunkCount chunks of the transfer, and reports whether they include the last.
+func (s *sender) removeAcknowledged(chunkCount uint32) (isComplete bool) {
+	for ; s.ackedCount < chunkCount && len(s.window) > 0; s.ackedCount++ {
+		isComplete = s.window[0].Header != nil
+		s.windowBytes -= s.window[0].SizeVT()
+		s.window[0], s.window = nil, s.window[1:]
+		s.cancelCalls(min(1, len(s.calls)))
+	}
+	return isComplete
+}
+
+func (s *sender) cancelCalls(count int) {
+	for _, call := range s.calls[:count] {
+		call.Cancel()
+	}
+	s.calls = s.calls[count:]
 }
 
 func (s *sender) stopTransfer() {
@@ -123,6 +205,9 @@ func (s *sender) stopTransfer() {
 		return
 	}
 	s.isStopped = true
+	s.keepalive.Stop()
+	s.cancelCalls(len(s.calls))
+	s.reserveMemory(0)
 	if s.export != nil {
 		s.export.Close()
 	}

@@ -33,7 +33,7 @@ func (r *erasureRecorder) EraseRange(start, end []byte) {
 
 func (f fixture) importSecret() *Import {
 	started := f.engine.NewImport(f.key)
-	started.WritePairs([]*wire.KeyValue{{Key: []byte{valueSection}, Value: secret}})
+	_ = started.WriteChunk(&wire.Chunk{Pairs: []*wire.KeyValue{{Key: []byte{valueSection}, Value: secret}}}) // The chunk is valid.
 	return started
 }
 

@@ -2,58 +2,169 @@ package replication
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/btree"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host"
 )
 
-// Export reads the applied state of a replica for a transfer. Later edits do not change it.
+// pairOverheadBytes bounds the encoding of a wire.KeyValue apart from its key and value.
+const pairOverheadBytes = 16
+
+// Export reads the applied state of a leader for a transfer, while that state changes.
+//
+// It first reads the backlog, which is the entries and values that existed at its start, and then the
+// entries and values that were written since. It skips entries that a snapshot has truncated meanwhile.
+// The chunk that leaves nothing unread carries the header, so the receiver installs the state of that
+// moment. A fixed view of the store would be simpler, but by the end of a slow transfer the entries that
+// follow it may be truncated, and the transfer would start again for ever.
 type Export struct {
-	Header   *wire.TransferHeader
-	snapshot host.Snapshot
-	// ranges holds the start and end keys of what is not read yet.
-	ranges [][2][]byte
+	replica   *Replica
+	replicaID uint64
+	// lastIndex is that of the last entry read or skipped, and backlogIndex that of the backlog's last entry.
+	lastIndex, backlogIndex uint64
+	// The values before nextName have been read, and all of them once isScanned is set.
+	nextName  string
+	isScanned bool
+	// changedNames holds the values that have been written after they were read.
+	changedNames btree.Set[string]
+	// remainder is the part of the last pair read that did not fit in its chunk, or nil.
+	remainder  *wire.KeyValue
+	hasBacklog bool
+	isComplete bool
+	// deferredTruncation is the highest index that TruncateLog was given since the export was complete.
+	deferredTruncation uint64
 }
 
-// NewExport captures the leader's applied state for the member replicaID.
+// NewExport starts to read the leader's state for the member replicaID. The caller must Close it.
 func (r *Replica) NewExport(replicaID uint64) *Export {
 	r.applier.writeCheckpoint()
-	store, id := r.engine.env.Disk, r.getLogStore().id
-	store.Commit(0)
-	return &Export{
-		Header: &wire.TransferHeader{
-			Record: r.state.Record, ReplicaId: replicaID, SenderId: r.ID(), Term: r.state.Term,
+	export := &Export{replica: r, replicaID: replicaID, backlogIndex: r.log.Applied().Index, hasBacklog: true}
+	r.exports = append(r.exports, export)
+	return export
+}
+
+// HasBacklog reports whether the next chunk holds state from before the export's start.
+func (e *Export) HasBacklog() bool { return e.hasBacklog }
+
+// CountBufferedBytes returns the memory that the export holds until its next chunks are read.
+func (e *Export) CountBufferedBytes() int { return len(e.remainder.GetValue()) }
+
+// SkipEntries omits the entries up to lastIndex, which the receiver has from an earlier transfer.
+func (e *Export) SkipEntries(lastIndex uint64) {
+	if !e.isComplete {
+		e.lastIndex = max(e.lastIndex, min(lastIndex, e.replica.log.Applied().Index))
+	}
+}
+
+// ReadChunk returns the next maxBytes of pairs. The last chunk has a header.
+func (e *Export) ReadChunk(maxBytes int) *wire.Chunk {
+	r := e.replica
+	chunk := &wire.Chunk{HistoryId: r.historyID, TruncatedIndex: r.log.Truncated().Index, IsLive: !e.hasBacklog}
+	output := &chunkWriter{export: e, chunk: chunk, freeBytes: maxBytes}
+	if remainder := e.remainder; remainder != nil {
+		e.remainder = nil
+		output.addPair(remainder)
+	}
+	e.SkipEntries(chunk.TruncatedIndex)
+	e.readEntries(output, e.backlogIndex)
+	e.scanValues(output)
+	e.hasBacklog = e.hasBacklog && !output.hasCapacity()
+	e.readEntries(output, r.log.Applied().Index)
+	e.readChangedValues(output)
+	if output.hasCapacity() {
+		r.LimitReplay(1) // The state machine's checkpoint changes values too.
+		e.readChangedValues(output)
+	}
+	if output.hasCapacity() {
+		e.isComplete = true
+		chunk.Header = &wire.TransferHeader{
+			Record: r.state.Record, ReplicaId: e.replicaID, SenderId: r.ID(), Term: r.state.Term,
 			AppliedTerm: r.log.Applied().Term, AppliedIndex: r.log.Applied().Index,
 			TruncatedTerm: r.log.Truncated().Term, TruncatedIndex: r.log.Truncated().Index,
-		},
-		snapshot: store.NewSnapshot(),
-		ranges: [][2][]byte{
-			{id.makeEntryKey(r.log.Truncated().Index + 1), id.makeEntryKey(r.log.Applied().Index + 1)},
-			{id.makeKey(valueSection), id.makeKey(valueSection + 1)},
-		},
-	}
-}
-
-// ReadPairs returns the next pairs, which exceed maxBytes by at most one pair.
-func (e *Export) ReadPairs(maxBytes int) (pairs []*wire.KeyValue, isLast bool) {
-	for len(e.ranges) > 0 && maxBytes > 0 {
-		e.snapshot.Scan(e.ranges[0][0], e.ranges[0][1], func(key, value []byte) bool {
-			pairs = append(pairs, &wire.KeyValue{Key: bytes.Clone(key[storagePrefixLength:]), Value: bytes.Clone(value)})
-			maxBytes -= len(key) + len(value)
-			if maxBytes <= 0 {
-				e.ranges[0][0] = append(bytes.Clone(key), 0)
-			}
-			return maxBytes > 0
-		})
-		if maxBytes > 0 {
-			e.ranges = e.ranges[1:]
 		}
 	}
-	return pairs, len(e.ranges) == 0
+	return chunk
 }
 
-// Close releases the captured state.
-func (e *Export) Close() { e.snapshot.Close() }
+func (e *Export) readEntries(output *chunkWriter, endIndex uint64) {
+	if log := e.replica.getLogStore(); output.hasCapacity() && e.lastIndex < endIndex {
+		log.store.Scan(log.id.makeEntryKey(e.lastIndex+1), log.id.makeEntryKey(endIndex+1), func(key, value []byte) bool {
+			e.lastIndex = binary.BigEndian.Uint64(key[storagePrefixLength+1:])
+			return output.addPair(&wire.KeyValue{Key: bytes.Clone(key[storagePrefixLength:]), Value: bytes.Clone(value)})
+		})
+	}
+}
+
+func (e *Export) scanValues(output *chunkWriter) {
+	if e.isScanned || !output.hasCapacity() {
+		return
+	}
+	values := e.replica.Values()
+	e.isScanned = true
+	values.store.Scan(values.makeKey(e.nextName), values.id.makeKey(valueSection+1), func(key, value []byte) bool {
+		e.nextName = string(key[storagePrefixLength+1:]) + "\x00"
+		e.isScanned = output.addPair(&wire.KeyValue{Key: bytes.Clone(key[storagePrefixLength:]), Value: bytes.Clone(value)})
+		return e.isScanned
+	})
+}
+
+func (e *Export) readChangedValues(output *chunkWriter) {
+	for output.hasCapacity() && e.changedNames.Len() > 0 {
+		name, _ := e.changedNames.PopMin()
+		value, found := e.replica.Values().Get(name)
+		output.addPair(&wire.KeyValue{Key: append([]byte{valueSection}, name...), Value: value, IsDeleted: !found})
+	}
+}
+
+// handleValueWrite makes the export read the value of name again, unless its scan has yet to reach it.
+func (e *Export) handleValueWrite(name string) {
+	if !e.isComplete && (e.isScanned || name < e.nextName) {
+		e.changedNames.Insert(strings.Clone(name))
+	}
+}
+
+// limitTruncation returns the part of a truncation up to index that may happen now. The entries after
+// the header stay until Close, because the member can ask for them only a round trip later.
+func (e *Export) limitTruncation(index uint64) uint64 {
+	if !e.isComplete {
+		return index
+	}
+	e.deferredTruncation = max(e.deferredTruncation, index)
+	return min(index, e.lastIndex)
+}
+
+// Close ends the export.
+func (e *Export) Close() {
+	r := e.replica
+	r.exports = slices.DeleteFunc(r.exports, func(other *Export) bool { return other == e })
+	if !r.isUnloaded && !r.isDamaged {
+		r.TryRead(func() { r.TruncateLog(e.deferredTruncation) })
+	}
+}
+
+// chunkWriter fills one chunk of an export.
+type chunkWriter struct {
+	export    *Export
+	chunk     *wire.Chunk
+	freeBytes int
+}
+
+func (w *chunkWriter) hasCapacity() bool { return w.freeBytes > 0 }
+
+// addPair leaves the part of pair that does not fit to the next chunk, and reports whether capacity remains.
+func (w *chunkWriter) addPair(pair *wire.KeyValue) bool {
+	if length := w.freeBytes; len(pair.Value) > length {
+		w.export.remainder = &wire.KeyValue{Key: pair.Key, Value: pair.Value[length:], Offset: pair.Offset + uint32(length)}
+		pair.Value, pair.RemainingBytes = pair.Value[:length], uint32(len(pair.Value)-length)
+	}
+	w.chunk.Pairs = append(w.chunk.Pairs, pair)
+	w.freeBytes -= len(pair.Key) + len(pair.Value) + pairOverheadBytes
+	return w.hasCapacity()
+}
 
 // EndTransfer makes the leader probe the member replicaID, unless it has acknowledged the state.
 // If it still needs state, MemberStatus says so again.

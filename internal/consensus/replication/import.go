@@ -3,6 +3,8 @@ package replication
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -10,31 +12,104 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// Import stores the state that a transfer brings. It ends with Install or Discard.
+// Import stores the state that transfers bring. It ends with Install or Discard.
+//
+// Committed entries are equal on all replicas of one history. An import therefore keeps them when a
+// transfer is interrupted, and the next one continues after them, also from another owner or for another
+// replica ID. Values change, so each transfer brings all of them.
 type Import struct {
 	engine *Engine
 	key    string
 	id     storageID
 	// earlierDamageCount is the number of damaged ranges that were acknowledged before the import began.
 	earlierDamageCount int
+	// The import has the entries of historyID in (truncatedIndex, lastIndex], once hasPairs is set.
+	historyID, truncatedIndex, lastIndex uint64
+	hasPairs                             bool
+	// fragments holds the start of a value that continues in the next chunk.
+	fragments []byte
 }
 
 // NewImport starts an empty import for the group of key.
 func (e *Engine) NewImport(key string) *Import {
 	id := e.env.NewID()
 	e.env.Disk.Set(disk.TableIncomplete.NumericKey(id), []byte(key))
-	return &Import{e, key, storageID(id), len(e.damage.acknowledged)}
+	return &Import{engine: e, key: key, id: storageID(id), earlierDamageCount: len(e.damage.acknowledged)}
 }
 
-// WritePairs stores pairs.
-func (i *Import) WritePairs(pairs []*wire.KeyValue) {
-	for _, pair := range pairs {
-		i.engine.env.Disk.Set(i.id.makeKey(pair.Key...), pair.Value)
+// GetLastIndex returns the index up to which the import needs no more entries.
+func (i *Import) GetLastIndex() uint64 { return i.lastIndex }
+
+// WriteChunk stores the first chunk of a transfer, or the next chunk of the last one. After an error the
+// import must be discarded.
+func (i *Import) WriteChunk(chunk *wire.Chunk) error {
+	if chunk.Number == 0 {
+		i.startTransfer(chunk)
 	}
+	if chunk.TruncatedIndex > i.truncatedIndex {
+		i.getLogStore().deleteEntries(0, chunk.TruncatedIndex+1)
+		i.truncatedIndex, i.lastIndex = chunk.TruncatedIndex, max(i.lastIndex, chunk.TruncatedIndex)
+	}
+	for _, pair := range chunk.Pairs {
+		if int(pair.Offset) != len(i.fragments) || len(pair.Key) == 0 {
+			return fmt.Errorf("pair %q continues at offset %d, but %d bytes have arrived", pair.Key, pair.Offset, len(i.fragments))
+		}
+		value := pair.Value
+		if pair.Offset > 0 || pair.RemainingBytes > 0 {
+			value = append(slices.Grow(i.fragments, len(value)+min(int(pair.RemainingBytes), host.MaxFrameBytes)), value...)
+		}
+		if i.fragments = nil; pair.RemainingBytes > 0 {
+			i.fragments = value
+		} else if err := i.writePair(pair, value); err != nil {
+			return err
+		}
+	}
+	if header := chunk.Header; header != nil && i.lastIndex < header.AppliedIndex {
+		return fmt.Errorf("the state ends at entry %d, but the last one received is %d", header.AppliedIndex, i.lastIndex)
+	} else if header != nil && i.lastIndex > header.AppliedIndex {
+		// An earlier sender had applied more entries than this one.
+		i.getLogStore().deleteEntries(header.AppliedIndex+1, i.lastIndex+1)
+	}
+	return nil
 }
+
+// startTransfer deletes the pairs of earlier transfers that the one with firstChunk cannot use.
+func (i *Import) startTransfer(firstChunk *wire.Chunk) {
+	store := i.engine.env.Disk
+	i.fragments = nil
+	if i.hasPairs && firstChunk.HistoryId == i.historyID && firstChunk.TruncatedIndex >= i.truncatedIndex {
+		store.DeleteRange(i.id.makeKey(valueSection), i.id.makeKey(valueSection+1))
+		return
+	}
+	if i.hasPairs {
+		store.DeleteRange(i.id.getBounds())
+	}
+	i.historyID, i.truncatedIndex, i.lastIndex, i.hasPairs = firstChunk.HistoryId, firstChunk.TruncatedIndex, firstChunk.TruncatedIndex, true
+}
+
+func (i *Import) writePair(pair *wire.KeyValue, value []byte) error {
+	if pair.Key[0] == logSection {
+		switch index := binary.BigEndian.Uint64(pair.Key[1:]); {
+		case index <= i.lastIndex:
+			return nil
+		case index > i.lastIndex+1:
+			return fmt.Errorf("entry %d follows entry %d", index, i.lastIndex)
+		}
+		i.lastIndex++
+	}
+	if store, key := i.engine.env.Disk, i.id.makeKey(pair.Key...); pair.IsDeleted {
+		store.Delete(key)
+	} else {
+		store.Set(key, value)
+	}
+	return nil
+}
+
+func (i *Import) getLogStore() logStore { return logStore{i.engine.env.Disk, i.id} }
 
 // Discard deletes what the import has stored.
 func (i *Import) Discard() {

@@ -39,8 +39,11 @@ func (r *Replica) LimitReplay(entryCount uint64) {
 	}
 }
 
-// TruncateLog removes the applied entries up to index.
+// TruncateLog removes the applied entries up to index. Some may stay until a transfer has ended.
 func (r *Replica) TruncateLog(index uint64) {
+	for _, export := range r.exports {
+		index = export.limitTruncation(index)
+	}
 	if previous := r.log.Truncated().Index; index > previous && r.log.TruncatePrefix(index) {
 		r.getLogStore().deleteEntries(previous+1, index+1)
 		r.applier.writeCheckpoint()

@@ -49,6 +49,8 @@ type Replica struct {
 	deferred *deferredMessage
 	// loadedIndex is the replica's index in Engine.loaded.
 	loadedIndex int
+	// exports holds the transfers that are reading the replica.
+	exports []*Export
 }
 
 func newReplica(e *Engine, key string, state *wire.ReplicaState, tail []*wire.Entry) *Replica {
@@ -100,7 +102,9 @@ func (r *Replica) StateMachine() StateMachine {
 }
 
 // Values returns the stored values of the state machine.
-func (r *Replica) Values() Values { return Values{r.engine.env.Disk, storageID(r.state.StorageId)} }
+func (r *Replica) Values() Values {
+	return Values{r.engine.env.Disk, storageID(r.state.StorageId), &r.exports}
+}
 
 // IsRecovering reports whether the replica must not vote, acknowledge or answer yet (I8).
 func (r *Replica) IsRecovering() bool { return r.engine.IsRecovering(r.state) }

@@ -37,6 +37,8 @@ func (id storageID) getBounds() (start, end []byte) { return id.makeKey(0), id.m
 type Values struct {
 	store host.Store
 	id    storageID
+	// exports points to the replica's running exports, which must learn of every write.
+	exports *[]*Export
 }
 
 func (v Values) makeKey(name string) []byte { return append(v.id.makeKey(valueSection), name...) }
@@ -45,7 +47,22 @@ func (v Values) makeKey(name string) []byte { return append(v.id.makeKey(valueSe
 func (v Values) Get(name string) ([]byte, bool) { return v.store.Get(v.makeKey(name)) }
 
 // Set writes the value of name.
-func (v Values) Set(name string, value []byte) { v.store.Set(v.makeKey(name), value) }
+func (v Values) Set(name string, value []byte) {
+	v.store.Set(v.makeKey(name), value)
+	v.notifyExports(name)
+}
+
+// Delete removes the value of name.
+func (v Values) Delete(name string) {
+	v.store.Delete(v.makeKey(name))
+	v.notifyExports(name)
+}
+
+func (v Values) notifyExports(name string) {
+	for _, export := range *v.exports {
+		export.handleValueWrite(name)
+	}
+}
 
 // Scan visits the names in [start, end) as host.Reader.Scan does.
 func (v Values) Scan(start, end string, visit func(name, value []byte) bool) {

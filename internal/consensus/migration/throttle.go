@@ -1,0 +1,118 @@
+package migration
+
+import (
+	"errors"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+const (
+	maxQueueLength = 16384
+	// burstDuration is how much unused rate a throttle accumulates.
+	burstDuration = 5 * time.Millisecond
+	// Savings order only the moves that arrive in one priorityPeriod, so that none starves.
+	priorityPeriod = 4 * time.Second
+)
+
+var errQueueFull = errors.New("the admission queue is full")
+
+func getClass(priority *wire.Priority) admission.Class {
+	if priority.GetRepair() {
+		return admission.Repair
+	}
+	return admission.Move
+}
+
+// throttle holds one direction of a node's transfers to the configured byte rate. The node's admission
+// controller divides that rate among the classes, and paces each class by the node's load. Within a
+// class, followers go first, and then the highest saving per byte.
+type throttle struct {
+	env            *host.Environment
+	bytesPerSecond int
+	timer          *host.Timer
+	// reservedUntil is when the bytes admitted so far have passed at the rate.
+	reservedUntil time.Duration
+	requests      [admission.ClassCount][]*throttleRequest
+	requestCount  int
+	// An active class is in readyClasses, or has passed one request to the admission controller. Passing
+	// more would fix their order before a more urgent request arrives.
+	isActive     [admission.ClassCount]bool
+	readyClasses *admission.Queue[struct{}]
+}
+
+type throttleRequest struct {
+	sizeBytes int
+	// cost is the CPU time of the work that the request admits.
+	cost     time.Duration
+	priority *wire.Priority
+	done     func(error)
+	// isFollower marks a part of a move that its next owner has already admitted.
+	isFollower bool
+	// periodIndex is the arrival time divided by priorityPeriod.
+	periodIndex int
+}
+
+func newThrottle(env *host.Environment, bytesPerSecond int) *throttle {
+	t := &throttle{env: env, bytesPerSecond: bytesPerSecond, readyClasses: admission.NewQueue[struct{}](backlogWindowBytes)}
+	t.timer = env.Clock.NewTimer(t.admitQueued)
+	return t
+}
+
+// enqueueRequest calls added.done when the request may pass, or with an error if the queue is full.
+func (t *throttle) enqueueRequest(added *throttleRequest) {
+	if t.requestCount >= maxQueueLength {
+		added.done(errQueueFull)
+		return
+	}
+	class := getClass(added.priority)
+	queue := t.requests[class]
+	added.periodIndex = int(t.env.Clock.Now() / priorityPeriod)
+	t.requests[class] = slices.Insert(queue, sort.Search(len(queue), func(index int) bool { return added.precedes(queue[index]) }), added)
+	t.requestCount++
+	t.activateClass(class)
+	t.timer.RunWithin(max(0, t.reservedUntil-t.env.Clock.Now()))
+}
+
+func (r *throttleRequest) precedes(other *throttleRequest) bool {
+	if r.isFollower != other.isFollower {
+		return r.isFollower
+	}
+	if r.periodIndex != other.periodIndex {
+		return r.periodIndex < other.periodIndex
+	}
+	return r.priority.GetSavingPerByte() > other.priority.GetSavingPerByte()
+}
+
+func (t *throttle) activateClass(class admission.Class) {
+	if !t.isActive[class] && len(t.requests[class]) > 0 {
+		t.isActive[class] = true
+		t.readyClasses.Push(class, struct{}{})
+	}
+}
+
+func (t *throttle) admitQueued() {
+	now := t.env.Clock.Now()
+	for class, found := t.readyClasses.SelectClass(); found; class, found = t.readyClasses.SelectClass() {
+		if t.reservedUntil > now {
+			t.timer.Reset(t.reservedUntil - now)
+			return
+		}
+		next := t.requests[class][0]
+		t.requests[class][0], t.requests[class] = nil, t.requests[class][1:]
+		t.readyClasses.Charge(class, int64(next.sizeBytes))
+		t.readyClasses.Pop(class)
+		t.reservedUntil = max(t.reservedUntil, now-burstDuration) + time.Duration(next.sizeBytes)*time.Second/time.Duration(t.bytesPerSecond)
+		t.env.Admission.Defer(class, next.cost, func() {
+			t.requestCount--
+			next.done(nil)
+			t.isActive[class] = false
+			t.activateClass(class)
+			t.admitQueued()
+		})
+	}
+}
