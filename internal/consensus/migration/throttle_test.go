@@ -9,83 +9,100 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
-func runAllTimers(clock *host.Clock) {
-	for deadline, isPending := clock.NextDeadline(); isPending; deadline, isPending = clock.NextDeadline() {
-		clock.SetNow(deadline)
-		clock.RunTimers()
+func newEnvironment() *host.Environment {
+	clock := host.NewClock(time.Time{})
+	return &host.Environment{Clock: clock, Admission: admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}})}
+}
+
+// runAllTimers runs each timer lateness after its deadline.
+func runAllTimers(env *host.Environment, lateness time.Duration) {
+	for deadline, isPending := env.Clock.NextDeadline(); isPending; deadline, isPending = env.Clock.NextDeadline() {
+		env.Clock.SetNow(deadline + lateness)
+		env.Admission.RunTurn(func() {})
 	}
 }
 
-func TestAdmissionPacesRepairFirstAndThenBySaving(t *testing.T) {
-	clock := host.NewClock(time.Time{})
-	queue := newAdmission(clock, 10<<20)
+func TestThrottlePacesRepairFirstAndThenBySaving(t *testing.T) {
+	env := newEnvironment()
+	queue := newThrottle(env, 10<<20)
 	var order []int
 	for index, priority := range []*wire.Priority{nil, {SavingPerByte: 1}, {SavingPerByte: 2}, {Repair: true}, {SavingPerByte: 1}} {
-		queue.admitBytes(10<<20, priority, func(err error) {
+		queue.enqueueRequest(&throttleRequest{sizeBytes: 10 << 20, priority: priority, done: func(err error) {
 			require.NoError(t, err)
-			require.InDelta(t, len(order), clock.Now().Seconds(), 0.05)
+			require.InDelta(t, len(order), env.Clock.Now().Seconds(), 0.05)
 			order = append(order, index)
-		})
+		}})
 	}
-	require.False(t, queue.admitIfIdle(1, time.Hour))
-	runAllTimers(clock)
+	runAllTimers(env, 0)
 	require.Equal(t, []int{3, 2, 1, 4, 0}, order)
-	require.False(t, queue.admitIfIdle(1, time.Millisecond))
-	require.True(t, queue.admitIfIdle(1, time.Hour))
+}
+
+func TestRepairsLeaveMovesAShareOfTheRate(t *testing.T) {
+	env := newEnvironment()
+	queue := newThrottle(env, DefaultBytesPerSecond)
+	var order []bool
+	for index := range 6000 {
+		priority := &wire.Priority{Repair: index%2 == 0}
+		queue.enqueueRequest(&throttleRequest{sizeBytes: chunkBytes, priority: priority, done: func(error) { order = append(order, priority.Repair) }})
+	}
+	runAllTimers(env, 0)
+	moves := slices.DeleteFunc(order[:3000], func(isRepair bool) bool { return isRepair })
+	require.InDelta(t, 1000, len(moves), 50)
 }
 
 func TestFollowerDoesNotWaitForAStormOfOwners(t *testing.T) {
-	clock := host.NewClock(time.Time{})
-	queue := newAdmission(clock, DefaultBytesPerSecond)
+	env := newEnvironment()
+	queue := newThrottle(env, DefaultBytesPerSecond)
 	var order []bool
 	for _, isOwner := range []bool{true, true, false} {
-		queue.enqueueRequest(&admissionRequest{isOwner: isOwner, isFollower: !isOwner, done: func(error) { order = append(order, isOwner) }})
+		queue.enqueueRequest(&throttleRequest{isFollower: !isOwner, done: func(error) { order = append(order, isOwner) }})
 	}
-	runAllTimers(clock)
+	runAllTimers(env, 0)
 	require.Equal(t, []bool{false, true, true}, order)
 }
 
-func TestAdmissionQueueIsBounded(t *testing.T) {
-	queue := newAdmission(host.NewClock(time.Time{}), 1<<20)
+func TestThrottleQueueIsBounded(t *testing.T) {
+	queue := newThrottle(newEnvironment(), 1<<20)
 	var failures []error
 	for range maxQueueLength + 1 {
-		queue.admitBytes(1, nil, func(err error) { failures = append(failures, err) })
+		queue.enqueueRequest(&throttleRequest{done: func(err error) { failures = append(failures, err) }})
 	}
 	require.Equal(t, []error{errQueueFull}, failures)
 }
 
-func TestNewOwnersArePacedWithinTheDrainPeriod(t *testing.T) {
-	clock := host.NewClock(time.Time{})
-	queue := newAdmission(clock, DefaultBytesPerSecond)
-	measureDrainTime := func(requestCount int, isOwner bool) time.Duration {
-		startedAt := clock.Now()
+func TestNewOwnersArePacedByLoad(t *testing.T) {
+	measureInterval := func(lateness time.Duration) time.Duration {
+		const requestCount = 1000
+		env := newEnvironment()
+		queue := newThrottle(env, DefaultBytesPerSecond)
 		for range requestCount {
-			queue.enqueueRequest(&admissionRequest{isOwner: isOwner, done: func(error) {}})
+			queue.enqueueRequest(&throttleRequest{cost: ownerCost, done: func(error) {}})
 		}
-		runAllTimers(clock)
-		return (clock.Now() - startedAt).Round(500 * time.Millisecond)
+		runAllTimers(env, lateness)
+		return env.Clock.Now()/requestCount - lateness
 	}
-	require.Equal(t, 500*time.Millisecond, measureDrainTime(1000, false))
-	require.Equal(t, drainPeriod, measureDrainTime(10_000, true))
-	require.Equal(t, 1000*maxOwnerInterval, measureDrainTime(1000, true))
+	require.InEpsilon(t, ownerCost, measureInterval(0), 0.01)
+	require.Greater(t, measureInterval(20*time.Millisecond), 8*ownerCost)
 }
 
 func TestNoMoveStarvesInALongStorm(t *testing.T) {
-	clock := host.NewClock(time.Time{})
-	queue := newAdmission(clock, DefaultBytesPerSecond)
+	const backlogCount, requestCount = 1000, 10_000
+	env := newEnvironment()
+	queue := newThrottle(env, DefaultBytesPerSecond)
 	var waits []time.Duration
-	for index := range 20_000 {
-		arrivedAt := time.Duration(index) * 6 * time.Millisecond
-		clock.AfterFunc(arrivedAt, func() {
-			queue.enqueueRequest(&admissionRequest{isOwner: true, priority: &wire.Priority{SavingPerByte: float64(index % 100)}, done: func(err error) {
+	for index := range requestCount {
+		arrivedAt := time.Duration(max(0, index-backlogCount)) * ownerCost
+		env.Clock.AfterFunc(arrivedAt, func() {
+			queue.enqueueRequest(&throttleRequest{cost: ownerCost, priority: &wire.Priority{SavingPerByte: float64(index % 100)}, done: func(err error) {
 				require.NoError(t, err)
-				waits = append(waits, clock.Now()-arrivedAt)
+				waits = append(waits, env.Clock.Now()-arrivedAt)
 			}})
 		})
 	}
-	runAllTimers(clock)
-	require.Len(t, waits, 20_000)
-	require.LessOrEqual(t, slices.Max(waits), drainPeriod+priorityPeriod)
+	runAllTimers(env, 0)
+	require.Len(t, waits, requestCount)
+	require.LessOrEqual(t, slices.Max(waits), backlogCount*ownerCost+priorityPeriod)
 }

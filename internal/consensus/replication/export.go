@@ -53,8 +53,11 @@ func (e *Export) HasBacklog() bool { return e.hasBacklog }
 // CountBufferedBytes returns the memory that the export holds until its next chunks are read.
 func (e *Export) CountBufferedBytes() int { return len(e.remainder.GetValue()) }
 
-// SkipEntries omits the entries up to lastIndex, which the receiver has from an earlier transfer.
+// SkipEntries omits the entries up to lastIndex, which are truncated or at the receiver already.
 func (e *Export) SkipEntries(lastIndex uint64) {
+	if e.remainder != nil && e.remainder.Key[0] == logSection && e.lastIndex <= lastIndex {
+		e.remainder = nil
+	}
 	if !e.isComplete {
 		e.lastIndex = max(e.lastIndex, min(lastIndex, e.replica.log.Applied().Index))
 	}
@@ -65,11 +68,11 @@ func (e *Export) ReadChunk(maxBytes int) *wire.Chunk {
 	r := e.replica
 	chunk := &wire.Chunk{HistoryId: r.historyID, TruncatedIndex: r.log.Truncated().Index, IsLive: !e.hasBacklog}
 	output := &chunkWriter{export: e, chunk: chunk, freeBytes: maxBytes}
+	e.SkipEntries(chunk.TruncatedIndex)
 	if remainder := e.remainder; remainder != nil {
 		e.remainder = nil
 		output.addPair(remainder)
 	}
-	e.SkipEntries(chunk.TruncatedIndex)
 	e.readEntries(output, e.backlogIndex)
 	e.scanValues(output)
 	e.hasBacklog = e.hasBacklog && !output.hasCapacity()

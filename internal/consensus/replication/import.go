@@ -55,6 +55,9 @@ func (i *Import) WriteChunk(chunk *wire.Chunk) error {
 		i.truncatedIndex, i.lastIndex = chunk.TruncatedIndex, max(i.lastIndex, chunk.TruncatedIndex)
 	}
 	for _, pair := range chunk.Pairs {
+		if pair.Offset == 0 {
+			i.fragments = nil // The sender may have skipped the rest of an entry.
+		}
 		if int(pair.Offset) != len(i.fragments) || len(pair.Key) == 0 {
 			return fmt.Errorf("pair %q continues at offset %d, but %d bytes have arrived", pair.Key, pair.Offset, len(i.fragments))
 		}

@@ -99,7 +99,7 @@ func TestDrainIsPacedByCompletedReplacementsAndLoad(t *testing.T) {
 		initialCount := countDocuments(follower)
 		requestedKeys := c.startDrain(follower)
 		c.RunFor(observationDuration)
-		require.Len(t, requestedKeys, drainBatchSize)
+		require.Less(t, len(requestedKeys), drainBatchSize)
 		require.Less(t, countDocuments(follower), initialCount, "no replacement has completed")
 		require.True(t, c.RunUntil(10*time.Second, func() bool { return len(requestedKeys) > drainBatchSize }))
 	})
@@ -124,15 +124,14 @@ func (c *cluster) measureRepairIntervals(node *world.Node, intervalCount int) (i
 	return intervals[1:]
 }
 
-func TestRepairsStartSlowlyAfterEachIdlePeriod(t *testing.T) {
+func TestRepairsArePacedByLoad(t *testing.T) {
 	c := newCluster(t)
-	for range 2 {
-		c.RunFor(10 * time.Second)
-		intervals := c.measureRepairIntervals(c.Nodes()[0], 16)
-		require.InEpsilon(t, 20*time.Millisecond, intervals[0], 0.2)
-		// The burst allowance shortens the first interval.
-		require.IsDecreasing(t, intervals[1:])
+	measureMedianInterval := func(node *world.Node) time.Duration {
+		return slices.Sorted(slices.Values(c.measureRepairIntervals(node, 16)))[8]
 	}
+	require.Equal(t, 2*time.Millisecond, measureMedianInterval(c.Nodes()[0]))
+	c.overloadNodes(c.Nodes()[2])
+	require.Greater(t, measureMedianInterval(c.Nodes()[2]), 20*time.Millisecond)
 }
 
 func TestDrainDoesNotShrinkHomeShardsWhileOtherNodesAreFull(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	pollInterval = 25 * time.Millisecond
 	// replacementTimeout is how long a draining node waits for one replacement before it asks for the next.
 	replacementTimeout = 3 * time.Second
+	// electionCost is the CPU time of loading a closed group and electing its owner.
+	electionCost = 500 * time.Microsecond
 )
 
 // closedSweep finds the groups that need an owner although no request asks for one.
@@ -55,14 +58,15 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	case !location.HasQuorum(state.Record.Configuration, r.isReachable):
 		done()
 	case r.isDraining():
-		c.requestReplacement(key, state)
-		clock := r.Env.Clock
-		deadline, pause := clock.Now()+replacementTimeout, maxRepairCount*clock.BackgroundPause()
-		clock.AfterFunc(pause, func() {
-			c.waitUntil(func() bool { return r.Engine.FindState(key) == nil || clock.Now() >= deadline }, done)
+		r.Env.Admission.Defer(admission.Repair, repairCost, func() {
+			c.requestReplacement(key, state)
+			deadline := r.Env.Clock.Now() + replacementTimeout
+			c.waitUntil(func() bool { return r.Engine.FindState(key) == nil || r.Env.Clock.Now() >= deadline }, done)
 		})
 	case hasOwnDuties(state) || downDuration >= closedRepairDelay+time.Duration(rank)*rankDelay:
-		c.electOwner(key, func() { c.waitUntil(func() bool { return len(r.queue) < maxRepairCount }, done) })
+		r.Env.Admission.Defer(admission.Repair, electionCost, func() {
+			c.electOwner(key, func() { c.waitUntil(func() bool { return len(r.queue) < maxRepairCount }, done) })
+		})
 	default:
 		done()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -96,7 +97,7 @@ func (b *rebalancer) startQueued() {
 		start := b.queue[0]
 		b.queue = b.queue[1:]
 		b.activeCount++
-		start()
+		b.repairer.Env.Admission.Defer(admission.Background, repairCost, start)
 	}
 }
 
@@ -106,11 +107,9 @@ func (b *rebalancer) requestRelocation(key string, request *wire.Relocate, done 
 		if response.Error != nil {
 			b.requestPass()
 		}
-		r.Env.Clock.AfterFunc(maxRelocationCount*r.Env.Clock.BackgroundPause(), func() {
-			b.activeCount--
-			b.startQueued()
-			done()
-		})
+		b.activeCount--
+		b.startQueued()
+		done()
 	})
 }
 

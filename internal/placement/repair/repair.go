@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -28,14 +29,10 @@ const (
 	closedRepairDelay = 25 * time.Second
 	reviewInterval    = time.Second
 	// maxRepairCount bounds the repairs that a node drives at a time. Admission bounds their bytes.
-	maxRepairCount   = 128
-	minStartInterval = 500 * time.Microsecond
-	maxStartBurst    = 2 * time.Millisecond
-	// A site failure starts repairs on all its neighbours at once, before any of them has measured the
-	// effect. So after an idle slowStartPeriod the interval starts long, and each repair shortens it.
-	slowStartPeriod   = 5 * time.Second
-	slowStartInterval = 20 * time.Millisecond
-	slowStartDivisor  = 64
+	maxRepairCount = 128
+	// repairCost is the CPU time that one replacement costs its owner. A node is a follower in two of its
+	// neighbours' repairs for each of its own, so it includes those.
+	repairCost = 2 * time.Millisecond
 )
 
 // Dependencies are the parts of the node that repair uses.
@@ -57,12 +54,13 @@ type Dependencies struct {
 // Repairer repairs the groups of one node.
 type Repairer struct {
 	Dependencies
-	reviewTimer, queueTimer *host.Timer
+	reviewTimer *host.Timer
 	// queue holds the owned groups that wait for one of the maxRepairCount slots.
-	queue                      []*replication.Replica
-	isQueued                   map[*replication.Replica]bool
-	activeCount                int
-	nextStartAt, startInterval time.Duration
+	queue       []*replication.Replica
+	isQueued    map[*replication.Replica]bool
+	activeCount int
+	// isStarting is set while the first of queue waits for the admission controller.
+	isStarting bool
 	// completedCount is the number of repairs that have succeeded.
 	completedCount uint64
 	closed         closedSweep
@@ -77,7 +75,6 @@ type Repairer struct {
 func New(dependencies Dependencies) *Repairer {
 	r := &Repairer{Dependencies: dependencies, isQueued: map[*replication.Replica]bool{}}
 	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
-	r.queueTimer = r.Env.Clock.NewTimer(r.startQueued)
 	r.closed = closedSweep{repairer: r}
 	r.closed.sweep = r.Engine.NewSweep(maxRepairCount, &r.closed)
 	r.census = censusSweep{repairer: r}
@@ -157,39 +154,28 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 		r.isQueued[replica] = true
 		replica.Pin()
 		r.queue = append(r.queue, replica)
-		r.queueTimer.RunWithin(0)
+		r.startQueued()
 	}
 }
 
-// startQueued starts the next repair. A node that is short of CPU pauses between repairs, so that
-// they do not delay edits.
+// startQueued starts the next repair at the pace that the node's load allows.
 func (r *Repairer) startQueued() {
-	clock := r.Env.Clock
-	for len(r.queue) > 0 && r.activeCount < maxRepairCount {
-		if delay := r.nextStartAt - clock.Now(); delay > 0 {
-			r.queueTimer.RunWithin(delay)
-			return
-		}
+	if r.isStarting || len(r.queue) == 0 || r.activeCount >= maxRepairCount {
+		return
+	}
+	r.isStarting = true
+	r.Env.Admission.Defer(admission.Repair, repairCost, func() {
 		replica := r.queue[0]
-		r.queue[0], r.queue = nil, r.queue[1:]
+		r.queue[0], r.queue, r.isStarting = nil, r.queue[1:], false
 		delete(r.isQueued, replica)
 		replica.Unpin()
 		if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
-			r.delayNextStart()
 			r.startRepair(replica)
 		} else {
 			r.HandleOwnerChange(replica)
 		}
-	}
-}
-
-func (r *Repairer) delayNextStart() {
-	now := r.Env.Clock.Now()
-	if now-r.nextStartAt > slowStartPeriod {
-		r.startInterval = slowStartInterval
-	}
-	r.startInterval = max(minStartInterval, r.startInterval-r.startInterval/slowStartDivisor)
-	r.nextStartAt = max(r.nextStartAt, now-maxStartBurst) + max(r.startInterval, r.Env.Clock.BackgroundPause())
+		r.startQueued()
+	})
 }
 
 func (r *Repairer) startRepair(replica *replication.Replica) {
@@ -207,7 +193,7 @@ func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan) {
 		if holdsSlot {
 			holdsSlot = false
 			r.activeCount--
-			r.queueTimer.RunWithin(0)
+			r.startQueued()
 		}
 	}
 	// A home shard that is out of reach must not delay the repairs of other shards' documents.

@@ -39,9 +39,15 @@ func (k *shardKeeper) reviewShards() {
 		shardKeys = append(shardKeys, key)
 		return true
 	})
-	k.queuedCount = len(shardKeys)
 	for _, key := range shardKeys {
-		k.repairer.Env.Admission.Defer(admission.Repair, time.Millisecond, func() {
+		class := admission.Repair
+		if replica := engine.Find(key); replica != nil && replica.IsOwner() {
+			class = admission.Move
+		} else if replica != nil && replica.HasLiveLeader() {
+			continue
+		}
+		k.queuedCount++
+		k.repairer.Env.Admission.Defer(class, time.Millisecond, func() {
 			k.queuedCount--
 			k.reviewShard(engine.Load(key))
 		})

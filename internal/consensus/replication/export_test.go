@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testChunkBytes = 300
+
+func (f fixture) commitCommand(command []byte) {
+	index := f.Propose(command)
+	f.syncDisk()
+	f.receiveAcknowledgement(2, index)
+}
+
+func (f fixture) readPairs(id storageID) map[string]string {
+	pairs := map[string]string{}
+	start, end := id.getBounds()
+	f.engine.env.Disk.Scan(start, end, func(key, value []byte) bool {
+		pairs[string(key[storagePrefixLength:])] = string(value)
+		return true
+	})
+	return pairs
+}
+
+func (f fixture) changeStateRandomly(random *rand.Rand) {
+	data, name := bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(2*testChunkBytes)), fmt.Sprint(random.IntN(12))
+	switch choice := random.IntN(20); {
+	case choice < 5:
+		f.commitCommand(data)
+	case choice < 10:
+		f.Values().Set(name, data)
+	case choice < 12:
+		f.Values().Delete(name)
+	case choice < 13:
+		f.TruncateLog(random.Uint64N(f.log.Applied().Index + 1))
+	}
+}
+
+func TestImportEqualsTheStateAtTheLastChunk(t *testing.T) {
+	for seed := range uint64(300) {
+		f, random := newOwnerFixture(t), rand.New(rand.NewPCG(seed, 0))
+		for range 60 {
+			f.changeStateRandomly(random)
+		}
+		target, export := f.engine.NewImport(f.key), f.NewExport(3)
+		for number := uint32(0); ; number++ {
+			if random.IntN(30) == 0 {
+				export.Close()
+				export, number = f.NewExport(3), 0
+			}
+			chunk := export.ReadChunk(testChunkBytes)
+			chunk.Number = number
+			require.NoError(t, target.WriteChunk(chunk), "seed %d", seed)
+			if chunk.Header != nil {
+				break
+			}
+			require.Less(t, chunk.SizeVT(), testChunkBytes+64)
+			export.SkipEntries(target.GetLastIndex())
+			f.changeStateRandomly(random)
+		}
+		require.Equal(t, f.readPairs(f.getLogStore().id), f.readPairs(target.id), "seed %d", seed)
+	}
+}
+
+func TestImportKeepsOnlyEntriesThatTheNextSenderHas(t *testing.T) {
+	for name, prepare := range map[string]func(first fixture){
+		"the first had applied more":   func(first fixture) { first.commitCommand([]byte("same")); first.commitCommand([]byte("more")) },
+		"the first had truncated more": func(first fixture) { first.TruncateLog(first.log.Applied().Index) },
+		"another history":              func(first fixture) { first.commitCommand([]byte("lost")); first.historyID++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, second := newOwnerFixture(t), newOwnerFixture(t)
+			prepare(first)
+			second.commitCommand([]byte("same"))
+			target, interrupted := second.engine.NewImport(second.key), first.NewExport(3).ReadChunk(1<<20)
+			interrupted.Header = nil
+			require.NoError(t, target.WriteChunk(interrupted))
+			require.NoError(t, target.WriteChunk(second.NewExport(3).ReadChunk(1<<20)))
+			require.Equal(t, second.readPairs(second.getLogStore().id), second.readPairs(target.id))
+		})
+	}
+}
+
+func TestEntriesAfterTheHeaderStayUntilTheExportCloses(t *testing.T) {
+	f := newOwnerFixture(t)
+	export := f.NewExport(3)
+	header := export.ReadChunk(1 << 20).Header
+	f.commitCommand([]byte("snapshot"))
+	f.TruncateLog(f.log.Applied().Index)
+	require.Equal(t, header.AppliedIndex, f.log.Truncated().Index)
+	export.Close()
+	require.Equal(t, f.log.Applied(), f.log.Truncated())
+}

@@ -1,0 +1,159 @@
+package fabric_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+// A move to targetSiteIndex sends the document to learnerCount nodes.
+const targetSiteIndex, learnerCount = sitesPerArea, 3
+
+// startTransferCluster stores editCount edits of editBytes at site 0, and returns them.
+func startTransferCluster(t *testing.T, bytesPerSecond, editCount, editBytes int) (c *cluster, edits []string) {
+	t.Parallel()
+	c = startSites(&cluster{t: t, transferBytesPerSecond: bytesPerSecond}, 2*sitesPerArea, farRTT)
+	for index := range editCount {
+		edits = append(edits, strings.Repeat(string(rune('A'+index)), editBytes))
+		c.appendEdits(0, uint64(index+1), edits[index])
+	}
+	return c, edits
+}
+
+func (c *cluster) submitInBackground(request *wire.Request) {
+	node := c.Nodes()[0]
+	node.Do(func() { getFabric(node).Service().Submit(documentID, request, func(*wire.Response) {}) })
+}
+
+func (c *cluster) startDistantMove() {
+	c.submitInBackground(&wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(targetSiteIndex)}}})
+}
+
+func (c *cluster) hasMoved() bool {
+	for _, node := range c.getSiteNodes(targetSiteIndex) {
+		if replica := getFabric(node).Engine().Find(location.DocumentKey(documentID)); replica != nil && replica.IsOwner() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cluster) countSentBytes() (sentBytes int) {
+	for _, node := range c.Nodes() {
+		sentBytes += int(getFabric(node).Statistics().Migration.SentBytes)
+	}
+	return sentBytes
+}
+
+func (c *cluster) requireEdits(expected []string) {
+	c.t.Helper()
+	var edits []string
+	for len(edits) < len(expected) {
+		edits = append(edits, c.readEdits(targetSiteIndex, uint64(len(edits)))...)
+	}
+	require.Equal(c.t, expected, edits)
+}
+
+func (c *cluster) listDistantNodes() []*world.Node { return c.Nodes()[targetSiteIndex*nodesPerSite:] }
+
+func TestTransferOfLargeEditsKeepsItsRate(t *testing.T) {
+	const bytesPerSecond, editBytes = 1 << 20, 1 << 20
+	c, edits := startTransferCluster(t, bytesPerSecond, 3, editBytes)
+	startedAt := c.Now()
+	c.startDistantMove()
+	for !c.hasMoved() {
+		c.RunFor(50 * time.Millisecond)
+		elapsed := c.Now() - startedAt
+		require.Less(t, float64(c.countSentBytes()), (elapsed.Seconds()+0.15)*bytesPerSecond)
+		require.Less(t, elapsed, 11*time.Second)
+	}
+	c.requireEdits(edits)
+}
+
+func TestTransferFinishesIfEachChunkTakesMinutes(t *testing.T) {
+	c, edits := startTransferCluster(t, 4<<10, 1, 300<<10)
+	c.startDistantMove()
+	require.True(t, c.RunUntil(6*time.Minute, c.hasMoved))
+	require.Less(t, c.countSentBytes(), learnerCount*310<<10)
+	c.requireEdits(edits)
+}
+
+func TestTransferFinishesWhileSnapshotsOutpaceIt(t *testing.T) {
+	c, _ := startTransferCluster(t, 100<<10, 1, 1)
+	snapshot := make([]byte, 500<<10)
+	for seq := uint64(2); !c.hasMoved(); seq++ {
+		require.Less(t, seq, uint64(250))
+		c.appendEdits(0, seq, "x")
+		c.submitInBackground(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: seq, Data: snapshot}}})
+		c.RunFor(farRTT / 3)
+		if seq == 2 {
+			c.startDistantMove()
+		}
+	}
+	require.Len(t, c.readEdits(targetSiteIndex, 0)[0], len(snapshot))
+}
+
+func TestTransferResumesInsideAnEditAfterEachReconnect(t *testing.T) {
+	const editBytes = 1 << 20
+	c, edits := startTransferCluster(t, 256<<10, 1, editBytes)
+	c.startDistantMove()
+	for resetCount := 0; !c.RunUntil(1100*time.Millisecond, c.hasMoved); resetCount++ {
+		require.Less(t, resetCount, 20)
+		for _, source := range c.getSiteNodes(0) {
+			for _, target := range c.listDistantNodes() {
+				source.ResetConnections(target)
+			}
+		}
+	}
+	require.Less(t, c.countSentBytes(), learnerCount*editBytes*3/2)
+	c.requireEdits(edits)
+}
+
+// abandonDistantMove cuts the learners off when they have been sent sentBytes in all.
+func (c *cluster) abandonDistantMove(sentBytes int) {
+	c.startDistantMove()
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return c.countSentBytes() > sentBytes }))
+	partition := c.Isolate(c.listDistantNodes()...)
+	c.RunFor(4 * time.Second)
+	partition.Heal()
+	c.RunFor(10 * time.Second)
+	require.False(c.t, c.hasMoved())
+}
+
+func TestRetriedMoveKeepsTheEntriesOfAnAbandonedOne(t *testing.T) {
+	const editCount, editBytes, totalBytes = 40, 100 << 10, learnerCount * 4000 << 10
+	c, edits := startTransferCluster(t, 1<<20, editCount, editBytes)
+	c.abandonDistantMove(totalBytes * 3 / 4)
+	earlierBytes := c.countSentBytes()
+	c.startDistantMove()
+	require.True(t, c.RunUntil(time.Minute, c.hasMoved))
+	require.Less(t, c.countSentBytes()-earlierBytes, totalBytes*2/3)
+	c.requireEdits(edits)
+	for _, node := range c.Nodes() {
+		require.Zero(t, node.Environment().Admission.GetReservedBytes(admission.Move))
+	}
+}
+
+func TestDeletionDiscardsAnInterruptedImport(t *testing.T) {
+	c, _ := startTransferCluster(t, 256<<10, 10, 100<<10)
+	countImports := func() (importCount int) {
+		start, end := disk.TableIncomplete.Bounds()
+		for _, node := range c.Nodes() {
+			node.Environment().Disk.Scan(start, end, func(_, _ []byte) bool { importCount++; return true })
+		}
+		return importCount
+	}
+	c.abandonDistantMove(1 << 20)
+	require.Equal(t, learnerCount, countImports())
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}).Error)
+	c.RunFor(2 * time.Second)
+	require.Zero(t, countImports())
+}
