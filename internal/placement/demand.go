@@ -1,68 +1,95 @@
 package placement
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// An editor's weight is its activity, capped at 1. Any edit restores the activity in full, so editors
-// that send more because they wait less gain nothing.
 const (
-	activityHalfLife = 5 * time.Minute
-	// maxTypingStep, divided by the number of editors, is the most typing time that one second of
-	// typing adds. An editor fades only after the others have typed some 30 s each without it.
-	maxTypingStep = 30 * time.Second
-	// maxActivity keeps an editor at full weight for 15 minutes after its last edit, and
-	// openActivity a new one for 11, so regions that type in turns have constant weights.
-	maxActivity  = 8
-	openActivity = 5
-	// A site below idleWeight counts, with at least minEditorWeight, only if no editor is active.
-	idleWeight      = 0.1
-	minEditorWeight = 0.01
+	// maxTypingPause is the most typing time that one pause adds, unless it is a whole collaborationTimeout.
+	maxTypingPause = 15 * time.Second
+	// alternationMemory is the silence that ends a site's typing interval.
+	alternationMemory = 30 * time.Minute
+	// gatheringPeriod is the most time between the opens of people who arrive together.
+	gatheringPeriod = 3 * time.Second
 
-	// reconnectPeriod is how long an editor that reappears counts as the one that left.
+	// reconnectPeriod is how long a person who reappears counts as the one who left.
 	reconnectPeriod = 5 * time.Second
-	// inFlightPeriod is how long edits from a site without editors still belong to closed sessions.
+	// outagePeriod replaces it if a failure, and not a close, has ended the site's subscription.
+	outagePeriod = 2 * time.Minute
+	// inFlightPeriod is how much later than a close, or than a later edit at another site, an edit may arrive.
 	inFlightPeriod = time.Second
 
-	// A site whose writers have no session counts as one editor from minRequestCount requests on,
-	// until it has been silent for its timeout.
+	// The writers of a site that have no session count from minRequestCount requests on, until they have
+	// been silent for their timeout.
 	minRequestCount       = 3
 	minSessionlessTimeout = 2 * time.Second
 	maxSessionlessTimeout = 15 * time.Minute
 
+	// anonymousID is the person that stands for a site's writers with neither a session nor a subject.
+	anonymousID    = 0
 	maxEntryCount  = 64
-	maxWriterCount = 64
+	maxPersonCount = 3 * wire.MaxReportedPeople
 )
 
-// activity is a value that decays with activityHalfLife of typing time.
-type activity struct {
-	value     float64
-	updatedAt time.Duration
+// instant is a time on the node's clock and on the document's typing clock. That one omits most of each
+// pause, because in real time the silences of people who type rarely would look like departures.
+type instant struct {
+	real, typing time.Duration
 }
 
-func (a activity) getValue(typingTime time.Duration) float64 {
-	return a.value * math.Exp2(-float64(typingTime-a.updatedAt)/float64(activityHalfLife))
+// attendance is how a person is connected at an entry site.
+type attendance uint8
+
+const (
+	attendanceSessionless attendance = iota
+	attendanceVisible
+	attendanceHidden
+	// attendanceDeparted lasts from the end of the person's last session until entry.returnDeadline.
+	attendanceDeparted
+)
+
+// person is a token's subject, or else a client, at one entry site.
+type person struct {
+	id         uint32
+	attendance attendance
+	hasTyped   bool
+	// isGathered is set if somebody at another site opened the document at the same time, which
+	// is before gatheringDeadline.
+	isGathered        bool
+	gatheringDeadline time.Duration
+	// isSuperseded is set while the person's later session at another site has typed last. isShared is set
+	// once this one has typed nevertheless, so that the ID is in use at both sites.
+	isSuperseded, isShared bool
+	// activeAt is the time of the last edit, or of the open before the first.
+	activeAt instant
+	// skippedTime is how long others at this site have typed since the open. It ends at the first edit.
+	skippedTime time.Duration
+	// A tab that was hidden at hiddenAt keeps its weight for hiddenTimeout.
+	hiddenAt, hiddenTimeout time.Duration
 }
 
-type writer struct {
-	clientID string
-	activity
+func (p *person) hasSession() bool {
+	return p.attendance == attendanceVisible || p.attendance == attendanceHidden
 }
 
 // entry is the demand from one entry site.
 type entry struct {
-	site        string
-	editorCount int
-	// travelledCount of the editors have since typed at another site; their sessions here are stale.
-	travelledCount int
-	// credit is the activity that creditedCount editors received for opening the document.
-	credit        activity
-	creditedCount int
-	// reconnectDeadline is reconnectPeriod after editorCount last fell, or after a move brought the credit.
-	reconnectDeadline time.Duration
-	writers           []writer
+	site   string
+	people []*person
+	// sessionCount includes the sessions of bots.
+	sessionCount int
+	// If hasTyped is set, the site's typing interval lasts from startedAt to typedAt. Two sites whose
+	// intervals overlap have alternated.
+	hasTyped           bool
+	startedAt, typedAt instant
+	// departedAt is when a person last left. Those who have left are awaited until returnDeadline.
+	departedAt, returnDeadline time.Duration
+	// isCutOff is set from a failure of the site's subscription until it subscribes again.
+	isCutOff bool
 
 	// requestCount, requestedAt and requestGap describe the requests that arrived without a session.
 	requestCount            int
@@ -71,16 +98,51 @@ type entry struct {
 	newEditCount int
 }
 
-// demand is what an owner knows of one document's editors.
+func (e *entry) findPerson(id uint32) *person {
+	for _, p := range e.people {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// addPerson returns a new person, which e does not retain if it has too many.
+func (e *entry) addPerson(id uint32) *person {
+	added := &person{id: id}
+	if len(e.people) < maxPersonCount {
+		e.people = append(e.people, added)
+	}
+	return added
+}
+
+func (e *entry) hasSessions() bool { return slices.ContainsFunc(e.people, (*person).hasSession) }
+
+// recordRequest reports whether the request may have given weight to the site's sessionless writers.
+func (e *entry) recordRequest(now time.Duration) bool {
+	gap := now - e.requestedAt
+	e.requestCount++
+	if e.requestCount > 1 {
+		e.requestGap = max(gap, e.requestGap-gap/4)
+	}
+	e.requestedAt = now
+	return e.requestCount == minRequestCount || gap >= minSessionlessTimeout
+}
+
+// demand records what an owner has seen of one document's editors. A weigher turns that into weights.
 type demand struct {
 	entries []*entry
-	// arrivalDeadline is reconnectPeriod after a new editor last arrived.
+	// typedAt is the time of the last edit, and activeAt that of the last edit or arrival.
+	typedAt  instant
+	activeAt time.Duration
+	// arrivalDeadline is reconnectPeriod after a new person last arrived.
 	arrivalDeadline time.Duration
-	// changedAt is when an editor count last changed.
+	// changedAt is when an attendance last changed, or a site resumed after alternationMemory.
 	changedAt time.Duration
-	// typingTime advances only with edits, and never faster than real time. On a real clock, the
-	// weights of editors who type rarely would be noise.
-	typingTime, typedAt time.Duration
+	// Until omittedDeadline, an unknown person is one whom the previous owner's history had no room for,
+	// and who was therefore last active no later than omittedActiveAt.
+	omittedActiveAt instant
+	omittedDeadline time.Duration
 }
 
 // getEntry returns the entry of site, or nil if there are too many.
@@ -97,130 +159,158 @@ func (d *demand) getEntry(site string) *entry {
 	return d.entries[len(d.entries)-1]
 }
 
-func (d *demand) setEditorCount(e *entry, count int, now time.Duration) {
-	credit := e.credit.getValue(d.typingTime)
-	if now >= e.reconnectDeadline && e.creditedCount > e.editorCount {
-		credit *= float64(e.editorCount) / float64(e.creditedCount)
-		e.creditedCount = e.editorCount
+func (d *demand) getInstant(now time.Duration) instant {
+	pause := now - d.typedAt.real
+	if pause < collaborationTimeout {
+		pause = min(pause, maxTypingPause)
 	}
-	if count > e.creditedCount {
-		credit += openActivity * float64(count-e.creditedCount)
-		e.creditedCount, d.arrivalDeadline = count, now+reconnectPeriod
-	}
-	if count < e.editorCount {
-		e.travelledCount = max(0, e.travelledCount-(e.editorCount-count))
-		e.reconnectDeadline, e.requestCount = now+reconnectPeriod, 0
-	}
-	e.editorCount = count
-	e.credit = activity{credit, d.typingTime}
-	d.changedAt = now
+	return instant{now, d.typedAt.typing + pause}
 }
 
-// recordEdits reports whether the edits have changed which sites have editors.
-func (d *demand) recordEdits(site, clientID string, editCount int, now time.Duration) (hasChanged bool) {
-	e := d.getEntry(site)
-	if e == nil {
-		return false
+// setEditors applies the report of e's site, and returns whether an attendance has changed.
+func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) (hasChanged bool) {
+	if int(report.GetEditorCount()) > e.sessionCount {
+		// A traveller may be back before its old session here has ended.
+		e.people = slices.DeleteFunc(e.people, func(p *person) bool { return p.isSuperseded })
+		e.isCutOff, e.returnDeadline = false, min(e.returnDeadline, now+reconnectPeriod)
 	}
-	e.newEditCount += editCount
-	if elapsed := now - d.typedAt; elapsed >= time.Second {
-		d.typingTime += min(elapsed, max(time.Second, maxTypingStep/time.Duration(max(1, d.countEditors()))))
-		d.typedAt = now
-	}
-	if e.editorCount > 0 {
-		return d.recordWriter(e, clientID)
-	}
-	if now < e.reconnectDeadline-reconnectPeriod+inFlightPeriod {
-		return false
-	}
-	gap := now - e.requestedAt
-	e.requestCount++
-	if e.requestCount > 1 {
-		e.requestGap = max(gap, e.requestGap-gap/4)
-	}
-	e.requestedAt = now
-	return e.requestCount == minRequestCount || gap >= minSessionlessTimeout
-}
-
-func (d *demand) recordWriter(e *entry, clientID string) (hasTravelled bool) {
-	added := writer{clientID, activity{maxActivity, d.typingTime}}
-	hasClientID := func(w writer) bool { return w.clientID == clientID }
-	if index := slices.IndexFunc(e.writers, hasClientID); index >= 0 {
-		e.writers[index] = added
-		return false
-	}
-	for _, other := range d.entries {
-		if index := slices.IndexFunc(other.writers, hasClientID); index >= 0 {
-			hasTravelled = true
-			other.writers = slices.Delete(other.writers, index, index+1)
-			other.travelledCount = min(other.travelledCount+1, other.editorCount)
-			e.travelledCount = max(0, e.travelledCount-1)
+	e.sessionCount = int(report.GetEditorCount())
+	visible, hidden := report.GetVisiblePeople(), report.GetHiddenPeople()
+	for _, id := range slices.Concat(visible, hidden) {
+		if p := e.findPerson(id); p == nil {
+			d.recordArrival(e, e.addPerson(id), slices.Contains(visible, id), now)
+		} else if p.attendance == attendanceSessionless {
+			// A session's first edits may overtake its subscription.
+			e.requestCount = 0
+			d.recordArrival(e, p, slices.Contains(visible, id), now)
 		}
 	}
-	if len(e.writers) < maxWriterCount {
-		e.writers = append(e.writers, added)
+	for _, p := range e.people {
+		previous := p.attendance
+		switch {
+		case slices.Contains(visible, p.id):
+			d.showPerson(p, now)
+		case slices.Contains(hidden, p.id):
+			p.attendance, p.hiddenAt = attendanceHidden, cmp.Or(p.hiddenAt, now)
+		case p.hasSession():
+			p.attendance = attendanceDeparted
+			e.departedAt, e.returnDeadline = now, max(e.returnDeadline, now+reconnectPeriod)
+		}
+		if p.attendance != previous {
+			hasChanged, d.changedAt = true, now
+		}
 	}
-	return hasTravelled
+	return hasChanged
 }
 
-// sumActivity returns the activity of the connected editors, each capped at limit.
-func (d *demand) sumActivity(e *entry, limit float64) float64 {
-	var typed float64
-	for _, w := range e.writers {
-		typed += min(w.getValue(d.typingTime), limit)
+func (d *demand) recordArrival(e *entry, arrived *person, isVisible bool, now time.Duration) {
+	if now < d.omittedDeadline && !arrived.hasTyped {
+		arrived.activeAt = d.omittedActiveAt
+		return
 	}
-	count := float64(e.editorCount - e.travelledCount)
-	return min(max(typed, e.credit.getValue(d.typingTime), minEditorWeight*count), limit*count)
-}
-
-// computeExpiry returns when the sessionless writers of e count as gone. They send no close, so
-// each reversal extends their timeout instead.
-func (e *entry) computeExpiry(reversalFactor float64) time.Duration {
-	timeout := max(time.Duration(reversalFactor*float64(minSessionlessTimeout)), 2*e.requestGap)
-	return e.requestedAt + min(timeout, maxSessionlessTimeout)
-}
-
-func (d *demand) computeWeight(e *entry, now time.Duration, reversalFactor float64) float64 {
-	if e.editorCount > 0 {
-		return d.sumActivity(e, 1)
+	arrived.activeAt = d.getInstant(now)
+	if !isVisible {
+		return
 	}
-	if e.requestCount < minRequestCount {
-		return 0
-	}
-	isSuccessor := func(other *entry) bool {
-		return other.editorCount > 0 || other.requestCount >= minRequestCount && other.requestedAt > e.requestedAt
-	}
-	if now >= e.computeExpiry(reversalFactor) && slices.ContainsFunc(d.entries, isSuccessor) {
-		return 0
-	}
-	return 1
-}
-
-func (d *demand) countEditors() (count int) {
-	for _, e := range d.entries {
-		count += e.editorCount
-	}
-	return count
-}
-
-func (d *demand) hasSessions() bool { return d.countEditors() > 0 }
-
-// getReconnectDeadline returns until when editors that have left may be reconnecting. If others
-// have just arrived, the departure is a handoff and the result is 0.
-func (d *demand) getReconnectDeadline(now time.Duration) (deadline time.Duration) {
-	if now >= d.arrivalDeadline {
-		for _, e := range d.entries {
-			if e.editorCount < e.creditedCount {
-				deadline = max(deadline, e.reconnectDeadline)
+	d.activeAt, d.arrivalDeadline = now, now+reconnectPeriod
+	for _, other := range d.entries {
+		for _, p := range other.people {
+			if other != e && p.id != arrived.id && now < p.gatheringDeadline {
+				p.isGathered, arrived.isGathered = true, true
 			}
 		}
 	}
-	return deadline
+	arrived.gatheringDeadline = now + gatheringPeriod
 }
+
+// showPerson makes p visible. Somebody who switches tabs between turns would take the document along
+// in each, so a return from an absence that others have used extends the timeout of the next.
+func (d *demand) showPerson(p *person, now time.Duration) {
+	switch absence := now - p.hiddenAt; {
+	case p.hiddenAt == 0:
+	case absence >= collaborationTimeout:
+		p.hiddenTimeout = 0
+	case d.activeAt > p.hiddenAt:
+		p.hiddenTimeout = max(p.hiddenTimeout, 2*absence, handoffPeriod)
+	}
+	p.attendance, p.hiddenAt = attendanceVisible, 0
+}
+
+// recordEdits reports whether the edits may have changed who has weight.
+func (d *demand) recordEdits(site string, edits *wire.Append, now time.Duration) (hasChanged bool) {
+	e, id := d.getEntry(site), edits.PersonId
+	if e == nil {
+		return false
+	}
+	e.newEditCount += len(edits.Edits)
+	if id == anonymousID && edits.Subject != "" {
+		id = wire.ComputePersonID(edits.Subject, "")
+	}
+	typist := e.findPerson(id)
+	if typist == nil {
+		typist = e.addPerson(id)
+	}
+	if typist.attendance == attendanceDeparted && now >= e.departedAt+inFlightPeriod && !e.isCutOff {
+		typist.attendance = attendanceSessionless
+	}
+	hasChanged = len(d.entries) > 1 && (typist.activeAt.real <= d.changedAt || now-typist.activeAt.real >= handoffPeriod)
+	typist.activeAt = d.getInstant(now)
+	if typist.attendance == attendanceSessionless {
+		hasChanged = e.recordRequest(now)
+		if e.requestCount < minRequestCount && edits.PersonId == anonymousID {
+			return hasChanged
+		}
+	}
+	d.typedAt, d.activeAt = typist.activeAt, now
+	if !e.hasTyped {
+		e.hasTyped, e.startedAt = true, d.typedAt
+	} else if now-e.typedAt.real >= alternationMemory {
+		e.startedAt, d.changedAt = d.typedAt, now
+	}
+	e.recordTyping(d.typedAt)
+	if typist.isSuperseded {
+		typist.isSuperseded, typist.isShared, hasChanged = false, true, true
+	}
+	if !typist.hasTyped {
+		typist.hasTyped = true
+		d.supersedeSessions(e, id)
+	}
+	return hasChanged
+}
+
+// recordTyping extends the typing interval. Each second with an edit adds to the skippedTime of the silent.
+func (e *entry) recordTyping(at instant) {
+	if at.real/time.Second != e.typedAt.real/time.Second {
+		for _, p := range e.people {
+			if !p.hasTyped {
+				p.skippedTime += time.Second
+			}
+		}
+	}
+	e.typedAt = at
+}
+
+// supersedeSessions handles the first edit of a person at e. Its sessions at other sites have probably
+// lost their connections, and whoever alternated with it there still does.
+func (d *demand) supersedeSessions(e *entry, id uint32) {
+	for _, other := range d.entries {
+		if p := other.findPerson(id); p != nil && other != e && id != anonymousID && !p.isShared {
+			p.isSuperseded = true
+			if p.hasTyped && e.typedAt.real-p.activeAt.real < alternationMemory && other.startedAt.real < e.startedAt.real {
+				e.startedAt = other.startedAt
+			}
+		}
+	}
+}
+
+func (d *demand) hasSessions() bool { return slices.ContainsFunc(d.entries, (*entry).hasSessions) }
 
 func (d *demand) removeExpired(now time.Duration) {
 	d.entries = slices.DeleteFunc(d.entries, func(e *entry) bool {
-		e.writers = slices.DeleteFunc(e.writers, func(w writer) bool { return w.getValue(d.typingTime) < minEditorWeight })
-		return e.editorCount == 0 && now >= e.reconnectDeadline && (e.requestCount == 0 || now-e.requestedAt > maxSessionlessTimeout)
+		e.people = slices.DeleteFunc(e.people, func(p *person) bool {
+			return p.attendance == attendanceDeparted && now >= e.returnDeadline ||
+				p.attendance == attendanceSessionless && now-p.activeAt.real > maxSessionlessTimeout
+		})
+		return len(e.people) == 0
 	})
 }

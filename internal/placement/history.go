@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -20,8 +21,6 @@ const (
 	operatorHold = time.Minute
 	// maxEntryHistoryAge covers the transfer of the largest document.
 	maxEntryHistoryAge = 2 * time.Minute
-	// maxEntryHistoryCount bounds the history, which every location record carries, of an automatic move.
-	maxEntryHistoryCount = 6
 )
 
 func readHistory(replica *replication.Replica) *wire.PlacementHistory {
@@ -44,33 +43,35 @@ func (p *Placer) ReversalCount() uint64 { return p.reversalCount }
 func (t *tracker) restoreHistory() {
 	clock, history := t.placer.env.Clock, readHistory(t.replica)
 	now, age := clock.Now(), computeAge(history, clock.WallTime())
-	if age > maxEntryHistoryAge {
-		return
-	}
 	if history.Reason == wire.MoveReason_MOVE_REASON_OPERATOR {
 		t.heldUntil = now + operatorHold - age
 	}
-	for _, known := range history.Entries {
-		switch e := t.getEntry(known.Site); {
-		case e == nil || e.requestCount > 0:
-		case known.EditorCount == 0:
-			e.requestCount, e.requestGap = minRequestCount, time.Duration(known.GapMilliseconds)*time.Millisecond
-			e.requestedAt = now - age - time.Duration(known.SilenceMilliseconds)*time.Millisecond
-		default:
-			e.credit = activity{float64(known.Activity), t.typingTime}
-			e.creditedCount = int(known.EditorCount)
-			e.reconnectDeadline = now + reconnectPeriod
-		}
+	switch {
+	case len(t.entries) > 0:
+	case t.isFailover:
+		// What the failed owner saw since is lost. The same people probably still work together.
+		t.restoreEntries(history.Entries, now, now, true)
+	case age <= maxEntryHistoryAge:
+		t.restoreEntries(history.Entries, now-age, now, false)
 	}
 }
 
 func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []byte {
 	p, previous := t.placer, readHistory(t.replica)
 	wallTime := p.env.Clock.WallTime()
+	entries := t.weighEntries()
 	next := &wire.PlacementHistory{
 		Reason: reason, SourceSite: p.env.Self.Site, TargetSite: target.Name(),
 		UnixSeconds: wallTime.Unix(), ReversalCount: float32(countReversals(previous, wallTime)),
-		EntryDigest: computeEntryDigest(t.weighEntries()), Entries: t.describeEntries(target, reason),
+		EntryDigest: computeEntryDigest(entries),
+	}
+	// After an operator's move, a person whom the next owner took for new would end the operatorHold.
+	isComplete := reason == wire.MoveReason_MOVE_REASON_OPERATOR
+	isNeeded := func(e *entry) bool {
+		return e.hasSessions() && e.site != target.Name() || e.requestCount >= minRequestCount
+	}
+	if isComplete || slices.ContainsFunc(t.entries, isNeeded) {
+		next.Entries = t.describeEntries(p.env.Clock.Now(), isComplete)
 	}
 	// Closed sessions and commands are facts. The other reasons are predictions, which can be wrong.
 	isPrediction := reason == wire.MoveReason_MOVE_REASON_SAVING || reason == wire.MoveReason_MOVE_REASON_EDITORS_LEFT && !t.hasSessions()
@@ -80,27 +81,6 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 		p.reversalCount++
 	}
 	return disk.Encode(next)
-}
-
-// describeEntries returns what the next owner must know of the entry sites. After an operator's move
-// that is every editor, because one that it took for new would end the operatorHold.
-func (t *tracker) describeEntries(target *overlay.Site, reason wire.MoveReason) (entries []*wire.EntryHistory) {
-	isComplete := reason == wire.MoveReason_MOVE_REASON_OPERATOR
-	for _, e := range t.entries {
-		switch {
-		case len(entries) == maxEntryHistoryCount && !isComplete:
-		case e.editorCount > 0 && (e.site != target.Name() || isComplete):
-			entries = append(entries, &wire.EntryHistory{
-				Site: e.site, EditorCount: uint32(e.editorCount), Activity: float32(t.sumActivity(e, maxActivity)),
-			})
-		case e.editorCount == 0 && e.requestCount >= minRequestCount:
-			silence := t.placer.env.Clock.Now() - e.requestedAt
-			entries = append(entries, &wire.EntryHistory{
-				Site: e.site, SilenceMilliseconds: uint32(silence.Milliseconds()), GapMilliseconds: uint32(e.requestGap.Milliseconds()),
-			})
-		}
-	}
-	return entries
 }
 
 // computeEntryDigest hashes the entry sites and whether each can host, so that the recovery of a site

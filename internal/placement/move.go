@@ -72,7 +72,7 @@ func (t *tracker) startMove(target *overlay.Site, reason wire.MoveReason, gain t
 func (t *tracker) runPlan(plan migration.Plan, gain time.Duration) {
 	env := t.placer.env
 	plan.Priority = &wire.Priority{
-		SavingPerByte: gain.Seconds() * float64(max(1, t.countEditors())) / float64(1+t.replica.StateMachine().SizeBytes()),
+		SavingPerByte: gain.Seconds() * max(1, sumWeights(t.weighEntries())) / float64(1+t.replica.StateMachine().SizeBytes()),
 	}
 	t.placer.migrator.Move(t.replica, plan, func(err error) {
 		switch {

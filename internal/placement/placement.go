@@ -41,7 +41,7 @@ type Placer struct {
 	replicaCount int
 
 	trackers     map[*replication.Replica]*tracker
-	closedDemand *simplelru.LRU[string, []*entry]
+	closedDemand *simplelru.LRU[string, demand]
 	measurements *simplelru.LRU[sitePair, measurement]
 
 	reversalCount uint64
@@ -55,7 +55,7 @@ func New(
 	p := &Placer{env: env, links: links, overlay: ring, migrator: migrator, editors: editors, config: config, replicaCount: replicaCount}
 	p.trackers = map[*replication.Replica]*tracker{}
 	// NewLRU fails only for a size below 1.
-	p.closedDemand, _ = simplelru.NewLRU[string, []*entry](closedDemandCount, nil)
+	p.closedDemand, _ = simplelru.NewLRU[string, demand](closedDemandCount, nil)
 	p.measurements, _ = simplelru.NewLRU[sitePair, measurement](measurementCacheSize, nil)
 	return p
 }

@@ -81,9 +81,12 @@ func (t *tracker) reviewOwner() {
 		t.ownerSaving = 0
 		return
 	}
-	candidates := p.rankCandidates(entries, t.takeExcludedSite())
+	candidates, isHandoffPending := t.listCandidates(entries)
 	localCost := p.scoreSite(entries, p.overlay.LocalSite())
 	target := p.chooseTarget(entries, candidates, localCost)
+	if target != nil && target.cost < localCost && t.deferUntil(t.getReturnDeadline(target.site)) {
+		return
+	}
 	if target != nil && t.haveEditorsLeft(entries, *target, localCost) {
 		if !t.deferUntil(t.computeFollowTime(localCost - target.cost)) {
 			t.startMove(target.site, wire.MoveReason_MOVE_REASON_EDITORS_LEFT, localCost-target.cost)
@@ -95,7 +98,7 @@ func (t *tracker) reviewOwner() {
 	if t.surveyCount == 0 && len(candidates) > 0 && (hasDemand || t.haveEditorsLeft(entries, candidates[0], localCost)) {
 		t.startSurvey(entries, candidates)
 	}
-	t.isStable = t.editCount >= minEditCount
+	t.isStable = t.editCount >= minEditCount && !isHandoffPending
 	if target == nil || !t.justifiesOwnerMove(localCost-target.cost, localCost) {
 		t.ownerSaving = 0
 		return
@@ -108,18 +111,47 @@ func (t *tracker) reviewOwner() {
 	}
 }
 
+// listCandidates returns the sites that the document may move to, the best first. While some entry sites
+// may have handed off to others, a site between them would be right only if they have not. So the
+// only candidate is then the one that is best for the others.
+func (t *tracker) listCandidates(entries []weightedSite) (candidates []candidate, isHandoffPending bool) {
+	p, w := t.placer, t.newWeigher(0)
+	remaining := slices.DeleteFunc(slices.Clone(entries), func(entry weightedSite) bool { return w.mayHaveHandedOff(entry.demand) })
+	if len(remaining) == len(entries) || len(remaining) == 0 {
+		isSilent := func(entry weightedSite) bool { return !entry.demand.hasTyped }
+		return p.rankCandidates(entries, t.takeExcludedSite()), slices.ContainsFunc(entries, isSilent) && slices.ContainsFunc(entries, p.isDistant)
+	}
+	candidates = p.rankCandidates(remaining, t.takeExcludedSite())
+	if len(candidates) == 0 || candidates[0].cost >= p.scoreSite(remaining, p.overlay.LocalSite()) {
+		return nil, true
+	}
+	return []candidate{{candidates[0].site, p.scoreSite(entries, candidates[0].site)}}, true
+}
+
+// getReturnDeadline returns until when a move to target waits for people who may be reconnecting. Those
+// of a site that is cut off may return anywhere in its region, so only a move out of that waits for them.
+func (t *tracker) getReturnDeadline(target *overlay.Site) (deadline time.Duration) {
+	p, w := t.placer, t.newWeigher(0)
+	for _, e := range t.entries {
+		if site := p.overlay.PeekSite(e.site); w.isAwaited(e) && (!e.isCutOff || site != nil && p.estimateGain(site, target) < -localRadius) {
+			deadline = max(deadline, e.returnDeadline)
+		}
+	}
+	return deadline
+}
+
 // countExpectedEdits returns the edits that count toward a move before they happen. A burst ends
 // before the move that it pays for, so distant editors would otherwise wait longest for their first
 // burst. The result is 0 once an editor near this site has typed.
 func (t *tracker) countExpectedEdits(entries []weightedSite) int {
 	p := t.placer
-	isLocalWriter := func(entry weightedSite) bool { return !p.isDistant(entry) && len(t.getEntry(entry.Name()).writers) > 0 }
-	isSessionless := func(entry weightedSite) bool { return t.getEntry(entry.Name()).editorCount == 0 }
+	isLocalWriter := func(entry weightedSite) bool { return !p.isDistant(entry) && entry.demand.hasTyped }
+	isSessionless := func(entry weightedSite) bool { return !entry.demand.hasSessions() }
 	if t.isFailover || !slices.ContainsFunc(entries, p.isDistant) || slices.ContainsFunc(entries, isLocalWriter) ||
 		slices.ContainsFunc(entries, isSessionless) || t.wasMovedFor(entries) || t.deferUntil(t.changedAt+openPeriod) {
 		return 0
 	}
-	return expectedEditsPerEditor * t.countEditors()
+	return int(expectedEditsPerEditor * sumWeights(entries))
 }
 
 // wasMovedFor reports whether the same entry sites brought the document to this site.
@@ -166,14 +198,13 @@ func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, loca
 // waits while the links are congested, and if the gain is small, while the node is short of CPU.
 func (t *tracker) computeFollowTime(gain time.Duration) time.Duration {
 	clock := t.placer.env.Clock
-	followAt := t.getReconnectDeadline(clock.Now())
 	if t.placer.links.IsCongested() {
-		return max(followAt, min(clock.Now()+busyRetryDelay, t.changedAt+maxCongestedDelay))
+		return min(clock.Now()+busyRetryDelay, t.changedAt+maxCongestedDelay)
 	}
 	if gain < minDisplacedGain && clock.Backoff() > 0 {
-		return max(followAt, t.changedAt+reviewInterval)
+		return t.changedAt + reviewInterval
 	}
-	return followAt
+	return 0
 }
 
 // canReturnTo reports whether site lost the document in the failover and has recovered since.
@@ -203,7 +234,7 @@ func (t *tracker) isSignificant(gain, cost time.Duration) bool {
 func (t *tracker) countGainingEdits(entries []weightedSite, target *overlay.Site) (count int) {
 	for _, entry := range entries {
 		if t.placer.estimateGain(entry.Site, target) > 0 {
-			count += t.getEntry(entry.Name()).newEditCount
+			count += entry.demand.newEditCount
 		}
 	}
 	return count

@@ -23,7 +23,15 @@ const (
 // weightedSite is an entry site with the weight of its editors.
 type weightedSite struct {
 	*overlay.Site
+	demand *entry
 	weight float64
+}
+
+func sumWeights(entries []weightedSite) (sum float64) {
+	for _, entry := range entries {
+		sum += entry.weight
+	}
+	return sum
 }
 
 // candidate is a possible owner site. A lower cost is better.
@@ -88,6 +96,16 @@ func (p *Placer) rankCandidates(entries []weightedSite, excludedSite string) []c
 
 func (p *Placer) isDistant(entry weightedSite) bool {
 	return p.overlay.EstimateRTT(p.overlay.LocalSite(), entry.Site) > localRadius
+}
+
+// areNear reports whether the sites with the names a and b are in one region.
+func (p *Placer) areNear(a, b string) bool {
+	first, second := p.overlay.PeekSite(a), p.overlay.PeekSite(b)
+	if first == nil || second == nil {
+		return false
+	}
+	rtt, _ := p.estimateRTT(first, second)
+	return rtt <= localRadius
 }
 
 func isEntrySite(entries []weightedSite, site *overlay.Site) bool {

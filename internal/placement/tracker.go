@@ -61,7 +61,7 @@ func (p *Placer) HandleOwnershipStart(replica *replication.Replica, previousSite
 	if isMove || isFailover {
 		t.notBefore = p.env.Clock.Now() + takeoverDelay
 	} else {
-		t.entries, _ = p.closedDemand.Peek(replica.Key())
+		t.demand, _ = p.closedDemand.Peek(replica.Key())
 	}
 	p.closedDemand.Remove(replica.Key())
 	t.restoreHistory()
@@ -76,21 +76,21 @@ func (p *Placer) HandleOwnershipStop(replica *replication.Replica) {
 	t.timer.Stop()
 	delete(p.trackers, replica)
 	// The document of a slow writer closes between its requests.
-	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool { return e.requestCount == 0 || e.editorCount > 0 })
+	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool { return e.requestCount == 0 || e.hasSessions() })
 	if len(t.entries) > 0 {
-		p.closedDemand.Add(replica.Key(), t.entries)
+		p.closedDemand.Add(replica.Key(), t.demand)
 	}
 }
 
 // HandleEdits notes the edits that entered at entrySite.
 func (p *Placer) HandleEdits(replica *replication.Replica, entrySite string, edits *wire.Append) {
 	t := p.trackers[replica]
-	if t == nil {
+	if t == nil || edits.IsBot {
 		return
 	}
 	t.editCount += len(edits.Edits)
 	switch {
-	case t.recordEdits(entrySite, edits.ClientId, len(edits.Edits), p.env.Clock.Now()):
+	case t.recordEdits(entrySite, edits, p.env.Clock.Now()):
 		t.timer.RunWithin(0)
 	case t.isStable:
 		t.timer.RunWithin(stableReviewInterval)
@@ -105,22 +105,30 @@ func (p *Placer) HandleEditorChange(replica *replication.Replica) {
 	if t == nil {
 		return
 	}
-	counts := map[*entry]int{}
-	p.editors.VisitEditors(replica.Key(), func(peer *link.Peer, editors *wire.Interest) {
-		counts[t.getEntry(peer.Node().Site)] += int(editors.EditorCount)
+	reports := map[*entry]*wire.Interest{}
+	p.editors.VisitEditors(replica.Key(), func(peer *link.Peer, report *wire.Interest) {
+		e := t.getEntry(peer.Node().Site)
+		// Two nodes of a site subscribe while its ranges change.
+		if other := reports[e]; other != nil {
+			report.EditorCount += other.EditorCount
+			report.VisiblePeople = slices.Concat(report.VisiblePeople, other.VisiblePeople)
+			report.HiddenPeople = slices.Concat(report.HiddenPeople, other.HiddenPeople)
+		}
+		reports[e] = report
 	})
 	for _, e := range t.entries {
-		if counts[e] != e.editorCount {
-			t.setEditorCount(e, counts[e], p.env.Clock.Now())
+		if t.setEditors(e, reports[e], p.env.Clock.Now()) {
 			t.timer.RunWithin(0)
 		}
 	}
 }
 
 // HandleEditorLoss notes that a link failure is about to end the subscription of site.
-func (p *Placer) HandleEditorLoss(replica *replication.Replica, _ string) {
+func (p *Placer) HandleEditorLoss(replica *replication.Replica, site string) {
 	if t := p.trackers[replica]; t != nil {
-		t.arrivalDeadline = 0
+		if e := t.getEntry(site); e != nil && e.hasSessions() {
+			e.isCutOff, e.returnDeadline = true, p.env.Clock.Now()+outagePeriod
+		}
 	}
 }
 
@@ -143,29 +151,31 @@ func (t *tracker) countReversals() float64 {
 	return countReversals(readHistory(t.replica), t.placer.env.Clock.WallTime())
 }
 
+// newWeigher returns a weigher with the timeouts that follow reversalCount reversals.
+func (t *tracker) newWeigher(reversalCount float64) weigher {
+	return weigher{&t.demand, t.placer.env.Clock.Now(), math.Pow(reversalBase, reversalCount), t.placer.areNear}
+}
+
 // weighEntries returns the entry sites that have editors, the heaviest first.
 func (t *tracker) weighEntries() []weightedSite { return t.weighEntriesAfter(t.countReversals()) }
 
 // weighEntriesAfter is weighEntries with the timeouts that follow reversalCount reversals.
 func (t *tracker) weighEntriesAfter(reversalCount float64) (weighted []weightedSite) {
-	now, reversalFactor := t.placer.env.Clock.Now(), math.Pow(reversalBase, reversalCount)
-	for _, e := range t.entries {
-		weight := t.computeWeight(e, now, reversalFactor)
+	w := t.newWeigher(reversalCount)
+	for index, weight := range w.weighEntries() {
+		e := t.entries[index]
 		if weight == 0 {
 			continue
 		}
-		if e.editorCount == 0 && len(t.entries) > 1 {
-			t.deferUntil(e.computeExpiry(reversalFactor))
+		if e.requestCount >= minRequestCount && len(t.entries) > 1 {
+			t.deferUntil(e.requestedAt + w.getSessionlessTimeout(e))
 		}
 		if site := t.placer.overlay.FindSite(e.site); site != nil {
-			weighted = append(weighted, weightedSite{site, weight})
+			weighted = append(weighted, weightedSite{site, e, weight})
 		} else {
 			t.scheduleReview(reviewInterval)
 		}
 	}
 	slices.SortStableFunc(weighted, func(a, b weightedSite) int { return cmp.Compare(b.weight, a.weight) })
-	if len(weighted) > 0 && weighted[0].weight >= 1 {
-		weighted = slices.DeleteFunc(weighted, func(entry weightedSite) bool { return entry.weight < idleWeight })
-	}
 	return weighted
 }

@@ -175,15 +175,17 @@ func (x *PlacementHistory) GetEntryDigest() uint32 {
 
 // EntryHistory describes the editors of one entry site.
 type EntryHistory struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Site        string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	EditorCount uint32                 `protobuf:"varint,2,opt,name=editor_count,json=editorCount,proto3" json:"editor_count,omitempty"`
-	Activity    float32                `protobuf:"fixed32,3,opt,name=activity,proto3" json:"activity,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// For a site whose writers have no session: the time since its last request, and its longest recent gap.
 	SilenceMilliseconds uint32 `protobuf:"varint,4,opt,name=silence_milliseconds,json=silenceMilliseconds,proto3" json:"silence_milliseconds,omitempty"`
 	GapMilliseconds     uint32 `protobuf:"varint,5,opt,name=gap_milliseconds,json=gapMilliseconds,proto3" json:"gap_milliseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The ends of the site's typing interval, if it has typed. Sites whose intervals overlap have alternated.
+	Started       *Age             `protobuf:"bytes,6,opt,name=started,proto3" json:"started,omitempty"`
+	Typed         *Age             `protobuf:"bytes,7,opt,name=typed,proto3" json:"typed,omitempty"`
+	People        []*PersonHistory `protobuf:"bytes,8,rep,name=people,proto3" json:"people,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntryHistory) Reset() {
@@ -223,20 +225,6 @@ func (x *EntryHistory) GetSite() string {
 	return ""
 }
 
-func (x *EntryHistory) GetEditorCount() uint32 {
-	if x != nil {
-		return x.EditorCount
-	}
-	return 0
-}
-
-func (x *EntryHistory) GetActivity() float32 {
-	if x != nil {
-		return x.Activity
-	}
-	return 0
-}
-
 func (x *EntryHistory) GetSilenceMilliseconds() uint32 {
 	if x != nil {
 		return x.SilenceMilliseconds
@@ -251,6 +239,191 @@ func (x *EntryHistory) GetGapMilliseconds() uint32 {
 	return 0
 }
 
+func (x *EntryHistory) GetStarted() *Age {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *EntryHistory) GetTyped() *Age {
+	if x != nil {
+		return x.Typed
+	}
+	return nil
+}
+
+func (x *EntryHistory) GetPeople() []*PersonHistory {
+	if x != nil {
+		return x.People
+	}
+	return nil
+}
+
+// PersonHistory describes one person at an entry site.
+type PersonHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"fixed32,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Of the last edit, or of the open before the first.
+	Active        *Age `protobuf:"bytes,2,opt,name=active,proto3" json:"active,omitempty"`
+	HasTyped      bool `protobuf:"varint,3,opt,name=has_typed,json=hasTyped,proto3" json:"has_typed,omitempty"`
+	IsSessionless bool `protobuf:"varint,4,opt,name=is_sessionless,json=isSessionless,proto3" json:"is_sessionless,omitempty"`
+	IsGathered    bool `protobuf:"varint,5,opt,name=is_gathered,json=isGathered,proto3" json:"is_gathered,omitempty"`
+	IsSuperseded  bool `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	IsShared      bool `protobuf:"varint,7,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// Absent for a visible tab.
+	HiddenMilliseconds        *uint32 `protobuf:"varint,8,opt,name=hidden_milliseconds,json=hiddenMilliseconds,proto3,oneof" json:"hidden_milliseconds,omitempty"`
+	HiddenTimeoutMilliseconds uint32  `protobuf:"varint,9,opt,name=hidden_timeout_milliseconds,json=hiddenTimeoutMilliseconds,proto3" json:"hidden_timeout_milliseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
+}
+
+func (x *PersonHistory) Reset() {
+	*x = PersonHistory{}
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersonHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersonHistory) ProtoMessage() {}
+
+func (x *PersonHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersonHistory.ProtoReflect.Descriptor instead.
+func (*PersonHistory) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PersonHistory) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PersonHistory) GetActive() *Age {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
+func (x *PersonHistory) GetHasTyped() bool {
+	if x != nil {
+		return x.HasTyped
+	}
+	return false
+}
+
+func (x *PersonHistory) GetIsSessionless() bool {
+	if x != nil {
+		return x.IsSessionless
+	}
+	return false
+}
+
+func (x *PersonHistory) GetIsGathered() bool {
+	if x != nil {
+		return x.IsGathered
+	}
+	return false
+}
+
+func (x *PersonHistory) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *PersonHistory) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+func (x *PersonHistory) GetHiddenMilliseconds() uint32 {
+	if x != nil && x.HiddenMilliseconds != nil {
+		return *x.HiddenMilliseconds
+	}
+	return 0
+}
+
+func (x *PersonHistory) GetHiddenTimeoutMilliseconds() uint32 {
+	if x != nil {
+		return x.HiddenTimeoutMilliseconds
+	}
+	return 0
+}
+
+// Age is the time since an event, in real time and in the time that the document's editors have typed.
+type Age struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RealMilliseconds   uint32                 `protobuf:"varint,1,opt,name=real_milliseconds,json=realMilliseconds,proto3" json:"real_milliseconds,omitempty"`
+	TypingMilliseconds uint32                 `protobuf:"varint,2,opt,name=typing_milliseconds,json=typingMilliseconds,proto3" json:"typing_milliseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Age) Reset() {
+	*x = Age{}
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Age) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Age) ProtoMessage() {}
+
+func (x *Age) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Age.ProtoReflect.Descriptor instead.
+func (*Age) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Age) GetRealMilliseconds() uint32 {
+	if x != nil {
+		return x.RealMilliseconds
+	}
+	return 0
+}
+
+func (x *Age) GetTypingMilliseconds() uint32 {
+	if x != nil {
+		return x.TypingMilliseconds
+	}
+	return 0
+}
+
 // Survey asks an entry site for its RTTs to the nodes of candidate owner sites.
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -261,7 +434,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +446,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +459,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Survey) GetNodes() []*Node {
@@ -306,7 +479,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +491,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +504,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SurveyResult) GetSites() []*SiteRTT {
@@ -352,7 +525,7 @@ type SiteRTT struct {
 
 func (x *SiteRTT) Reset() {
 	*x = SiteRTT{}
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +537,7 @@ func (x *SiteRTT) String() string {
 func (*SiteRTT) ProtoMessage() {}
 
 func (x *SiteRTT) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +550,7 @@ func (x *SiteRTT) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRTT.ProtoReflect.Descriptor instead.
 func (*SiteRTT) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SiteRTT) GetSite() string {
@@ -408,13 +581,29 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\funix_seconds\x18\x04 \x01(\x03R\vunixSeconds\x12%\n" +
 	"\x0ereversal_count\x18\x05 \x01(\x02R\rreversalCount\x126\n" +
 	"\aentries\x18\x06 \x03(\v2\x1c.bivane.wire.v1.EntryHistoryR\aentries\x12!\n" +
-	"\fentry_digest\x18\x0f \x01(\aR\ventryDigest\"\xbf\x01\n" +
+	"\fentry_digest\x18\x0f \x01(\aR\ventryDigest\"\x9d\x02\n" +
 	"\fEntryHistory\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\x12!\n" +
-	"\feditor_count\x18\x02 \x01(\rR\veditorCount\x12\x1a\n" +
-	"\bactivity\x18\x03 \x01(\x02R\bactivity\x121\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x121\n" +
 	"\x14silence_milliseconds\x18\x04 \x01(\rR\x13silenceMilliseconds\x12)\n" +
-	"\x10gap_milliseconds\x18\x05 \x01(\rR\x0fgapMilliseconds\"4\n" +
+	"\x10gap_milliseconds\x18\x05 \x01(\rR\x0fgapMilliseconds\x12-\n" +
+	"\astarted\x18\x06 \x01(\v2\x13.bivane.wire.v1.AgeR\astarted\x12)\n" +
+	"\x05typed\x18\a \x01(\v2\x13.bivane.wire.v1.AgeR\x05typed\x125\n" +
+	"\x06people\x18\b \x03(\v2\x1d.bivane.wire.v1.PersonHistoryR\x06peopleJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x81\x03\n" +
+	"\rPersonHistory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\aR\x02id\x12+\n" +
+	"\x06active\x18\x02 \x01(\v2\x13.bivane.wire.v1.AgeR\x06active\x12\x1b\n" +
+	"\thas_typed\x18\x03 \x01(\bR\bhasTyped\x12%\n" +
+	"\x0eis_sessionless\x18\x04 \x01(\bR\risSessionless\x12\x1f\n" +
+	"\vis_gathered\x18\x05 \x01(\bR\n" +
+	"isGathered\x12#\n" +
+	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\x12\x1b\n" +
+	"\tis_shared\x18\a \x01(\bR\bisShared\x124\n" +
+	"\x13hidden_milliseconds\x18\b \x01(\rH\x00R\x12hiddenMilliseconds\x88\x01\x01\x12>\n" +
+	"\x1bhidden_timeout_milliseconds\x18\t \x01(\rR\x19hiddenTimeoutMillisecondsB\x16\n" +
+	"\x14_hidden_milliseconds\"c\n" +
+	"\x03Age\x12+\n" +
+	"\x11real_milliseconds\x18\x01 \x01(\rR\x10realMilliseconds\x12/\n" +
+	"\x13typing_milliseconds\x18\x02 \x01(\rR\x12typingMilliseconds\"4\n" +
 	"\x06Survey\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.bivane.wire.v1.NodeR\x05nodes\"=\n" +
 	"\fSurveyResult\x12-\n" +
@@ -442,26 +631,32 @@ func file_bivane_wire_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_wire_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_bivane_wire_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_bivane_wire_v1_placement_proto_goTypes = []any{
 	(MoveReason)(0),          // 0: bivane.wire.v1.MoveReason
 	(*PlacementHistory)(nil), // 1: bivane.wire.v1.PlacementHistory
 	(*EntryHistory)(nil),     // 2: bivane.wire.v1.EntryHistory
-	(*Survey)(nil),           // 3: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),     // 4: bivane.wire.v1.SurveyResult
-	(*SiteRTT)(nil),          // 5: bivane.wire.v1.SiteRTT
-	(*Node)(nil),             // 6: bivane.wire.v1.Node
+	(*PersonHistory)(nil),    // 3: bivane.wire.v1.PersonHistory
+	(*Age)(nil),              // 4: bivane.wire.v1.Age
+	(*Survey)(nil),           // 5: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),     // 6: bivane.wire.v1.SurveyResult
+	(*SiteRTT)(nil),          // 7: bivane.wire.v1.SiteRTT
+	(*Node)(nil),             // 8: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_placement_proto_depIdxs = []int32{
 	0, // 0: bivane.wire.v1.PlacementHistory.reason:type_name -> bivane.wire.v1.MoveReason
 	2, // 1: bivane.wire.v1.PlacementHistory.entries:type_name -> bivane.wire.v1.EntryHistory
-	6, // 2: bivane.wire.v1.Survey.nodes:type_name -> bivane.wire.v1.Node
-	5, // 3: bivane.wire.v1.SurveyResult.sites:type_name -> bivane.wire.v1.SiteRTT
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: bivane.wire.v1.EntryHistory.started:type_name -> bivane.wire.v1.Age
+	4, // 3: bivane.wire.v1.EntryHistory.typed:type_name -> bivane.wire.v1.Age
+	3, // 4: bivane.wire.v1.EntryHistory.people:type_name -> bivane.wire.v1.PersonHistory
+	4, // 5: bivane.wire.v1.PersonHistory.active:type_name -> bivane.wire.v1.Age
+	8, // 6: bivane.wire.v1.Survey.nodes:type_name -> bivane.wire.v1.Node
+	7, // 7: bivane.wire.v1.SurveyResult.sites:type_name -> bivane.wire.v1.SiteRTT
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_placement_proto_init() }
@@ -470,13 +665,14 @@ func file_bivane_wire_v1_placement_proto_init() {
 		return
 	}
 	file_bivane_wire_v1_location_proto_init()
+	file_bivane_wire_v1_placement_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_placement_proto_rawDesc), len(file_bivane_wire_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

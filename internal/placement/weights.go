@@ -1,0 +1,185 @@
+package placement
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A site stops counting when another has typed alone for handoffPeriod, or is active after the site has
+	// been silent for idleTimeout. That does not apply between sites that have alternated.
+	handoffPeriod = 45 * time.Second
+	idleTimeout   = 10 * time.Minute
+	// collaborationTimeout is how long the others type before any silent person stops counting.
+	collaborationTimeout = 15 * time.Minute
+	// maxSkippedTime, for each typist of a site, is how long they type before the site's other sessions
+	// count as their extra tabs.
+	maxSkippedTime = 10 * time.Second
+)
+
+// weigher computes the weights of a document's entry sites at one time. A person has the same weight
+// at any edit rate, so editors that send more because they wait less gain nothing. Silence is measured
+// up to the last activity of the others, so the weights of an idle document are constant.
+type weigher struct {
+	*demand
+	now time.Duration
+	// reversalFactor extends the timeout of sessionless writers, which send no close.
+	reversalFactor float64
+	// areNear reports whether two sites are in one region.
+	areNear func(a, b string) bool
+}
+
+// weighEntries returns the weight of each of the demand's entries.
+func (w weigher) weighEntries() []float64 {
+	counted := make([][]*person, len(w.entries))
+	siteCounts := map[uint32]int{}
+	for index, e := range w.entries {
+		counted[index] = w.listCountedSessions(e)
+	}
+	hasSessions := slices.ContainsFunc(counted, func(people []*person) bool { return len(people) > 0 })
+	for index, e := range w.entries {
+		counted[index] = append(counted[index], w.listCountedWriters(e, hasSessions)...)
+		for _, p := range counted[index] {
+			siteCounts[p.id]++
+		}
+	}
+	siteCounts[anonymousID] = 1
+	weights := make([]float64, len(w.entries))
+	for index, people := range counted {
+		for _, p := range people {
+			weights[index] += 1 / float64(siteCounts[p.id])
+		}
+	}
+	return weights
+}
+
+// listCountedSessions returns the people of e who have a session and weight. Those who have never typed
+// may be readers or one person's tabs, so they count as one, and not beside a typist. People who gather
+// from several sites are expected to type, and count from the start, which saves a second move.
+func (w weigher) listCountedSessions(e *entry) (counted []*person) {
+	var silent []*person
+	for _, p := range e.people {
+		switch {
+		case !p.hasSession() || !w.isActive(e, p):
+		case p.hasTyped:
+			counted = append(counted, p)
+		default:
+			silent = append(silent, p)
+		}
+	}
+	skippedLimit := maxSkippedTime * time.Duration(max(1, len(counted)))
+	for _, p := range silent {
+		if p.isGathered && p.skippedTime < skippedLimit {
+			counted = append(counted, p)
+		}
+	}
+	if len(counted) == 0 {
+		return silent[:min(1, len(silent))]
+	}
+	return counted
+}
+
+// listCountedWriters returns the people of e who have weight without a session. The last writer of a
+// document keeps it until somebody else has some.
+func (w weigher) listCountedWriters(e *entry, hasSessions bool) (counted []*person) {
+	if e.requestCount < minRequestCount {
+		return nil
+	}
+	until := w.now
+	if !hasSessions && e.requestedAt >= w.typedAt.real {
+		until = e.requestedAt
+	}
+	for _, p := range e.people {
+		if p.attendance == attendanceSessionless && !p.isSuperseded && until-p.activeAt.real < w.getSessionlessTimeout(e) {
+			counted = append(counted, p)
+		}
+	}
+	return counted
+}
+
+func (w weigher) getSessionlessTimeout(e *entry) time.Duration {
+	return min(max(time.Duration(w.reversalFactor*float64(minSessionlessTimeout)), 2*e.requestGap), maxSessionlessTimeout)
+}
+
+// isActive reports whether p, who has or had a session at e, is still expected to type there.
+func (w weigher) isActive(e *entry, p *person) bool {
+	if p.isSuperseded || w.typedAt.typing-p.activeAt.typing >= collaborationTimeout || p.hiddenAt != 0 && w.hasHiddenTabYielded(p) {
+		return false
+	}
+	silence := w.measureSilence(e, p)
+	return w.activeAt-silence.start.real < idleTimeout && silence.soloDuration < handoffPeriod
+}
+
+// hasHiddenTabYielded reports whether somebody who is not hidden has been active since p's timeout.
+func (w weigher) hasHiddenTabYielded(p *person) bool {
+	return slices.ContainsFunc(w.entries, func(e *entry) bool {
+		return slices.ContainsFunc(e.people, func(other *person) bool {
+			isPresent := other.attendance == attendanceVisible || other.attendance == attendanceSessionless && other.hasTyped
+			return isPresent && (!p.hasTyped || other.activeAt.real >= p.hiddenAt+p.hiddenTimeout)
+		})
+	})
+}
+
+// silence is the time in which neither a person nor anybody who works with that person has typed.
+type silence struct {
+	start instant
+	// isInterrupted is set if others have typed in it, and soloDuration is for how long one group of them has.
+	isInterrupted bool
+	soloDuration  time.Duration
+}
+
+// isPartner reports whether the edits of other show that the work of p at e continues.
+func (w weigher) isPartner(e *entry, p *person, other *entry) bool {
+	return other == e || p.hasTyped && other.startedAt.real < e.typedAt.real-inFlightPeriod || w.areNear(e.site, other.site)
+}
+
+func (w weigher) measureSilence(e *entry, p *person) silence {
+	result := silence{start: p.activeAt}
+	var successors []*entry
+	for _, other := range w.entries {
+		switch {
+		case !other.hasTyped || other.typedAt.real <= result.start.real:
+		case w.isPartner(e, p, other):
+			result.start = other.typedAt
+		default:
+			successors = append(successors, other)
+		}
+	}
+	for _, successor := range successors {
+		if successor.typedAt.real <= result.start.real {
+			continue
+		}
+		start := w.findGroupStart(successor, successors)
+		duration := successor.typedAt.real - max(start.real, result.start.real)
+		if p.isGathered && w.now-p.gatheringDeadline < idleTimeout {
+			// In a meeting, two bursts with a long pause between them do not show that the others have left.
+			duration = successor.typedAt.typing - max(start.typing, result.start.typing)
+		}
+		result.isInterrupted, result.soloDuration = true, max(result.soloDuration, duration)
+	}
+	return result
+}
+
+// findGroupStart returns when e, or one of others that is near it or has alternated with it, began to type.
+func (w weigher) findGroupStart(e *entry, others []*entry) instant {
+	start := e.startedAt
+	for _, other := range others {
+		if other.startedAt.real < start.real && (other.typedAt.real > e.startedAt.real+inFlightPeriod || w.areNear(e.site, other.site)) {
+			start = other.startedAt
+		}
+	}
+	return start
+}
+
+// mayHaveHandedOff reports whether e has typed, and since then only sites that it has not alternated with have.
+func (w weigher) mayHaveHandedOff(e *entry) bool {
+	index := slices.IndexFunc(e.people, func(p *person) bool { return p.hasTyped && p.hasSession() })
+	return index >= 0 && w.measureSilence(e, e.people[index]).isInterrupted
+}
+
+// isAwaited reports whether an active person has left e and may be reconnecting. If others have arrived
+// at about that time or since, the departure is a handoff.
+func (w weigher) isAwaited(e *entry) bool {
+	return w.now < e.returnDeadline && w.arrivalDeadline <= e.departedAt &&
+		slices.ContainsFunc(e.people, func(p *person) bool { return p.attendance == attendanceDeparted && w.isActive(e, p) })
+}
