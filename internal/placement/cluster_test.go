@@ -29,11 +29,15 @@ type cluster struct {
 	*testbed.Cluster
 	t                *testing.T
 	owner, moveCount int
+	// changeCount counts the changes of owner, by a move or a failover.
+	changeCount int
 	// moveCounts counts the moves by their target site.
 	moveCounts map[int]int
 	// extraRTTs is added to the RTT of a pair of sites, the lower index first.
 	extraRTTs   map[[2]int]time.Duration
 	clientCount int
+	// allowsErrors is set by a test that cuts links.
+	allowsErrors bool
 }
 
 func startCluster(t *testing.T, policy placement.Config) *cluster {
@@ -69,11 +73,14 @@ func (c *cluster) recordOwnership(key string, record *wire.Record, cause, _ stri
 	if location.IsShardKey(key) {
 		return
 	}
-	c.owner = c.GetSiteIndex(c.FindNode(location.Owner(record).Address))
+	if owner := c.GetSiteIndex(c.FindNode(location.Owner(record).Address)); owner != c.owner {
+		c.owner = owner
+		c.changeCount++
+		c.t.Logf("site %d owns the document at %v: %s", c.owner, c.Now(), cause)
+	}
 	if cause == fabric.CauseMove {
 		c.moveCount++
 		c.moveCounts[c.owner]++
-		c.t.Logf("moved to site %d at %v", c.owner, c.Now())
 	}
 }
 
@@ -148,11 +155,15 @@ type client struct {
 	*testbed.Client
 	cluster *cluster
 	site    int
+	// lastLatency is that of the last ack.
+	lastLatency time.Duration
 }
 
 func (c *cluster) newClient(documentID, clientID string) *client {
 	e := &client{cluster: c}
-	requireNoError := func(failure *wire.Error) { require.Nil(c.t, failure) }
+	requireNoError := func(failure *wire.Error) {
+		require.True(c.t, failure == nil || c.allowsErrors && failure.IsRetryable(), failure)
+	}
 	e.Client = c.NewClient(testbed.ClientConfig{
 		Options: service.OpenOptions{DocumentID: documentID, ClientID: clientID, SkipHistory: true}, HasSession: true,
 		ChooseNode: func() *world.Node { return c.Nodes()[e.site] }, OnError: requireNoError,
@@ -169,6 +180,23 @@ func (c *cluster) openSession(site int, isEditor bool) *client {
 	return opened
 }
 
+// openAs opens an editor's session with the claims of a token.
+func (c *cluster) openAs(site int, subject string, isBot bool) *client {
+	opened := c.newClient(documentID, c.newClientID())
+	opened.Options.Subject, opened.Options.IsBot = subject, isBot
+	opened.connectAt(site, true)
+	return opened
+}
+
+func (c *cluster) requireRegion(region int) {
+	c.t.Helper()
+	require.Equal(c.t, region, c.owner/4*4, "the owner is site %d", c.owner)
+}
+
+func (e *client) setHidden(isHidden bool) {
+	e.UseSession(func(session service.Session) { session.SetHidden(isHidden) })
+}
+
 // connectAt opens a session at site, and leaves any earlier one open, as a broken connection does.
 func (e *client) connectAt(site int, isEditor bool) {
 	e.site, e.Options.Editor, e.Options.RouteToken = site, isEditor, nil
@@ -182,6 +210,7 @@ func (e *client) closeSession() { e.Disconnect() }
 func (e *client) startTyping(duration, pause time.Duration) {
 	c, end := e.cluster, e.cluster.Now()+duration
 	e.SubmitEdits(func(*wire.Response) {
+		e.lastLatency = c.Now() - (end - duration)
 		if c.Now()+pause < end {
 			c.AfterFunc(pause, func() { e.startTyping(end-c.Now(), pause) })
 		}

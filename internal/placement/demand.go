@@ -18,7 +18,7 @@ const (
 
 	// reconnectPeriod is how long a person who reappears counts as the one who left.
 	reconnectPeriod = 5 * time.Second
-	// outagePeriod replaces it if a failure, and not a close, has ended the site's subscription.
+	// outagePeriod replaces it if a failure or a change of owner, and not a close, has ended the site's subscription.
 	outagePeriod = 2 * time.Minute
 	// inFlightPeriod is how much later than a close, or than a later edit at another site, an edit may arrive.
 	inFlightPeriod = time.Second
@@ -88,7 +88,7 @@ type entry struct {
 	startedAt, typedAt instant
 	// departedAt is when a person last left. Those who have left are awaited until returnDeadline.
 	departedAt, returnDeadline time.Duration
-	// isCutOff is set from a failure of the site's subscription until it subscribes again.
+	// isCutOff is set from the start of an outagePeriod until the site subscribes again.
 	isCutOff bool
 
 	// requestCount, requestedAt and requestGap describe the requests that arrived without a session.
@@ -171,7 +171,7 @@ func (d *demand) getInstant(now time.Duration) instant {
 func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) (hasChanged bool) {
 	if int(report.GetEditorCount()) > e.sessionCount {
 		// A traveller may be back before its old session here has ended.
-		e.people = slices.DeleteFunc(e.people, func(p *person) bool { return p.isSuperseded })
+		e.people = slices.DeleteFunc(e.people, func(p *person) bool { return p.isSuperseded && p.hasSession() })
 		e.isCutOff, e.returnDeadline = false, min(e.returnDeadline, now+reconnectPeriod)
 	}
 	e.sessionCount = int(report.GetEditorCount())

@@ -32,7 +32,7 @@ func (d *demand) describeEntries(now time.Duration, isComplete bool) (entries []
 	var people []*person
 	for _, e := range d.entries {
 		for _, p := range e.people {
-			if p.hasSession() || p.attendance == attendanceSessionless && e.requestCount >= minRequestCount {
+			if p.hasSession() || e.isCutOff && p.attendance == attendanceDeparted || p.attendance == attendanceSessionless && e.requestCount >= minRequestCount {
 				people = append(people, p)
 			}
 		}
@@ -64,7 +64,7 @@ func (d *demand) describeEntries(now time.Duration, isComplete bool) (entries []
 
 func describePerson(p *person, at instant) *wire.PersonHistory {
 	known := &wire.PersonHistory{
-		Id: p.id, Active: at.encodeAge(p.activeAt), HasTyped: p.hasTyped, IsSessionless: !p.hasSession(),
+		Id: p.id, Active: at.encodeAge(p.activeAt), HasTyped: p.hasTyped, IsSessionless: p.attendance == attendanceSessionless,
 		IsGathered: p.isGathered && at.real-p.gatheringDeadline < idleTimeout, IsSuperseded: p.isSuperseded, IsShared: p.isShared,
 		HiddenTimeoutMilliseconds: encodeMilliseconds(p.hiddenTimeout),
 	}
@@ -83,11 +83,8 @@ func (d *demand) restoreEntries(entries []*wire.EntryHistory, describedAt, now t
 	for _, known := range entries {
 		e := &entry{
 			site: known.Site, hasTyped: known.Typed != nil, startedAt: at.subtractAge(known.Started), typedAt: at.subtractAge(known.Typed),
-			departedAt: now, returnDeadline: now + reconnectPeriod, isCutOff: isFailover,
+			departedAt: now, returnDeadline: now + outagePeriod, isCutOff: true,
 			requestedAt: describedAt - decodeMilliseconds(known.SilenceMilliseconds), requestGap: decodeMilliseconds(known.GapMilliseconds),
-		}
-		if isFailover {
-			e.returnDeadline = now + outagePeriod
 		}
 		for _, knownPerson := range known.People {
 			e.people = append(e.people, restorePerson(knownPerson, at))

@@ -6,9 +6,13 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
+
+// avoidanceDistance is how much farther a new follower may be to avoid a site that is busy or unstable.
+const avoidanceDistance = 30 * time.Millisecond
 
 // spareVoterShare is the weight, beside the commit RTT, of the RTT to the farthest voter. That one
 // decides commits only while a nearer one is slow or down.
@@ -18,23 +22,26 @@ const spareVoterShare = 0.2
 // Among sites that are about equally near, one of holders wins, because it needs no transfer.
 func (p *Placer) ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node {
 	findHolder := func(site string) int {
-		return slices.IndexFunc(holders, func(node *wire.Node) bool { return node.Site == site && p.links.GetPeer(node).IsAvailable() })
-	}
-	sites := p.overlay.NearestSites()
-	if slices.ContainsFunc(sites, func(site *overlay.Site) bool { return findHolder(site.Name()) >= 0 }) {
-		getDistance := func(site *overlay.Site) time.Duration {
-			rtt := p.overlay.EstimateRTT(p.overlay.LocalSite(), site)
-			if findHolder(site.Name()) >= 0 {
-				rtt -= minGain / 2
-			}
-			return rtt
-		}
-		// Beyond these, the order of NearestSites is better than that of coordinates.
-		sites = slices.Clone(sites)
-		slices.SortStableFunc(sites[:min(len(sites), localCandidateCount)], func(a, b *overlay.Site) int {
-			return cmp.Compare(getDistance(a), getDistance(b))
+		return slices.IndexFunc(holders, func(node *wire.Node) bool {
+			return node.Site == site && p.links.GetPeer(node).IsAvailable() && p.getImpairment(node).SyncDelay == 0
 		})
 	}
+	position := location.Position(key)
+	getDistance := func(site *overlay.Site) time.Duration {
+		rtt := p.overlay.EstimateRTT(p.overlay.LocalSite(), site) + site.GetImpairment().GetFollowerDelay()
+		switch {
+		case findHolder(site.Name()) >= 0:
+			rtt -= minGain / 2
+		case !acceptsReplica(site, position):
+			rtt += avoidanceDistance
+		}
+		return rtt
+	}
+	// Beyond these, the order of NearestSites is better than that of coordinates.
+	sites := slices.Clone(p.overlay.NearestSites())
+	slices.SortStableFunc(sites[:min(len(sites), localCandidateCount)], func(a, b *overlay.Site) int {
+		return cmp.Compare(getDistance(a), getDistance(b))
+	})
 	chosen := p.ChooseNodes(key, sites, []*wire.Node{p.env.Self}, count+1)[1:]
 	for index, node := range chosen {
 		if holder := findHolder(node.Site); holder >= 0 && holders[holder].FailureDomain == node.FailureDomain {
@@ -59,11 +66,11 @@ func (t *tracker) reviewFollowers() {
 		}
 	}
 	// Repair decides when to replace a voter that is down.
-	if editCount == 0 || slices.ContainsFunc(current, p.isImpaired) {
+	if editCount == 0 || slices.ContainsFunc(current, p.isDown) {
 		return
 	}
 	best := p.ChooseFollowers(t.replica.Key(), len(current), current)
-	if len(best) < len(current) || slices.ContainsFunc(best, p.isImpaired) {
+	if len(best) < len(current) || slices.ContainsFunc(best, p.isDown) {
 		best = current
 	}
 	cost := p.scoreFollowers(current)
@@ -74,21 +81,33 @@ func (t *tracker) reviewFollowers() {
 	}
 	t.replicaSaving += gain * time.Duration(editCount)
 	// A move of the owner, which is being paid for, would choose other followers again.
-	if t.replicaSaving >= t.ownerSaving+t.computeMoveCost(p.overlay.LocalSite()) {
+	if t.replicaSaving >= t.ownerSaving+t.computeMoveCost(p.overlay.LocalSite()) && t.confirmRTTs(best) {
 		t.runPlan(migration.Plan{Voters: append([]*wire.Node{p.env.Self}, best...)}, gain)
 	}
 }
 
-func (p *Placer) isImpaired(node *wire.Node) bool {
+func (p *Placer) isDown(node *wire.Node) bool {
 	peer := p.links.GetPeer(node)
 	return !peer.IsAvailable() || peer.IsRecovering()
+}
+
+// getImpairment returns the impairment of node's disk and of its site's uplink.
+func (p *Placer) getImpairment(node *wire.Node) (impairment overlay.Impairment) {
+	if site := p.overlay.PeekSite(node.Site); site != nil && site.HasImpairedNode() {
+		if known := site.FindNode(node.Name); known != nil {
+			impairment = known.Impairment
+		}
+		impairment.UplinkDelay = site.GetImpairment().UplinkDelay
+	}
+	return impairment
 }
 
 func (p *Placer) scoreFollowers(nodes []*wire.Node) time.Duration {
 	rtts := make([]time.Duration, len(nodes))
 	for index, node := range nodes {
 		if site := p.overlay.PeekSite(node.Site); site != nil {
-			rtts[index] = p.overlay.EstimateRTT(p.overlay.LocalSite(), site)
+			rtts[index], _ = p.estimateRTT(p.overlay.LocalSite(), site)
+			rtts[index] += p.getImpairment(node).GetFollowerDelay()
 		} else {
 			rtts[index], _ = p.links.GetPeer(node).RTT()
 		}

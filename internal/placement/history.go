@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -63,12 +64,12 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 	next := &wire.PlacementHistory{
 		Reason: reason, SourceSite: p.env.Self.Site, TargetSite: target.Name(),
 		UnixSeconds: wallTime.Unix(), ReversalCount: float32(countReversals(previous, wallTime)),
-		EntryDigest: computeEntryDigest(entries),
+		EntryDigest: t.computeEntryDigest(entries),
 	}
 	// After an operator's move, a person whom the next owner took for new would end the operatorHold.
 	isComplete := reason == wire.MoveReason_MOVE_REASON_OPERATOR
 	isNeeded := func(e *entry) bool {
-		return e.hasSessions() && e.site != target.Name() || e.requestCount >= minRequestCount
+		return (e.hasSessions() || e.isCutOff) && e.site != target.Name() || e.requestCount >= minRequestCount
 	}
 	if isComplete || slices.ContainsFunc(t.entries, isNeeded) {
 		next.Entries = t.describeEntries(p.env.Clock.Now(), isComplete)
@@ -85,10 +86,11 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 
 // computeEntryDigest hashes the entry sites and whether each can host, so that the recovery of a site
 // from which a document has spilled counts as a change of its editors.
-func computeEntryDigest(entries []weightedSite) (digest uint32) {
+func (t *tracker) computeEntryDigest(entries []weightedSite) (digest uint32) {
+	position := location.Position(t.replica.Key())
 	for _, entry := range entries {
 		digest += uint32(entry.RingID())
-		if !entry.CanHost() {
+		if !acceptsReplica(entry.Site, position) || entry.isUnfit() {
 			digest += uint32(entry.RingID() >> 32)
 		}
 	}

@@ -64,7 +64,8 @@ func (t *tracker) startMove(target *overlay.Site, reason wire.MoveReason, gain t
 	reversalCount := t.countReversals()
 	plan.IsObsolete = func() bool {
 		entries := t.weighEntriesAfter(reversalCount)
-		return len(entries) == 0 || p.scoreSite(entries, target) >= p.scoreSite(entries, p.overlay.LocalSite())
+		return len(entries) == 0 || target.IsSpilling(location.Position(t.replica.Key())) ||
+			p.scoreSite(entries, target) >= p.scoreSite(entries, p.overlay.LocalSite())
 	}
 	t.runPlan(plan, gain)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/placement/impairment"
 )
 
 // Config selects the placement.
@@ -32,6 +33,9 @@ type EditorSource interface {
 
 // Placer places the documents that a node creates or owns.
 type Placer struct {
+	// Impairments needs the events of the node's links.
+	Impairments *impairment.Monitor
+
 	env          *host.Environment
 	links        *link.Manager
 	overlay      *overlay.Overlay
@@ -43,6 +47,8 @@ type Placer struct {
 	trackers     map[*replication.Replica]*tracker
 	closedDemand *simplelru.LRU[string, demand]
 	measurements *simplelru.LRU[sitePair, measurement]
+	// pingedSites holds the sites to which confirmRTTs has a ping in flight.
+	pingedSites map[string]bool
 
 	reversalCount uint64
 }
@@ -53,7 +59,8 @@ func New(
 	editors EditorSource, config Config, replicaCount int,
 ) *Placer {
 	p := &Placer{env: env, links: links, overlay: ring, migrator: migrator, editors: editors, config: config, replicaCount: replicaCount}
-	p.trackers = map[*replication.Replica]*tracker{}
+	p.Impairments = impairment.NewMonitor(env, links, ring)
+	p.trackers, p.pingedSites = map[*replication.Replica]*tracker{}, map[string]bool{}
 	// NewLRU fails only for a size below 1.
 	p.closedDemand, _ = simplelru.NewLRU[string, demand](closedDemandCount, nil)
 	p.measurements, _ = simplelru.NewLRU[sitePair, measurement](measurementCacheSize, nil)

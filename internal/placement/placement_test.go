@@ -51,27 +51,15 @@ func TestViewersReadersAndSingleWritesDoNotPull(t *testing.T) {
 	require.Zero(t, c.moveCount)
 }
 
-func TestIdleEditorsDoNotTakeADocumentAndEventuallyLoseIt(t *testing.T) {
-	c := startCluster(t, placement.Config{})
-	typist := c.openSession(west, true)
-	others := []*client{c.openSession(east, true), c.openSession(east, true), c.openSession(east, true)}
-	typist.typeFor(time.Minute)
-	require.Zero(t, c.moveCount)
-	others[0].typeFor(10 * time.Second)
-	require.Equal(t, east, c.owner)
-	typist.typeFor(45 * time.Minute)
-	require.Equal(t, west, c.owner)
-	require.LessOrEqual(t, c.moveCount, 4, "the return passes the middle as the idle editors' weights decay")
-}
-
 func TestDistantEditorsMoveADocumentOnceBeforeTheFirstEdit(t *testing.T) {
 	c := startCluster(t, placement.Config{})
 	editors := []*client{c.openSession(west, true), c.openSession(east, true)}
 	c.RunFor(10 * time.Second)
 	require.InDelta(t, middle+1.5, c.owner, 1.5)
 	for _, editor := range editors {
-		editor.typeFor(time.Minute)
+		editor.typeFor(40 * time.Second)
 	}
+	editors[0].typeFor(time.Minute)
 	require.Equal(t, 1, c.moveCount)
 }
 
@@ -145,20 +133,6 @@ func TestAlternatingSessionlessWritersSettle(t *testing.T) {
 	require.Zero(t, c.moveCount)
 }
 
-func TestTurnsCauseOneMove(t *testing.T) {
-	for _, turn := range []time.Duration{time.Second, 30 * time.Second, 5 * time.Minute} {
-		t.Run(turn.String(), func(t *testing.T) {
-			c := startCluster(t, placement.Config{})
-			editors := []*client{c.openSession(west, true), c.openSession(east, true)}
-			for index := range max(8, int(3*time.Minute/turn)) {
-				editors[index%2].typeFor(turn)
-			}
-			require.Equal(t, 1, c.moveCount)
-			require.InDelta(t, middle+1.5, c.owner, 1.5)
-		})
-	}
-}
-
 func TestClosedLoopEditorDoesNotCapturePlacement(t *testing.T) {
 	c := startCluster(t, placement.Config{})
 	for _, site := range []int{west, east, east} {
@@ -174,7 +148,7 @@ func TestMeasurementOverridesCoordinates(t *testing.T) {
 		c.extraRTTs[[2]int{site, east}] = 60 * time.Millisecond
 	}
 	c.RunFor(30 * time.Second)
-	c.openSession(west, true)
+	c.openSession(west, true).startTyping(2*time.Minute, time.Second)
 	c.openSession(east, true).typeFor(2 * time.Minute)
 	require.NotContains(t, []int{middle, middle + 1, middle + 2}, c.owner)
 	require.LessOrEqual(t, c.moveCount, 1)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -77,7 +78,7 @@ func (t *tracker) reviewPlacement() {
 // that a better site would have saved reaches the cost of the move.
 func (t *tracker) reviewOwner() {
 	p, entries := t.placer, t.weighEntries()
-	if len(entries) == 0 || len(entries) == 1 && entries[0].Site == p.overlay.LocalSite() {
+	if len(entries) == 0 || len(entries) == 1 && entries[0].Site == p.overlay.LocalSite() && !entries[0].HasImpairedNode() {
 		t.ownerSaving = 0
 		return
 	}
@@ -86,6 +87,10 @@ func (t *tracker) reviewOwner() {
 	target := p.chooseTarget(entries, candidates, localCost)
 	if target != nil && target.cost < localCost && t.deferUntil(t.getReturnDeadline(target.site)) {
 		return
+	}
+	// The document will move again when the entry site has recovered, so a small gain would not last.
+	if target != nil && localCost-target.cost < localRadius && slices.ContainsFunc(entries, weightedSite.isUnfit) {
+		target = nil
 	}
 	if target != nil && t.haveEditorsLeft(entries, *target, localCost) {
 		if !t.deferUntil(t.computeFollowTime(localCost - target.cost)) {
@@ -119,9 +124,9 @@ func (t *tracker) listCandidates(entries []weightedSite) (candidates []candidate
 	remaining := slices.DeleteFunc(slices.Clone(entries), func(entry weightedSite) bool { return w.mayHaveHandedOff(entry.demand) })
 	if len(remaining) == len(entries) || len(remaining) == 0 {
 		isSilent := func(entry weightedSite) bool { return !entry.demand.hasTyped }
-		return p.rankCandidates(entries, t.takeExcludedSite()), slices.ContainsFunc(entries, isSilent) && slices.ContainsFunc(entries, p.isDistant)
+		return t.rankCandidates(entries), slices.ContainsFunc(entries, isSilent) && slices.ContainsFunc(entries, p.isDistant)
 	}
-	candidates = p.rankCandidates(remaining, t.takeExcludedSite())
+	candidates = t.rankCandidates(remaining)
 	if len(candidates) == 0 || candidates[0].cost >= p.scoreSite(remaining, p.overlay.LocalSite()) {
 		return nil, true
 	}
@@ -157,7 +162,7 @@ func (t *tracker) countExpectedEdits(entries []weightedSite) int {
 // wasMovedFor reports whether the same entry sites brought the document to this site.
 func (t *tracker) wasMovedFor(entries []weightedSite) bool {
 	history := readHistory(t.replica)
-	return history.TargetSite == t.placer.env.Self.Site && history.EntryDigest == computeEntryDigest(entries)
+	return history.TargetSite == t.placer.env.Self.Site && history.EntryDigest == t.computeEntryDigest(entries)
 }
 
 // chooseTarget returns the best candidate whose cost is certain enough to act on, or nil.
@@ -201,7 +206,7 @@ func (t *tracker) computeFollowTime(gain time.Duration) time.Duration {
 	if t.placer.links.IsCongested() {
 		return min(clock.Now()+busyRetryDelay, t.changedAt+maxCongestedDelay)
 	}
-	if gain < minDisplacedGain && clock.Backoff() > 0 {
+	if gain < minDisplacedGain && t.placer.env.Admission.GetDelay(admission.Move) > minFollowGain {
 		return t.changedAt + reviewInterval
 	}
 	return 0

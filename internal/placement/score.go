@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -25,6 +26,12 @@ type weightedSite struct {
 	*overlay.Site
 	demand *entry
 	weight float64
+}
+
+// isUnfit reports whether an impairment keeps the site from owning its editors' documents.
+func (s weightedSite) isUnfit() bool {
+	impairment := s.GetImpairment()
+	return impairment.IsUnstable || impairment.SyncDelay > 0 || s.HasImpairedNode() && !s.CanHost()
 }
 
 func sumWeights(entries []weightedSite) (sum float64) {
@@ -56,9 +63,25 @@ func (p *Placer) scoreSite(entries []weightedSite, owner *overlay.Site) time.Dur
 	return time.Duration((mean+rootMeanSquare)/2 + penaltySlope*penaltySum/totalWeight)
 }
 
+// estimateLatency returns the ack latency of entry's edits at owner. It omits a delay of entry's uplink,
+// which they pay once wherever the owner is, so that such a delay moves no document.
 func (p *Placer) estimateLatency(entry, owner *overlay.Site) time.Duration {
+	impairment := owner.GetImpairment()
+	if owner == p.overlay.LocalSite() {
+		impairment.SyncDelay = p.overlay.LocalNode().Impairment.SyncDelay
+	}
+	// The owner syncs while its follower answers.
+	commitDuration := max(owner.ReplicaRTT()+impairment.UplinkDelay, impairment.SyncDelay)
+	if entry == owner {
+		return commitDuration - impairment.UplinkDelay
+	}
 	rtt, _ := p.estimateRTT(entry, owner)
-	return rtt + owner.ReplicaRTT()
+	return rtt + impairment.UplinkDelay + commitDuration
+}
+
+// acceptsReplica reports whether a replica of position may move to site of its own accord.
+func acceptsReplica(site *overlay.Site, position uint64) bool {
+	return site.CanHost() && !site.GetImpairment().IsUnstable && !site.IsSpilling(position)
 }
 
 // estimateGain returns how much sooner the edits of entry are acknowledged by target than by this site.
@@ -66,13 +89,15 @@ func (p *Placer) estimateGain(entry, target *overlay.Site) time.Duration {
 	return p.estimateLatency(entry, p.overlay.LocalSite()) - p.estimateLatency(entry, target)
 }
 
-// rankCandidates returns the other sites that can own a document, the best first.
-func (p *Placer) rankCandidates(entries []weightedSite, excludedSite string) []candidate {
+// rankCandidates returns the other sites that can own the document, the best first.
+func (t *tracker) rankCandidates(entries []weightedSite) []candidate {
+	p, excludedSite, position := t.placer, t.takeExcludedSite(), location.Position(t.replica.Key())
+	isEligible := func(site *overlay.Site) bool { return site.Name() != excludedSite && acceptsReplica(site, position) }
 	sites := p.overlay.NearestSites()
 	sites = slices.Clone(sites[:min(len(sites), localCandidateCount)])
 	local := p.overlay.LocalSite()
 	switch {
-	case len(entries) == 1 && entries[0].CanHost() && entries[0].Name() != excludedSite:
+	case len(entries) == 1 && isEligible(entries[0].Site) && !entries[0].HasImpairedNode():
 		sites = nil
 	case slices.ContainsFunc(entries, p.isDistant):
 		sites = p.overlay.KnownSites()
@@ -84,7 +109,7 @@ func (p *Placer) rankCandidates(entries []weightedSite, excludedSite string) []c
 	}
 	candidates := make([]candidate, 0, len(sites))
 	for _, site := range sites {
-		if site != local && site.Name() != excludedSite && (site.ReplicaRTT() > 0 || isEntrySite(entries, site)) && site.CanHost() {
+		if site != local && (site.ReplicaRTT() > 0 || isEntrySite(entries, site)) && isEligible(site) {
 			candidates = append(candidates, candidate{site, p.scoreSite(entries, site)})
 		}
 	}

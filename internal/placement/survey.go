@@ -25,8 +25,10 @@ const (
 	// unreachableRTT stands in for a failed measurement during failureLifetime.
 	unreachableRTT  = 2 * time.Second
 	failureLifetime = 10 * time.Second
-	// A ping contradicts a link's RTT if it takes a quarter longer, plus staleRTTMargin.
-	staleRTTMargin = 20 * time.Millisecond
+	// doubtfulLifetime is that of a measurement far above its estimate, which may be from a spike.
+	doubtfulLifetime = 30 * time.Second
+	// confirmationLifetime is how recent a ping must be for a follower to move to its site.
+	confirmationLifetime = 10 * time.Second
 )
 
 type sitePair [2]uint64
@@ -35,19 +37,64 @@ func makeSitePair(a, b uint64) sitePair { return sitePair{min(a, b), max(a, b)} 
 
 type measurement struct {
 	rtt, expiresAt time.Duration
+	// surveyorRTT is this node's own RTT to surveyor at the time. If that changes, the surveyor's paths have.
+	surveyor    *overlay.Site
+	surveyorRTT time.Duration
 }
 
-// estimateRTT prefers an expired measurement to coordinates, but reports it as unmeasured.
+// estimateRTT returns the RTT between two sites, without the delay of an impaired uplink. For an outdated
+// measurement it is optimistic, so that a site that may have recovered is shortlisted and measured again.
 func (p *Placer) estimateRTT(a, b *overlay.Site) (rtt time.Duration, isMeasured bool) {
-	if local := p.overlay.LocalSite(); a == b || a == local || b == local {
-		return p.overlay.EstimateRTT(a, b), true
-	}
+	local, estimate := p.overlay.LocalSite(), p.overlay.EstimateRTT(a, b)
 	known, isKnown := p.measurements.Get(makeSitePair(a.RingID(), b.RingID()))
-	isMeasured = p.env.Clock.Now() < known.expiresAt
-	if isMeasured || isKnown && known.rtt < unreachableRTT {
-		return known.rtt, isMeasured
+	isCurrent := p.env.Clock.Now() < known.expiresAt
+	switch {
+	case a == b || a == local || b == local:
+		if isCurrent && overlay.IsLate(known.rtt, estimate) {
+			return known.rtt, true
+		}
+		return estimate, true
+	case isCurrent && !haveDiverged(known.surveyorRTT, p.overlay.EstimateRTT(local, known.surveyor)):
+		return known.rtt, true
+	case isKnown && !overlay.IsLate(known.rtt, estimate):
+		return known.rtt, false
+	default:
+		return estimate, false
 	}
-	return p.overlay.EstimateRTT(a, b), false
+}
+
+func haveDiverged(a, b time.Duration) bool { return overlay.IsLate(max(a, b), min(a, b)) }
+
+// confirmRTTs reports whether the RTTs to the sites of nodes are recent. If not, it measures them for a
+// later review: the estimate of an idle link may predate a change of its path.
+func (t *tracker) confirmRTTs(nodes []*wire.Node) (areRecent bool) {
+	p := t.placer
+	areRecent = true
+	for _, node := range nodes {
+		pair := makeSitePair(p.overlay.LocalSite().RingID(), overlay.ComputeRingID(node.Site))
+		if known, _ := p.measurements.Get(pair); p.env.Clock.Now() < known.expiresAt {
+			continue
+		}
+		areRecent = false
+		if peer := p.links.GetPeer(node); !p.pingedSites[node.Site] {
+			p.pingedSites[node.Site] = true
+			p.pingPeer(peer, surveyTimeout, p.env.Clock.Now()+surveyTimeout, func(err error) {
+				delete(p.pingedSites, node.Site)
+				if rtt, isMeasured := p.getUsualRTT(peer); isMeasured && err == nil {
+					p.measurements.Add(pair, measurement{rtt: rtt, expiresAt: p.env.Clock.Now() + confirmationLifetime})
+				}
+			})
+		}
+	}
+	return areRecent
+}
+
+// getUsualRTT returns the RTT of the link to peer, or the earlier estimate while an uplink is impaired.
+func (p *Placer) getUsualRTT(peer *link.Peer) (rtt time.Duration, isMeasured bool) {
+	if site := p.overlay.PeekSite(peer.Node().Site); site != nil && p.overlay.HasUplinkDelay(site) {
+		return p.overlay.EstimateRTT(p.overlay.LocalSite(), site), true
+	}
+	return peer.RTT()
 }
 
 func (p *Placer) isMeasured(entries []weightedSite, site *overlay.Site) bool {
@@ -89,22 +136,30 @@ func newSurvey(nodes []*wire.Node) *wire.Message {
 }
 
 func (p *Placer) storeSurvey(surveyor *overlay.Site, nodes []*wire.Node, result *wire.SurveyResult) {
+	local := p.overlay.LocalSite()
 	storeRTT := func(site string, rtt, lifetime time.Duration) {
-		p.measurements.Add(makeSitePair(surveyor.RingID(), overlay.ComputeRingID(site)), measurement{rtt, p.env.Clock.Now() + lifetime})
+		if site != local.Name() {
+			p.measurements.Add(makeSitePair(surveyor.RingID(), overlay.ComputeRingID(site)),
+				measurement{rtt, p.env.Clock.Now() + lifetime, surveyor, p.overlay.EstimateRTT(local, surveyor)})
+		}
 	}
 	for _, node := range nodes {
 		storeRTT(node.Site, unreachableRTT, failureLifetime)
 	}
 	for _, measured := range result.GetSites() {
-		storeRTT(measured.Site, time.Duration(measured.Microseconds)*time.Microsecond, measurementLifetime)
-		// This starts a lookup of an unknown site, which makes it a candidate in a later review.
-		p.overlay.FindSite(measured.Site)
+		rtt, lifetime := time.Duration(measured.Microseconds)*time.Microsecond, measurementLifetime
+		// FindSite starts a lookup of an unknown site, which makes it a candidate in a later review.
+		if site := p.overlay.FindSite(measured.Site); site != nil &&
+			(overlay.IsLate(rtt, p.overlay.EstimateRTT(surveyor, site)) || site.HasImpairedNode() || surveyor.HasImpairedNode()) {
+			lifetime = doubtfulLifetime
+		}
+		storeRTT(measured.Site, rtt, lifetime)
 	}
 }
 
 // HandleSurvey measures the RTTs that a Survey asks for. One without nodes serves as the ping.
 func (p *Placer) HandleSurvey(from *link.Peer, message *wire.Message) {
-	nodes, result := message.GetSurvey().Nodes, &wire.SurveyResult{}
+	nodes, result := message.GetSurvey().Nodes, &wire.SurveyResult{SyncMicroseconds: uint32(p.Impairments.GetSyncDuration().Microseconds())}
 	addSite := func(name string, rtt time.Duration) {
 		result.Sites = append(result.Sites, &wire.SiteRTT{Site: name, Microseconds: uint32(rtt.Microseconds())})
 	}
@@ -117,7 +172,7 @@ func (p *Placer) HandleSurvey(from *link.Peer, message *wire.Message) {
 	host.RunForEach(nodes, func(node *wire.Node, finish func()) {
 		peer := p.links.GetPeer(node)
 		p.pingPeer(peer, surveyTimeout, p.env.Clock.Now()+surveyTimeout, func(err error) {
-			if rtt, isMeasured := peer.RTT(); isMeasured && err == nil {
+			if rtt, isMeasured := p.getUsualRTT(peer); isMeasured && err == nil {
 				addSite(node.Site, rtt)
 			}
 			finish()
@@ -135,7 +190,7 @@ func (p *Placer) pingPeer(peer *link.Peer, timeout, refreshDeadline time.Duratio
 	peer.Call(newSurvey(nil), timeout, func(_ *wire.Message, err error) {
 		rtt, _ := peer.RTT()
 		now := p.env.Clock.Now()
-		isStale := now-sentAt > rtt+rtt/4+staleRTTMargin
+		isStale := haveDiverged(now-sentAt, rtt)
 		if err == nil && now < refreshDeadline && (isStale || !wasConnected) {
 			p.pingPeer(peer, surveyTimeout/2, refreshDeadline, done)
 		} else {

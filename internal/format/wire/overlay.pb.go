@@ -93,7 +93,13 @@ type NodeDescriptor struct {
 	Draining  bool                   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	Full      bool                   `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
 	// Only the node itself raises the version. The higher one wins a merge.
-	Version       uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	// See overlay.Impairment.
+	UplinkDelayMs uint32 `protobuf:"varint,12,opt,name=uplink_delay_ms,json=uplinkDelayMs,proto3" json:"uplink_delay_ms,omitempty"`
+	SyncDelayMs   uint32 `protobuf:"varint,13,opt,name=sync_delay_ms,json=syncDelayMs,proto3" json:"sync_delay_ms,omitempty"`
+	Unstable      bool   `protobuf:"varint,14,opt,name=unstable,proto3" json:"unstable,omitempty"`
+	// The share of new replicas that the node leaves to other sites because it is busy.
+	SpillEighths  uint32 `protobuf:"varint,15,opt,name=spill_eighths,json=spillEighths,proto3" json:"spill_eighths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +179,34 @@ func (x *NodeDescriptor) GetFull() bool {
 func (x *NodeDescriptor) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *NodeDescriptor) GetUplinkDelayMs() uint32 {
+	if x != nil {
+		return x.UplinkDelayMs
+	}
+	return 0
+}
+
+func (x *NodeDescriptor) GetSyncDelayMs() uint32 {
+	if x != nil {
+		return x.SyncDelayMs
+	}
+	return 0
+}
+
+func (x *NodeDescriptor) GetUnstable() bool {
+	if x != nil {
+		return x.Unstable
+	}
+	return false
+}
+
+func (x *NodeDescriptor) GetSpillEighths() uint32 {
+	if x != nil {
+		return x.SpillEighths
 	}
 	return 0
 }
@@ -660,7 +694,7 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"Coordinate\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x02R\x06height\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\x02R\x05error\"\xc4\x01\n" +
+	"\x05error\x18\x03 \x01(\x02R\x05error\"\xd1\x02\n" +
 	"\x0eNodeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -669,7 +703,11 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"\tadmin_url\x18\x04 \x01(\tR\badminUrl\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\"@\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12&\n" +
+	"\x0fuplink_delay_ms\x18\f \x01(\rR\ruplinkDelayMs\x12\"\n" +
+	"\rsync_delay_ms\x18\r \x01(\rR\vsyncDelayMs\x12\x1a\n" +
+	"\bunstable\x18\x0e \x01(\bR\bunstable\x12#\n" +
+	"\rspill_eighths\x18\x0f \x01(\rR\fspillEighths\"@\n" +
 	"\bNodeList\x124\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1e.bivane.wire.v1.NodeDescriptorR\x05nodes\"\xfe\x01\n" +
 	"\n" +

@@ -56,6 +56,10 @@ func (m *NodeDescriptor) CloneVT() *NodeDescriptor {
 	r.Draining = m.Draining
 	r.Full = m.Full
 	r.Version = m.Version
+	r.UplinkDelayMs = m.UplinkDelayMs
+	r.SyncDelayMs = m.SyncDelayMs
+	r.Unstable = m.Unstable
+	r.SpillEighths = m.SpillEighths
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -335,6 +339,31 @@ func (m *NodeDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpillEighths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpillEighths))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.Unstable {
+		i--
+		if m.Unstable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.SyncDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncDelayMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.UplinkDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UplinkDelayMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -893,6 +922,18 @@ func (m *NodeDescriptor) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.UplinkDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UplinkDelayMs))
+	}
+	if m.SyncDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncDelayMs))
+	}
+	if m.Unstable {
+		n += 2
+	}
+	if m.SpillEighths != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpillEighths))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1402,6 +1443,83 @@ func (m *NodeDescriptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UplinkDelayMs", wireType)
+			}
+			m.UplinkDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UplinkDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncDelayMs", wireType)
+			}
+			m.SyncDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unstable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unstable = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpillEighths", wireType)
+			}
+			m.SpillEighths = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpillEighths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

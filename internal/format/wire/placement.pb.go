@@ -471,10 +471,12 @@ func (x *Survey) GetNodes() []*Node {
 
 // SurveyResult has the RTTs of the surveyed sites that answered, and of the sender's nearest sites.
 type SurveyResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sites         []*SiteRTT             `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sites []*SiteRTT             `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	// How long the sender's syncs take.
+	SyncMicroseconds uint32 `protobuf:"varint,15,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SurveyResult) Reset() {
@@ -512,6 +514,13 @@ func (x *SurveyResult) GetSites() []*SiteRTT {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *SurveyResult) GetSyncMicroseconds() uint32 {
+	if x != nil {
+		return x.SyncMicroseconds
+	}
+	return 0
 }
 
 // SiteRTT is a measured RTT from the sender to a site.
@@ -605,9 +614,10 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\x11real_milliseconds\x18\x01 \x01(\rR\x10realMilliseconds\x12/\n" +
 	"\x13typing_milliseconds\x18\x02 \x01(\rR\x12typingMilliseconds\"4\n" +
 	"\x06Survey\x12*\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x14.bivane.wire.v1.NodeR\x05nodes\"=\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.bivane.wire.v1.NodeR\x05nodes\"j\n" +
 	"\fSurveyResult\x12-\n" +
-	"\x05sites\x18\x01 \x03(\v2\x17.bivane.wire.v1.SiteRTTR\x05sites\"A\n" +
+	"\x05sites\x18\x01 \x03(\v2\x17.bivane.wire.v1.SiteRTTR\x05sites\x12+\n" +
+	"\x11sync_microseconds\x18\x0f \x01(\rR\x10syncMicroseconds\"A\n" +
 	"\aSiteRTT\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\"\n" +
 	"\fmicroseconds\x18\x02 \x01(\rR\fmicroseconds*y\n" +

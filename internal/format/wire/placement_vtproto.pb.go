@@ -152,6 +152,7 @@ func (m *SurveyResult) CloneVT() *SurveyResult {
 		return (*SurveyResult)(nil)
 	}
 	r := new(SurveyResult)
+	r.SyncMicroseconds = m.SyncMicroseconds
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*SiteRTT, len(rhs))
 		for k, v := range rhs {
@@ -578,6 +579,11 @@ func (m *SurveyResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SyncMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMicroseconds))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Sites) > 0 {
 		for iNdEx := len(m.Sites) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Sites[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -789,6 +795,9 @@ func (m *SurveyResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SyncMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1719,6 +1728,25 @@ func (m *SurveyResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncMicroseconds", wireType)
+			}
+			m.SyncMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncMicroseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

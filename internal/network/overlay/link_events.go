@@ -7,11 +7,12 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// HandleRTT records an RTT sample of a link.
-func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) {
+// HandleRTT records an RTT sample of a link, and reports whether it is late. It ignores a late sample that
+// an impairment explains, because an idle link would keep that RTT long after the impairment has ended.
+func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) (isLate bool) {
 	name := peer.Node().Site
 	if name == o.local.name {
-		return
+		return false
 	}
 	filter := o.filters[name]
 	if filter == nil {
@@ -19,9 +20,13 @@ func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) {
 		o.filters[name] = filter
 	}
 	previous, wasMeasured := filter.RTT()
+	isLate = wasMeasured && IsLate(sample, previous)
+	if isLate && o.HasUplinkDelay(o.sites.byName[name]) {
+		return true
+	}
 	filter.Add(o.env.Clock.Now(), sample)
 	if current, _ := filter.RTT(); wasMeasured && (current-previous).Abs() <= previous/50 {
-		return
+		return isLate
 	}
 	if site := o.sites.byName[name]; site != nil {
 		site.filter = filter
@@ -31,6 +36,7 @@ func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) {
 			o.table.scheduleRebuild()
 		}
 	}
+	return isLate
 }
 
 // observeSite feeds the site's coordinate and measured RTT to the estimator.

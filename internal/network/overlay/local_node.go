@@ -3,6 +3,8 @@ package overlay
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
@@ -25,7 +27,7 @@ func (p *descriptorPublisher) refuteDescriptor(other *wire.NodeDescriptor) {
 		return
 	}
 	p.nextRefutationAt = now + refutationInterval
-	p.publishDescriptor(p.buildDescriptor(own.Draining, own.Full, other.Version+1))
+	p.changeDescriptor(func(next *wire.NodeDescriptor) { next.Version = other.Version + 1 })
 }
 
 // continueDescriptor returns this boot's successor of previous. An unchanged descriptor keeps its
@@ -38,14 +40,32 @@ func (p *descriptorPublisher) continueDescriptor(previous *wire.NodeDescriptor, 
 }
 
 func hasSameContent(a, b *wire.NodeDescriptor) bool {
-	return a.Address == b.Address && a.ClientUrl == b.ClientUrl && a.AdminUrl == b.AdminUrl &&
-		a.Draining == b.Draining && a.Full == b.Full
+	a = proto.CloneOf(a)
+	a.Version = b.Version
+	return proto.Equal(a, b)
+}
+
+// changeDescriptor publishes the result of change, and reports whether that differs from the present descriptor.
+func (p *descriptorPublisher) changeDescriptor(change func(next *wire.NodeDescriptor)) bool {
+	own := p.overlay.self.descriptor
+	next := proto.CloneOf(own)
+	change(next)
+	if proto.Equal(next, own) {
+		return false
+	}
+	next.Version = p.chooseVersion(max(next.Version, own.Version+1))
+	p.publishDescriptor(next)
+	return true
+}
+
+func (p *descriptorPublisher) chooseVersion(minVersion uint64) uint64 {
+	return max(minVersion, uint64(max(1, p.env.Clock.WallTime().Unix())))
 }
 
 func (p *descriptorPublisher) buildDescriptor(draining, full bool, minVersion uint64) *wire.NodeDescriptor {
 	return &wire.NodeDescriptor{
 		Name: p.env.Self.Name, Address: p.env.Self.Address, ClientUrl: p.overlay.config.ClientURL, AdminUrl: p.overlay.config.AdminURL,
-		Draining: draining, Full: full, Version: max(minVersion, uint64(max(1, p.env.Clock.WallTime().Unix()))),
+		Draining: draining, Full: full, Version: p.chooseVersion(minVersion),
 	}
 }
 
@@ -58,15 +78,12 @@ func (p *descriptorPublisher) publishDescriptor(descriptor *wire.NodeDescriptor)
 // SetDraining publishes whether an operator drains this node, if that has changed. The flag is written
 // in the current turn, so a restart does not interrupt the drain. LocalNode has the present flags.
 func (o *Overlay) SetDraining(draining bool) {
-	if draining != o.self.Draining {
-		o.publisher.publishDescriptor(o.publisher.buildDescriptor(draining, o.self.Full, o.self.descriptor.Version+1))
+	if o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) { next.Draining = draining }) {
 		o.store.saveState()
 	}
 }
 
 // SetFull publishes whether this node refuses further replicas, if that has changed.
 func (o *Overlay) SetFull(full bool) {
-	if full != o.self.Full {
-		o.publisher.publishDescriptor(o.publisher.buildDescriptor(o.self.Draining, full, o.self.descriptor.Version+1))
-	}
+	o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) { next.Full = full })
 }

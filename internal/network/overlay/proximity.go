@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -145,10 +146,11 @@ func (t *table) selectNearest() {
 		}
 		return site.rtt
 	})
+	replicaRTT := time.Duration(math.MaxInt64)
 	for _, site := range t.nearest {
-		if site.isMeasured() && site.failureDomain != o.local.failureDomain && site.CanHost() {
-			o.local.replicaRTT = site.rtt
-			break
+		if site.isMeasured() && site.rtt < replicaRTT && site.failureDomain != o.local.failureDomain && site.CanHost() {
+			replicaRTT = min(replicaRTT, site.rtt+site.GetImpairment().GetFollowerDelay())
+			o.local.replicaRTT = replicaRTT
 		}
 	}
 }

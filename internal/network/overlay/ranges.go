@@ -41,9 +41,10 @@ func (o *Overlay) SuccessorPeer(position uint64) *link.Peer {
 	}))
 }
 
-// HostPeer is RangePeer for a new replica: it skips nodes that are unavailable, draining or full.
+// HostPeer is RangePeer for a new replica: it skips nodes that are unavailable, draining or full, and
+// if possible those that are impaired.
 func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
-	host := o.getPeer(site.selectNode(position, (*Node).canHost))
+	host := o.getPeer(site.selectHost(position))
 	if suspected := site.selectNode(position, (*Node).isSuspected); host == nil && suspected != nil {
 		// The caller needs the site, so a background redial would be too slow.
 		o.getPeer(suspected).Probe()
@@ -53,7 +54,7 @@ func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
 
 // FindRangeHost returns the node whose own range holds position if it can take a new replica, or nil.
 func (o *Overlay) FindRangeHost(site *Site, position uint64) *link.Peer {
-	if node := site.selectNode(position, func(*Node) bool { return true }); node != nil && node.canHost() {
+	if node := site.selectNode(position, func(*Node) bool { return true }); node != nil && node.canHost() && !node.isImpaired() {
 		return o.getPeer(node)
 	}
 	return nil

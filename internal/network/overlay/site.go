@@ -17,6 +17,7 @@ type Node struct {
 	Node                *wire.Node
 	ClientURL, AdminURL string
 	Draining, Full      bool
+	Impairment          Impairment
 
 	descriptor *wire.NodeDescriptor
 	// peer is nil until the node is contacted.
@@ -40,6 +41,8 @@ type Site struct {
 	// nodeList is the wire form of nodes, and digest its hash.
 	nodeList []byte
 	digest   uint32
+	// hasImpairedNode saves the scan of a healthy site.
+	hasImpairedNode bool
 
 	coordinate coordinate.Coordinate
 	replicaRTT time.Duration

@@ -130,7 +130,7 @@ func (r *siteRegistry) storeDescriptor(site *Site, descriptor *wire.NodeDescript
 	*node = Node{
 		Node:      &wire.Node{Name: descriptor.Name, Site: site.name, FailureDomain: site.failureDomain, Address: descriptor.Address},
 		ClientURL: descriptor.ClientUrl, AdminURL: descriptor.AdminUrl,
-		Draining: descriptor.Draining, Full: descriptor.Full, descriptor: descriptor,
+		Draining: descriptor.Draining, Full: descriptor.Full, Impairment: decodeImpairment(descriptor), descriptor: descriptor,
 	}
 	if r.overlay.links.FindPeer(descriptor.Name) != nil {
 		r.overlay.getPeer(node)
@@ -141,6 +141,7 @@ func (r *siteRegistry) storeDescriptor(site *Site, descriptor *wire.NodeDescript
 func (r *siteRegistry) handleNodesChange(site *Site) {
 	o := r.overlay
 	site.encodeNodeList()
+	site.hasImpairedNode = slices.ContainsFunc(site.nodes, (*Node).isImpaired)
 	if site == o.local {
 		o.table.isTopologyChanged = true
 	}

@@ -97,6 +97,7 @@ func (w wiring) HandleReset(peer *link.Peer) {
 // HandleHealthChange implements link.Handler.
 func (w wiring) HandleHealthChange(peer *link.Peer) {
 	w.overlay.HandleHealthChange(peer)
+	w.placer.Impairments.HandleHealthChange()
 	w.router.HandleHealthChange(peer)
 	// Being overdue is frequent and cheap to report, and concerns none of the packages below.
 	health := peerHealth{isSuspected: peer.IsSuspected(), isUnavailable: !peer.IsAvailable()}
@@ -134,7 +135,9 @@ func (w wiring) HandlePiggyback(from *link.Peer, piggyback *wire.Piggyback) {
 }
 
 // HandleRTT implements link.Handler.
-func (w wiring) HandleRTT(peer *link.Peer, sample time.Duration) { w.overlay.HandleRTT(peer, sample) }
+func (w wiring) HandleRTT(peer *link.Peer, sample time.Duration) {
+	w.placer.Impairments.HandleRoundTrip(w.overlay.HandleRTT(peer, sample))
+}
 
 // HandleTopologyChange implements overlay.Handler.
 func (w wiring) HandleTopologyChange() {

@@ -77,3 +77,6 @@ func (b *Boot) HandleRouted(_ *wire.Message, reply func(*wire.Message)) {
 
 // HandleTopologyChange implements overlay.Handler.
 func (b *Boot) HandleTopologyChange() { b.TopologyChangeCount++ }
+
+// HandleRTT implements link.Handler.
+func (b *Boot) HandleRTT(peer *link.Peer, sample time.Duration) { b.Overlay.HandleRTT(peer, sample) }

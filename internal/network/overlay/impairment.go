@@ -1,0 +1,96 @@
+package overlay
+
+import (
+	"math"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+const (
+	// lateMargin is the least excess of a late round trip.
+	lateMargin = 20 * time.Millisecond
+	// spillStepCount is the denominator of a spill share.
+	spillStepCount = 8
+)
+
+// IsLate reports whether rtt exceeds usualRTT by more than jitter explains.
+func IsLate(rtt, usualRTT time.Duration) bool { return rtt > usualRTT+usualRTT/4+lateMargin }
+
+// Impairment is a temporary condition that makes a node a worse host. It is zero for a healthy node.
+type Impairment struct {
+	// UplinkDelay is added to each of the node's RTTs, whose estimates omit it.
+	UplinkDelay time.Duration
+	// SyncDelay is how long a sync takes, if that is unusually long.
+	SyncDelay time.Duration
+	// IsUnstable is set for a while after a disk stall or repeated isolations.
+	IsUnstable bool
+}
+
+// GetFollowerDelay returns what the impairment adds to the acknowledgement of a follower.
+func (i Impairment) GetFollowerDelay() time.Duration { return i.UplinkDelay + i.SyncDelay }
+
+func decodeImpairment(descriptor *wire.NodeDescriptor) Impairment {
+	return Impairment{
+		UplinkDelay: time.Duration(descriptor.UplinkDelayMs) * time.Millisecond,
+		SyncDelay:   time.Duration(descriptor.SyncDelayMs) * time.Millisecond, IsUnstable: descriptor.Unstable,
+	}
+}
+
+// SetImpairment publishes the impairment of this node, if that has changed.
+func (o *Overlay) SetImpairment(impairment Impairment) {
+	o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) {
+		next.UplinkDelayMs, next.SyncDelayMs = uint32(impairment.UplinkDelay.Milliseconds()), uint32(impairment.SyncDelay.Milliseconds())
+		next.Unstable = impairment.IsUnstable
+	})
+}
+
+// SetSpillShare publishes the share, from 0 to 1, of new replicas that this node leaves to other sites.
+func (o *Overlay) SetSpillShare(share float64) {
+	o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) { next.SpillEighths = uint32(math.Round(share * spillStepCount)) })
+}
+
+// IsSpilling reports whether the site's host for position leaves that key to other sites. The low bits
+// of a position are independent of the high ones, which select the host.
+func (s *Site) IsSpilling(position uint64) bool {
+	host := s.selectHost(position)
+	return host != nil && position%spillStepCount < uint64(host.descriptor.SpillEighths)
+}
+
+// GetImpairment returns the impairment that a new replica would meet at the site. Its nodes share their
+// uplink, but HostPeer avoids a node with a bad disk.
+func (s *Site) GetImpairment() (result Impairment) {
+	if !s.hasImpairedNode {
+		return result
+	}
+	if host := s.selectHost(0); host != nil {
+		result = host.Impairment
+	}
+	for _, node := range s.nodes {
+		if !node.isSuspected() {
+			result.UplinkDelay = max(result.UplinkDelay, node.Impairment.UplinkDelay)
+		}
+	}
+	return result
+}
+
+// HasImpairedNode reports whether any node of the site, reachable or not, has published an impairment.
+func (s *Site) HasImpairedNode() bool { return s.hasImpairedNode }
+
+func (n *Node) isImpaired() bool { return n.Impairment != Impairment{} }
+
+// selectHost returns the node that takes a new replica of position, or nil.
+func (s *Site) selectHost(position uint64) *Node {
+	isSound := func(node *Node) bool {
+		return node.Impairment.SyncDelay == 0 && !node.Impairment.IsUnstable && node.canHost()
+	}
+	if node := s.selectNode(position, isSound); node != nil {
+		return node
+	}
+	return s.selectNode(position, (*Node).canHost)
+}
+
+// HasUplinkDelay reports whether an impairment at either end inflates the round trips to site.
+func (o *Overlay) HasUplinkDelay(site *Site) bool {
+	return o.local.GetImpairment().UplinkDelay > 0 || site != nil && site.GetImpairment().UplinkDelay > 0
+}
