@@ -6,15 +6,10 @@ import (
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-const (
-	attemptMargin = 100 * time.Millisecond
-	// maxAttemptDuration keeps estimates from a slow period that has ended from breaking P5.
-	maxAttemptDuration = 4 * time.Second
-	// leaderCheckMargin covers the time that a link needs to suspect a silent peer.
-	leaderCheckMargin = 400 * time.Millisecond
-)
+const attemptMargin = 100 * time.Millisecond
 
 // electionPhase is the state of a replica's search for an owner.
 type electionPhase uint8
@@ -76,13 +71,13 @@ func (e *election) continueAttempt() {
 	r.markUsed()
 	switch {
 	case r.IsRecovering():
-		e.extendAttempt(leaderCheckMargin)
+		e.extendAttempt(timeouts.LeaderCheck)
 		r.engine.handler.HandleRecoveryDemand(r.key)
 	case r.IsLeader() || r.isUnloaded:
 		// A leader waits for its first commit, and a replica that is being unloaded must write no vote.
 		e.extendAttempt(attemptMargin)
 	case r.HasLiveLeader():
-		e.extendAttempt(leaderCheckMargin)
+		e.extendAttempt(timeouts.LeaderCheck)
 		r.signaler.checkLeader()
 	case r.core.IsBehindMinimum(r.log.Last()):
 		e.extendAttempt(attemptMargin)
@@ -91,7 +86,7 @@ func (e *election) continueAttempt() {
 	case !r.core.IsVoter():
 		// Any one member may believe that it is no voter either, and wake this replica in turn.
 		if now := r.engine.getTime(); now >= e.nextWakeAt {
-			e.nextWakeAt = now + wakeInterval + 2*r.endpoints.getMaxRTT(r.engine.links)
+			e.nextWakeAt = now + wakeInterval + 2*r.endpoints.getMaxRTT()
 			r.signaler.broadcastSignal(wire.SignalKind_SIGNAL_KIND_WAKE)
 		}
 		e.endAttempt()
@@ -99,7 +94,7 @@ func (e *election) continueAttempt() {
 		e.endAttempt()
 	case e.awaitedTargetTerm < r.Term() && e.mayBeHandingOver():
 		e.awaitedTargetTerm = r.Term()
-		e.extendAttempt(leaderCheckMargin)
+		e.extendAttempt(timeouts.LeaderCheck)
 		e.phase, e.awaitedID = electionDeferred, r.Configuration().TargetOwnerId
 		r.signaler.sendSignal(r.endpoints.findByID(e.awaitedID), wire.SignalKind_SIGNAL_KIND_WAKE)
 		e.probeAwaited()
@@ -159,8 +154,8 @@ func (e *election) extendAttempt(margin time.Duration) {
 		e.timer = env.Clock.NewTimer(e.endAttempt)
 	}
 	jitter := time.Duration(env.Random.Int64N(int64(attemptMargin)))
-	roundDuration := r.endpoints.getMaxRTT(r.engine.links) + env.Disk.SyncDuration() + env.Clock.Backoff()
-	e.timer.Reset(min(4*roundDuration, maxAttemptDuration) + margin + jitter)
+	roundDuration := r.endpoints.getMaxRTT() + env.Disk.SyncDuration()
+	e.timer.Reset(min(4*roundDuration, timeouts.MaxElection) + margin + jitter)
 	e.phase = electionActive
 }
 

@@ -109,8 +109,8 @@ func (l endpointList) chooseSuccessor(targetID uint64) (successorID uint64) {
 	return successorID
 }
 
-// getMaxRTT returns the longest RTT to a reachable member, with any queueing delay of links.
-func (l endpointList) getMaxRTT(links *link.Manager) time.Duration {
+// getMaxRTT returns the longest RTT to a reachable member, with the delay that load adds to it.
+func (l endpointList) getMaxRTT() time.Duration {
 	const unmeasuredRTT = 300 * time.Millisecond
 	var longest time.Duration
 	for _, member := range l {
@@ -121,9 +121,9 @@ func (l endpointList) getMaxRTT(links *link.Manager) time.Duration {
 		if !isMeasured {
 			rtt = unmeasuredRTT
 		}
-		longest = max(longest, rtt)
+		longest = max(longest, rtt+member.peer.GetDelay())
 	}
-	return longest + links.QueueingDelay()
+	return longest
 }
 
 // MemberStatus is the owner's view of one member.

@@ -54,6 +54,8 @@ func (*fixtureHost) Checkpoint()                                 {}
 func (*fixtureHost) Flush()                                      {}
 func (*fixtureHost) StopOwnership()                              {}
 
+func (h *fixtureHost) SetPacingRate(host.ConnectionID, int) {}
+
 func (h *fixtureHost) Dial(string) host.ConnectionID {
 	h.connectionCount++
 	return h.connectionCount

@@ -4,13 +4,11 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-const (
-	retransmitInterval = 200 * time.Millisecond
-	// maxBackoffCount is how often the interval between the retries of a stalled member doubles.
-	maxBackoffCount = 4
-)
+// maxBackoffCount is how often the interval between the retries of a stalled member doubles.
+const maxBackoffCount = 4
 
 // retransmitter sends a heartbeat to each member for which a leader waits too long. It stands in for
 // Raft's periodic heartbeat, with one timer for the node that runs only while some leader waits.
@@ -32,7 +30,7 @@ func (t *retransmitter) monitorLeader(r *Replica) {
 	if !r.isMonitored {
 		r.isMonitored = true
 		t.monitored = append(t.monitored, r)
-		t.timer.RunWithin(retransmitInterval)
+		t.timer.RunWithin(timeouts.Retransmission)
 	}
 }
 
@@ -76,9 +74,9 @@ func retryIfStalled(r *Replica, member *endpoint, matchIndex uint64) {
 		*period = stall{matchIndex: matchIndex, waitingSince: clock.Now()}
 		return
 	}
-	interval := max(retransmitInterval, 2*(r.endpoints.getMaxRTT(r.engine.links)+clock.Backoff()))
+	interval := max(timeouts.Retransmission, 2*r.endpoints.getMaxRTT())
 	if !r.core.Leader().HasPendingReads() && !r.sender.isWaitingFor(member) {
-		interval = min(interval<<period.retryCount, retransmitInterval<<maxBackoffCount)
+		interval = min(interval<<period.retryCount, timeouts.Retransmission<<maxBackoffCount)
 	}
 	if clock.Now()-period.waitingSince >= interval {
 		period.waitingSince = clock.Now()

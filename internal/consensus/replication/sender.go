@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -29,7 +30,20 @@ func newOutgoingMessage(messageType raftpb.MessageType, recipientID, term uint64
 func (s *sender) IsLarge(sizeBytes int) bool { return link.IsLarge(sizeBytes) }
 
 func (s *sender) IsSaturated(replicaID uint64, sizeBytes int) bool {
-	return s.replica.endpoints.findByID(replicaID).peer.IsSaturated(sizeBytes)
+	return s.chooseQueue(s.replica.endpoints.findByID(replicaID)).IsFull(sizeBytes)
+}
+
+// chooseQueue treats the catch-up of a member as a repair while the other voters commit without it.
+func (s *sender) chooseQueue(recipient *endpoint) *link.SendQueue {
+	r := s.replica
+	isBehind := func(member *endpoint) bool {
+		progress := r.findProgress(member.replicaID)
+		return !member.peer.IsSelf() && progress != nil && progress.MatchIndex() < r.state.Commit
+	}
+	if isBehind(recipient) && r.endpoints.hasQuorum(func(voter *endpoint) bool { return voter.canAnswer() && !isBehind(voter) }) {
+		return recipient.peer.GetQueue(admission.Repair)
+	}
+	return recipient.peer.GetQueue(admission.Control)
 }
 
 // sendOutbox sends or queues the messages of a step.
@@ -86,7 +100,7 @@ func (s *sender) transmitMessage(message *outgoingMessage) {
 	if isResponse {
 		recipient.peer.Send(&message.envelope)
 	} else {
-		recipient.peer.SendAwaited(&message.envelope)
+		s.chooseQueue(recipient).SendAwaited(&message.envelope)
 	}
 }
 
@@ -99,7 +113,7 @@ func (s *sender) isWaitingFor(recipient *endpoint) bool {
 
 func (s *sender) awaitCapacity(throttled raft.ThrottledAppend) {
 	r, leader := s.replica, s.replica.core.Leader()
-	r.endpoints.findByID(throttled.To).peer.AwaitCapacity(throttled.SizeBytes, func() {
+	s.chooseQueue(r.endpoints.findByID(throttled.To)).AwaitCapacity(throttled.SizeBytes, func() {
 		// The term or the membership may have ended meanwhile.
 		if progress := leader.FindProgress(throttled.To); progress != nil && r.core.Leader() == leader {
 			leader.EndThrottle(progress)

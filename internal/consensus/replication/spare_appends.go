@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -13,8 +14,6 @@ import (
 const (
 	// maxUncommittedDelay is what a commit loses when a voter of the nearest quorum stalls.
 	maxUncommittedDelay = 40 * time.Millisecond
-	// maxSpareDelay is below retransmitInterval, so that a spare voter does not count as stalled.
-	maxSpareDelay = 160 * time.Millisecond
 	// lateCommitMargin is how much sooner a spare voter must have been able to commit for the next
 	// append to go to every voter at once.
 	lateCommitMargin    = 5 * time.Millisecond
@@ -56,7 +55,7 @@ func (s *sender) delayAppend(recipient *endpoint, message *wire.Message) {
 }
 
 func (q *spareQueue) flushIfDue() {
-	dueAt := q.appends[0].queuedAt + maxSpareDelay
+	dueAt := q.appends[0].queuedAt + timeouts.MaxSpareDelay
 	for _, delayed := range q.appends {
 		if delayed.index > delayed.replica.state.Commit {
 			dueAt = min(dueAt, delayed.queuedAt+maxUncommittedDelay)

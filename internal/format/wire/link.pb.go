@@ -30,7 +30,7 @@ type Frame struct {
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// The highest number that the sender has received, or 0 if it has already reported that number.
 	Acknowledged uint64 `protobuf:"varint,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	// Time from the arrival of the acknowledged frame to the departure of this one.
+	// Time from the handling of the acknowledged frame to the departure of this one.
 	HoldMicroseconds uint64 `protobuf:"varint,5,opt,name=hold_microseconds,json=holdMicroseconds,proto3" json:"hold_microseconds,omitempty"`
 	// The receiver acknowledges this frame at once.
 	Ping bool `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
@@ -48,7 +48,9 @@ type Frame struct {
 	// If not 0, the sender is busy, and a frame waits this long for its event loop.
 	BusyDelayMs uint32 `protobuf:"varint,14,opt,name=busy_delay_ms,json=busyDelayMs,proto3" json:"busy_delay_ms,omitempty"`
 	// Only busy_delay_ms is set with it.
-	BusyNotice    *BusyNotice `protobuf:"bytes,15,opt,name=busy_notice,json=busyNotice,proto3" json:"busy_notice,omitempty"`
+	BusyNotice *BusyNotice `protobuf:"bytes,15,opt,name=busy_notice,json=busyNotice,proto3" json:"busy_notice,omitempty"`
+	// How long the acknowledged frame waited for the event loop before its hold began.
+	WaitMs        uint32 `protobuf:"varint,16,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *Frame) GetBusyNotice() *BusyNotice {
 		return x.BusyNotice
 	}
 	return nil
+}
+
+func (x *Frame) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
 }
 
 // BusyNotice answers a ping that still waits for the event loop.
@@ -571,7 +580,7 @@ var File_bivane_wire_v1_link_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xda\x05\n" +
+	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xf3\x05\n" +
 	"\x05Frame\x123\n" +
 	"\bmessages\x18\x01 \x03(\v2\x17.bivane.wire.v1.MessageR\bmessages\x127\n" +
 	"\tpiggyback\x18\x02 \x01(\v2\x19.bivane.wire.v1.PiggybackR\tpiggyback\x12\x16\n" +
@@ -590,7 +599,8 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"lazyUpdate\x12\"\n" +
 	"\rbusy_delay_ms\x18\x0e \x01(\rR\vbusyDelayMs\x12;\n" +
 	"\vbusy_notice\x18\x0f \x01(\v2\x1a.bivane.wire.v1.BusyNoticeR\n" +
-	"busyNotice\"'\n" +
+	"busyNotice\x12\x17\n" +
+	"\await_ms\x18\x10 \x01(\rR\x06waitMs\"'\n" +
 	"\n" +
 	"BusyNotice\x12\x19\n" +
 	"\bstall_ms\x18\x01 \x01(\rR\astallMs\"\xeb\x01\n" +

@@ -24,7 +24,7 @@ const (
 // Message is the unit that protocol packages exchange. A receiver does not modify it.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Key of the group that the message concerns, if any. A link keeps one key's messages in order.
+	// Key of the group that the message concerns, if any. A link keeps one key's messages of one class in order.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Set by the link on a call, and echoed in reply_to.
 	CallId  uint64 `protobuf:"varint,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`

@@ -100,8 +100,8 @@ func (t *bootTracker) admitBoot(c *connection, frame *wire.Frame) bool {
 	case current != nil && t.mayBeRunningElsewhere(c, hello) && p.dialler.ensureControl() != nil:
 		p.dialler.startQueuedDial()
 		c.duplicateCheck = &duplicateCheck{probed: p.control, probeNumber: p.control.sentNumber + 1, frames: []*wire.Frame{frame}}
-		p.monitor.sendProbe()
-		p.monitor.detector.Probe()
+		p.prober.sendProbe()
+		p.monitor.Detector.Probe()
 		return false
 	case order < 0:
 		m.refuseConnection(c, t.buildRefusal(hello, false))
@@ -179,7 +179,7 @@ func (t *bootTracker) discardPreviousBoot() {
 	}
 	// The first hello then has the reset. In a later one it would fail the new boot's first calls.
 	p.losses.reportDiscarded()
-	p.monitor.restartDetector()
+	p.prober.restartDetector()
 }
 
 func (t *bootTracker) dialNewBoot() {
@@ -190,7 +190,7 @@ func (t *bootTracker) dialNewBoot() {
 	if p.IsSuspected() {
 		p.dialler.redialTimer.Stop()
 		p.dialler.scheduleRedial()
-	} else if p.watchCount > 0 || p.monitor.health != (health{}) {
+	} else if p.watchCount > 0 || p.prober.needsUpdate() {
 		p.dialler.ensureControl()
 	}
 }

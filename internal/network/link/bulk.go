@@ -5,41 +5,33 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
-	// maxBacklogDelay is below the timeout of a request. In a longer queue every answer would arrive
-	// too late, and the retries would keep the queue that long.
-	maxBacklogDelay = 4 * time.Second
-	// minCapacityBytes keeps a pause of the peer from passing for a slow link.
-	minCapacityBytes    = 256 << 10
-	backlogPollInterval = 10 * time.Millisecond
+	// A bulk connection has as many bytes unacknowledged as it delivers in two RTTs and windowMargin. More
+	// would only wait in the socket, where nothing can overtake them.
+	windowMargin = 200 * time.Millisecond
+	// minWindowBytes keeps a pause of the peer from passing for a slow link.
+	minWindowBytes = 128 << 10
+	// initialWindowBytes lets a large document arrive in one round trip.
+	initialWindowBytes = 4 << 20
+	maxWindowBytes     = host.MaxQueuedBytes / 4
+
+	// Until the bulk connection is open, the control connection carries large messages up to a backlog of
+	// maxBorrowedBytes. Two of them within bulkDialPeriod open the bulk connection.
+	maxBorrowedBytes = 144 << 10
+	bulkDialPeriod   = time.Second
 )
 
-const (
-	// maxControlBytes is the largest message that the control connection carries.
-	maxControlBytes = 128 << 10
-	// A message above minBulkBytes uses the bulk connection if that is open. Two such messages
-	// within bulkDialPeriod open it.
-	minBulkBytes   = 16 << 10
-	bulkDialPeriod = time.Second
-	// A call or reply above minOverflowBytes uses it too, beyond maxControlBacklogBytes on the control connection.
-	minOverflowBytes       = 2 << 10
-	maxControlBacklogBytes = 256 << 10
-)
-
-// bulkChannel carries a link's large messages, so that they do not delay the others, and bounds their backlog.
+// bulkChannel carries a link's large messages, so that they do not delay the others.
 type bulkChannel struct {
 	peer *Peer
-	env  *host.Environment
-	// connection is the one on which this end sends, or nil.
+	// connection is the one on which this end sends, or nil. Every message in the peer's queues is for it.
 	connection *connection
 	// dialDeadline is bulkDialPeriod after the last large message on the control connection.
 	dialDeadline time.Duration
-	// capacityBytes estimates what connection delivers in maxBacklogDelay.
-	capacityBytes   int
-	capacityWaiters []capacityWaiter
-	capacityTimer   *host.Timer
+	windowBytes  int
 }
 
 // ensureConnection returns the bulk connection, or nil without a control connection.
@@ -65,83 +57,76 @@ func (b *bulkChannel) adoptConnection(c *connection) {
 	}
 }
 
-// prefersMessage keeps a stream of large messages from delaying other keys, but lets none wait for a
-// dial that it does not need.
-func (b *bulkChannel) prefersMessage(size int) bool {
-	if size <= minBulkBytes {
+func (b *bulkChannel) handleConnectionLoss() {
+	for class := range b.peer.queues {
+		b.peer.queues[class].discardMessages()
+	}
+	b.connection = nil
+}
+
+// borrowControl reports whether a message of sizeBytes uses the control connection, so that it need not
+// wait two round trips for a dial.
+func (b *bulkChannel) borrowControl(sizeBytes int) bool {
+	p := b.peer
+	if b.connection != nil && b.connection.isEstablished() ||
+		p.control.getBacklogBytes()+sizeBytes > maxBorrowedBytes || !p.manager.uplink.admitBurst(p, sizeBytes) {
 		return false
 	}
-	if size > maxControlBytes || b.connection != nil && b.connection.isEstablished() {
-		return true
-	}
-	now := b.env.Clock.Now()
-	if now < b.dialDeadline {
-		b.ensureConnection()
-	}
-	b.dialDeadline = now + bulkDialPeriod
-	return false
-}
-
-// overflowsControl reports whether a message would join a burst that delays edits and the answers to probes.
-func (b *bulkChannel) overflowsControl(size int) bool {
-	return size > minOverflowBytes && b.peer.control.getBacklogBytes()+size > maxControlBacklogBytes
-}
-
-// BulkBacklogBytes returns the bytes on the bulk connection that the peer has not acknowledged.
-func (p *Peer) BulkBacklogBytes() int { return p.bulk.connection.getBacklogBytes() }
-
-// IsLarge reports whether a message of sizeBytes prefers the bulk connection.
-func IsLarge(sizeBytes int) bool { return sizeBytes > minBulkBytes }
-
-func (b *bulkChannel) mayCarryMessage(sizeBytes int) bool {
-	return IsLarge(sizeBytes) || b.overflowsControl(sizeBytes)
-}
-
-// IsSaturated reports whether a message of sizeBytes would wait for over maxBacklogDelay, or nearly fill the
-// connection's queue. An overflow discards every queued message, and their retries would overflow it again.
-func (p *Peer) IsSaturated(sizeBytes int) bool {
-	backlogBytes := p.BulkBacklogBytes()
-	isNearlyFull := backlogBytes > host.MaxQueuedBytes/4 && backlogBytes+sizeBytes > host.MaxQueuedBytes*3/4
-	return p.bulk.mayCarryMessage(sizeBytes) && (backlogBytes > p.bulk.capacityBytes || isNearlyFull)
-}
-
-// IsBacklogged is IsSaturated at a quarter of the backlog, for a request that must leave time for its answer.
-func (p *Peer) IsBacklogged(sizeBytes int) bool {
-	return p.bulk.mayCarryMessage(sizeBytes) && p.BulkBacklogBytes() > min(p.bulk.capacityBytes, host.MaxQueuedBytes)/4
-}
-
-type capacityWaiter struct {
-	sizeBytes int
-	resume    func()
-}
-
-// AwaitCapacity calls resume once the link is not saturated for sizeBytes. Callers resume in order, and bound their number.
-func (p *Peer) AwaitCapacity(sizeBytes int, resume func()) {
-	if p.bulk.capacityTimer == nil {
-		p.bulk.capacityTimer = p.manager.env.Clock.NewTimer(p.bulk.resumeWaiters)
-	}
-	p.bulk.capacityWaiters = append(p.bulk.capacityWaiters, capacityWaiter{sizeBytes, resume})
-	p.bulk.capacityTimer.RunWithin(backlogPollInterval)
-}
-
-func (b *bulkChannel) resumeWaiters() {
-	for len(b.capacityWaiters) > 0 {
-		next := b.capacityWaiters[0]
-		if b.peer.IsSaturated(next.sizeBytes) {
-			b.capacityTimer.RunWithin(backlogPollInterval)
-			return
+	if now := p.manager.env.Clock.Now(); IsLarge(sizeBytes) {
+// Until it is acknowledged, the message counts as backlog.
+p.manager.schedulePing(p.control)
+		if now < b.dialDeadline {
+			b.ensureConnection()
 		}
-		b.capacityWaiters = b.capacityWaiters[1:]
-		next.resume()
+		b.dialDeadline = now + bulkDialPeriod
 	}
-	b.capacityWaiters = nil
+	return true
+}
+
+// hasWindow lets the classes that edits wait for exceed the window, so that they need not wait for an acknowledgement.
+func (b *bulkChannel) hasWindow(class admission.Class) bool {
+	backlogBytes := b.connection.getBacklogBytes()
+	return backlogBytes < b.windowBytes || class <= admission.Edit && backlogBytes < b.windowBytes+fullQueueBytes
+}
+
+func (b *bulkChannel) getWindowDuration() time.Duration {
+	rtt, _ := b.peer.RTT()
+	return 2*rtt + windowMargin
+}
+
+func (b *bulkChannel) estimateTransferTime(sizeBytes int) time.Duration {
+	return time.Duration(float64(b.getWindowDuration()) * float64(sizeBytes) / float64(b.windowBytes))
 }
 
 // observeTransfer takes the time in which backlogBytes were delivered. A short one is only a
-// lower bound of the capacity, because it is mostly the round trip.
+// lower bound of the rate, because it is mostly the round trip.
 func (b *bulkChannel) observeTransfer(backlogBytes int, elapsed time.Duration) {
-	capacityBytes := int(float64(backlogBytes) * float64(maxBacklogDelay) / float64(max(elapsed, time.Millisecond)))
-	if capacityBytes > b.capacityBytes || elapsed > maxBacklogDelay/2 && backlogBytes > minCapacityBytes {
-		b.capacityBytes = max(capacityBytes, minCapacityBytes)
+	duration := b.getWindowDuration()
+	windowBytes := int(float64(backlogBytes) * float64(duration) / float64(max(elapsed, time.Millisecond)))
+	if windowBytes > b.windowBytes || elapsed > duration && backlogBytes > minWindowBytes {
+		b.windowBytes = min(max(windowBytes, minWindowBytes), maxWindowBytes)
+	}
+}
+
+// resumeQueues continues after an acknowledgement has opened the window.
+func (b *bulkChannel) resumeQueues() {
+	uplink := &b.peer.manager.uplink
+	for class := range b.peer.queues {
+		uplink.addQueue(&b.peer.queues[class])
+	}
+	uplink.sendMessages()
+}
+
+// sweepConnection asks for a missing acknowledgement, and lets an idle connection forget that it was slow.
+func (b *bulkChannel) sweepConnection() {
+	c := b.connection
+	if c == nil {
+		return
+	}
+	c.deleteFinishedStreams()
+	if !c.hasUnacknowledgedMessages() {
+		b.windowBytes = max(b.windowBytes, min(2*b.windowBytes, initialWindowBytes))
+	} else if c.isEstablished() {
+		b.peer.manager.schedulePing(c)
 	}
 }

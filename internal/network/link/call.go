@@ -47,12 +47,7 @@ type Call struct {
 // unless the call is cancelled. The call fails after timeout, when its request or reply may have
 // been lost, and when the peer is or becomes suspected.
 func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
-	return p.calls.startCall(request, timeout, done, false)
-}
-
-// CallBulk is Call on the bulk connection.
-func (p *Peer) CallBulk(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
-	return p.calls.startCall(request, timeout, done, true)
+	return p.queues[classifyMessage(request)].Call(request, timeout, done)
 }
 
 // CallDurable is Call for a request that the peer answers after a sync. It also fails when the
@@ -60,7 +55,7 @@ func (p *Peer) CallBulk(request *wire.Message, timeout time.Duration, done func(
 func (p *Peer) CallDurable(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
 	call := p.Call(request, timeout, done)
 	call.needsDisk = true
-	if p.monitor.health.isDiskStalled {
+	if p.monitor.IsDiskStalled() {
 		call.fail(ErrDiskStalled)
 	}
 	return call
@@ -68,15 +63,20 @@ func (p *Peer) CallDurable(request *wire.Message, timeout time.Duration, done fu
 
 // Reply answers request with the body of reply. It does nothing if request is not a call.
 func (p *Peer) Reply(request, reply *wire.Message) {
+	p.queues[classifyMessage(reply)].Reply(request, reply)
+}
+
+// Reply is Peer.Reply in the class of q.
+func (q *SendQueue) Reply(request, reply *wire.Message) {
 	if request.CallId == 0 {
 		return
 	}
 	message := &wire.Message{ReplyTo: request.CallId, Body: reply.GetBody()}
-	// The key keeps a reply behind the key's earlier pages, which an ack has no need to wait for.
+	// The key keeps a reply behind the key's earlier messages, which an ack has no need to wait for.
 	if request.GetRequest().GetAppend() == nil {
 		message.Key = request.Key
 	}
-	p.enqueueMessage(message, false)
+	q.enqueueMessage(message)
 }
 
 // HasID reports whether c is the call that peer knows by id. It accepts a nil call.
@@ -90,17 +90,18 @@ func (c *Call) Cancel() {
 	c.done = nil
 	c.timer.Stop()
 	delete(c.peer.calls.byID, c.id)
-	if !c.peer.monitor.isAwaited() {
-		c.peer.monitor.detector.Stop()
+	if !c.peer.prober.isAwaited() {
+		c.peer.monitor.Detector.Stop()
 	}
 }
 
-func (t *callTable) startCall(request *wire.Message, timeout time.Duration, done func(*wire.Message, error), useBulk bool) *Call {
-	p := t.peer
+// Call is Peer.Call in the class of q.
+func (q *SendQueue) Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
+	p, t := q.peer, &q.peer.calls
 	t.lastID++
 	call := &Call{peer: p, id: t.lastID, done: done}
 	if !p.IsSuspected() {
-		call.connection = p.enqueueMessage(&wire.Message{Key: request.Key, CallId: call.id, Body: request.Body}, useBulk)
+		call.connection = q.enqueueMessage(&wire.Message{Key: request.Key, CallId: call.id, Body: request.Body})
 	}
 	// enqueueMessage suspects a peer that fails the admission check.
 	if p.IsSuspected() {
@@ -113,7 +114,7 @@ func (t *callTable) startCall(request *wire.Message, timeout time.Duration, done
 	}
 	t.byID[call.id] = call
 	call.timer = t.env.Clock.AfterFunc(timeout, func() { call.finish(nil, ErrTimeout) })
-	p.monitor.awaitAcknowledgement()
+	p.prober.awaitAcknowledgement()
 	return call
 }
 

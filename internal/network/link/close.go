@@ -1,6 +1,10 @@
 package link
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/host/admission"
+)
 
 // discardConnection closes c and leaves the consequences for its link to the caller.
 func (m *Manager) discardConnection(c *connection, cause error) {
@@ -31,7 +35,11 @@ func (m *Manager) unregisterConnection(c *connection, cause error) {
 	case p.control:
 		p.control = nil
 	case p.bulk.connection:
-		p.bulk.connection = nil
+		p.bulk.handleConnectionLoss()
+	}
+	if c.isBulk() {
+		m.env.Admission.Release(admission.Control, c.unacknowledgedBytes)
+		c.unacknowledged, c.unacknowledgedBytes = nil, 0
 	}
 	if len(c.heldFrames) > 0 {
 		// These frames were acknowledged, so the peer cannot know that they are lost.

@@ -7,13 +7,14 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/clusterstate"
-	"github.com/bivane/fabric/internal/network/liveness"
 )
 
 const (
 	// frameTargetBytes is the size at which a frame leaves before the end of the turn.
-	frameTargetBytes = 256 << 10
+	frameTargetBytes = 64 << 10
 	// maxTrackedFrames bounds the send times that a control connection keeps for RTT samples.
 	maxTrackedFrames = 64
 )
@@ -77,15 +78,18 @@ type connection struct {
 	helloNumber, lastMessageNumber, awaitedNumber uint64
 	unacknowledged                                []sentFrame
 	unacknowledgedBytes                           int
-	// pinnedKeys maps a key to the last frame of this bulk connection that carries it.
-	pinnedKeys map[string]uint64
+	baseline                                      rttBaseline
+	// On a bulk connection, queuedCount messages wait in the peer's queues.
+	queuedCount, pacingRate int
+	streams                 map[streamID]*orderedStream
 
 	// Numbers of incoming frames: the highest received, and the highest acknowledged to the peer.
 	receivedNumber, reportedNumber uint64
 	// sweptNumber is receivedNumber at the last sweep.
 	sweptNumber uint64
 
-	openedAt, receivedAt time.Duration
+	// The last frame waited receiveWait for the event loop before receivedAt.
+	openedAt, receivedAt, receiveWait time.Duration
 	// progressAt is when a round trip last completed.
 	progressAt time.Duration
 	// newSample is reported after the piggyback of its frame, which holds the peer's coordinate.
@@ -119,10 +123,6 @@ func (c *connection) isClosed() bool { return c.phase == phaseClosed }
 
 func (c *connection) isBulk() bool { return c.kind == kindBulk }
 
-func (c *connection) isCarryingKey(key string) bool {
-	return c != nil && c.pinnedKeys[key] > c.acknowledgedNumber
-}
-
 // getBacklogBytes accepts a nil connection.
 func (c *connection) getBacklogBytes() int {
 	if c == nil {
@@ -131,18 +131,8 @@ func (c *connection) getBacklogBytes() int {
 	return c.outboxBytes + c.unacknowledgedBytes
 }
 
-func (c *connection) pinKey(key string) {
-	if key == "" {
-		return
-	}
-	if c.pinnedKeys == nil {
-		c.pinnedKeys = map[string]uint64{}
-	}
-	c.pinnedKeys[key] = c.sentNumber + 1
-}
-
 func (c *connection) hasUnacknowledgedMessages() bool {
-	return c.lastMessageNumber > c.acknowledgedNumber
+	return c.lastMessageNumber > c.acknowledgedNumber || c.queuedCount > 0
 }
 
 // acknowledgeFrames records that frame number arrived, and returns its send time if that is tracked.
@@ -155,10 +145,33 @@ func (c *connection) acknowledgeFrames(number uint64, now time.Duration) (sentAt
 		c.unacknowledgedBytes -= frame.size
 		if c.isBulk() {
 			c.peer.bulk.observeTransfer(frame.backlogBytes, now-sentAt)
+			c.peer.manager.env.Admission.Release(admission.Control, frame.size)
+			if uplink := &c.peer.manager.uplink; uplink.isUsedBy(c.peer) {
+				uplink.meter.rate.recordDelivery(now, frame.size)
+			}
 		}
 	}
 	c.unacknowledged = slices.Delete(c.unacknowledged, 0, count)
+	if c.isBulk() {
+		c.peer.bulk.resumeQueues()
+	}
 	return sentAt, isTracked
+}
+
+func (m *Manager) addToFrame(c *connection, message *wire.Message, sizeBytes int) {
+	c.outbox = append(c.outbox, message)
+	c.outboxBytes += sizeBytes
+	if !isMaintenance(message) {
+		c.outboxPayloadBytes += sizeBytes
+	}
+	c.lastMessageNumber = c.sentNumber + 1
+	m.scheduleFrame(c)
+	if c.outboxBytes >= frameTargetBytes {
+		c.peer.dialler.startQueuedDial()
+		// The acknowledgement shows progress while a long burst drains.
+		c.needsPing = true
+		m.sendFrame(c, nil)
+	}
 }
 
 func (m *Manager) scheduleFrame(c *connection) {
@@ -173,7 +186,7 @@ func (m *Manager) scheduleAcknowledgement(c *connection) {
 	if c.acknowledgementTimer == nil {
 		c.acknowledgementTimer = m.env.Clock.NewTimer(func() { m.scheduleFrame(c) })
 	}
-	c.acknowledgementTimer.RunWithin(liveness.AcknowledgementDelay)
+	c.acknowledgementTimer.RunWithin(timeouts.Acknowledgement)
 }
 
 func (m *Manager) schedulePing(c *connection) {
@@ -197,14 +210,15 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	c.sentNumber++
 	frame := &wire.Frame{
 		Number: c.sentNumber, Messages: c.outbox, Piggyback: piggyback,
-		Ping: c.needsPing, BulkAcknowledgements: c.bulkAcknowledgements,
+		Ping: c.needsPing, BulkAcknowledgements: c.bulkAcknowledgements, BusyDelayMs: m.tracker.GetBusyDelayMs(),
 	}
-	frame.Awaited = c.awaitedNumber == c.sentNumber && len(c.outbox) > 0 && c.isEstablished() && c.peer.monitor.isDistant()
+	frame.Awaited = c.awaitedNumber == c.sentNumber && len(c.outbox) > 0 && c.isEstablished() && c.peer.prober.isDistant()
 	if c.receivedNumber > c.reportedNumber {
 		c.acknowledgementTimer.Stop()
 		c.reportedNumber = c.receivedNumber
 		frame.Acknowledged = c.receivedNumber
 		frame.HoldMicroseconds = uint64((now - c.receivedAt).Microseconds())
+		frame.WaitMs = uint32(c.receiveWait.Milliseconds())
 	}
 	if c.acknowledgedNumber < c.helloNumber {
 		frame.Hello = m.buildHello(c)
@@ -214,6 +228,9 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	m.countFrame(c, frame, size)
 	if c.isBulk() && len(c.outbox) > 0 || !c.isBulk() && len(c.unacknowledged) < maxTrackedFrames {
 		c.unacknowledgedBytes += size
+		if c.isBulk() {
+			m.env.Admission.Reserve(admission.Control, size)
+		}
 		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, c.unacknowledgedBytes, frame.Awaited})
 	}
 	clear(c.outbox)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 // connectionSet holds the connections of a link. It selects the control connection, and replaces a failed one.
@@ -52,7 +53,7 @@ func (s *connectionSet) adoptControl(c *connection, hello *wire.Hello) {
 		return
 	}
 	s.selectControl()
-	p.monitor.handleProgress()
+	p.prober.handleRoundTrip()
 }
 
 // selectControl switches to the established control connection of the highest rank, and reports
@@ -75,7 +76,7 @@ func (s *connectionSet) selectControl() bool {
 		}
 		p.control = best
 		p.announceState()
-		p.monitor.awaitAcknowledgement()
+		p.prober.awaitAcknowledgement()
 	}
 	p.losses.reportDiscarded()
 	return true
@@ -83,8 +84,8 @@ func (s *connectionSet) selectControl() bool {
 
 func (s *connectionSet) handleControlLoss(c *connection, wasEstablished bool, cause error) {
 	p := s.peer
-	isNeeded := p.watchCount > 0 || p.monitor.detector.IsRunning() || p.monitor.health != health{}
-	p.monitor.detector.Stop()
+	isNeeded := p.watchCount > 0 || p.monitor.Detector.IsRunning() || p.prober.needsUpdate()
+	p.monitor.Detector.Stop()
 	p.boot.retryHeldConnections()
 	hasReplacement := s.selectControl()
 	if wasEstablished && !hasReplacement {
@@ -94,7 +95,7 @@ func (s *connectionSet) handleControlLoss(c *connection, wasEstablished bool, ca
 	if !wasEstablished && !hasReplacement && !errors.Is(cause, errRestarted) {
 		p.dialler.failedDialCount++
 		if p.dialler.failedDialCount > 1 || p.dialler.alternateAddress == "" {
-			p.monitor.markSuspected(cause)
+			p.prober.markSuspected(cause)
 		}
 	}
 	if wasEstablished || c.hasUnacknowledgedMessages() {
@@ -137,19 +138,19 @@ func (s *connectionSet) checkExpiry(c *connection, now time.Duration) error {
 	case !c.isEstablished():
 	case c == p.control && p.IsSuspected():
 		// On a slow link the suspicion itself has taken seconds, which count toward the limit.
-		if elapsed := now - p.monitor.suspectedAt; elapsed > p.monitor.getSilenceTimeout() ||
-			elapsed > silenceTimeout && p.monitor.detector.SilenceDuration() > maxSilenceTimeout {
+		if elapsed := now - p.monitor.GetSuspicionTime(); elapsed > p.prober.getSilenceTimeout() ||
+			elapsed > timeouts.ConnectionSilence && p.monitor.Detector.GetSilenceDuration() > timeouts.MaxConnectionSilence {
 			return errSilent
 		}
 	case c.isBulk() && c.hasUnacknowledgedMessages():
-		if len(c.unacknowledged) > 0 && now-max(c.unacknowledged[0].sentAt, c.progressAt) > bulkTimeout+p.monitor.rtt.UpperBound() {
+		if len(c.unacknowledged) > 0 && now-max(c.unacknowledged[0].sentAt, c.progressAt) > bulkTimeout+p.monitor.RTT.UpperBound()+p.GetDelay() {
 			return errSilent
 		}
 	case !c.isBulk() && c != p.control:
 		if now-c.progressAt > standbyTimeout {
 			return errIdle
 		}
-	case now-max(c.progressAt, c.receivedAt) > idleTimeout && !p.monitor.isAwaited() && !c.hasUnacknowledgedMessages():
+	case now-max(c.progressAt, c.receivedAt) > idleTimeout && !p.prober.isAwaited() && !c.hasUnacknowledgedMessages():
 		return errIdle
 	}
 	return nil

@@ -6,17 +6,14 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
-	helloTimeout = 5 * time.Second
+	helloTimeout = timeouts.MaxConnectionSilence
 	// helloGracePeriod follows a dial's timeout, for the events that queued during a local pause.
 	helloGracePeriod = 100 * time.Millisecond
-	// silenceTimeout, plus some RTTs, ends a silent dial or connection. TCP's own backoff would
-	// delay the recovery from a long partition by up to minutes.
-	silenceTimeout = 1500 * time.Millisecond
-	// maxSilenceTimeout leaves half of the 10 s of P5 for the next dial, the elections and the retries.
-	maxSilenceTimeout = helloTimeout
 	// preferredRank marks the connections that the node with the lesser name dialled. The other
 	// bits of a rank are the dialler's connection ID, so a later dial outranks an earlier one.
 	preferredRank = 1 << 63
@@ -53,7 +50,7 @@ func (m *Manager) finishSelfDial(accepted *connection, hello *wire.Hello) bool {
 func (m *Manager) registerConnection(c *connection, id host.ConnectionID, timeout time.Duration) *connection {
 	c.id, c.helloNumber = id, 1
 	c.helloTimer = m.env.Clock.AfterFunc(timeout, func() {
-		c.helloTimer = m.env.Clock.AfterFunc(helloGracePeriod, func() { m.closeConnection(c, errHelloTimeout) })
+		c.helloTimer = m.env.Clock.AfterFunc(helloGracePeriod+m.env.Admission.GetDelay(admission.Control), func() { m.closeConnection(c, errHelloTimeout) })
 	})
 	m.connections[id] = c
 	return c

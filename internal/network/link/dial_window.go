@@ -1,7 +1,5 @@
 package link
 
-import "time"
-
 // First dials to unwatched peers share a window, which halves when one is too slow and grows when
 // one succeeds. A burst of cold requests so queues here, and does not overload the network or the
 // peers with handshakes that time out and are repeated.
@@ -9,8 +7,6 @@ const (
 	minDialWindow     = 3
 	initialDialWindow = 12
 	maxDialWindow     = 24
-	// congestedLag is how late the timers of a congested node run.
-	congestedLag = 50 * time.Millisecond
 )
 
 // dialState is what an unfinished dial counts against.
@@ -32,13 +28,10 @@ type dialWindow struct {
 	queue []*connection
 }
 
-// IsCongested reports that optional work should not open connections now.
-func (m *Manager) IsCongested() bool {
-	return m.dials.counts[dialQueued] > 0 || m.lag.Estimate(m.env.Clock.Now()) >= congestedLag || m.QueueingDelay() > 0
+// ShouldDeferDials reports that optional work should not open connections now.
+func (m *Manager) ShouldDeferDials() bool {
+	return m.dials.counts[dialQueued] > 0 || m.IsBusy()
 }
-
-// QueueingDelay returns what congestion of the network has recently added to a round trip.
-func (m *Manager) QueueingDelay() time.Duration { return m.congestion.Estimate(m.env.Clock.Now()) }
 
 // admitDial starts the dial of a new control connection, or queues it.
 func (m *Manager) admitDial(c *connection) {

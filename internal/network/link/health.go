@@ -1,36 +1,19 @@
 package link
 
 import (
-	"errors"
 	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/reachability"
 )
 
-const (
-	// assumedRTT exceeds the RTT of any terrestrial path. It applies until a link has a sample.
-	assumedRTT = 450 * time.Millisecond
-	// From minAwaitedFrameRTT, the receiver acknowledges awaited frames by a timer, which saves the
-	// round trip of a probe. On a shorter link the saving does not pay for the timer.
-	minAwaitedFrameRTT = 25 * time.Millisecond
-	// With more than maxOverdueCount overdue peers, the cause is not one lost packet.
-	maxOverdueCount = 3
-	// handshakeMargin allows for the CPU time of many simultaneous TLS handshakes.
-	handshakeMargin = 100 * time.Millisecond
-)
-
-var errSilent = errors.New("no acknowledgement within the timeout")
-
-type health struct {
-	isOverdue, isSuspected, isDiskStalled bool
-}
-
-func (h health) isAvailable() bool { return !h.isSuspected && !h.isDiskStalled }
-
-// Probe checks the peer now, and dials if necessary. It is cheap to repeat.
+// Probe checks the peer, and dials if necessary. It is cheap to repeat.
 func (p *Peer) Probe() {
 	if p.IsSuspected() {
 		p.dialler.demandRedial()
 	} else if !p.IsSelf() && p.dialler.ensureControl() != nil && p.control.dialState != dialQueued {
-		p.monitor.detector.Probe()
+		p.monitor.Detector.Probe()
 	}
 }
 
@@ -38,33 +21,85 @@ func (p *Peer) Probe() {
 // time in which it has not answered this node either counts toward the suspicion.
 func (p *Peer) ConfirmSilence(silence time.Duration) {
 	p.Probe()
-	if p.monitor.detector.IsRunning() {
-		p.monitor.detector.ExtendSilence(max(p.manager.env.Clock.Now()-silence, p.control.progressAt))
+	if p.monitor.Detector.IsRunning() {
+		p.monitor.Detector.ExtendSilence(max(p.manager.env.Clock.Now()-silence, p.control.progressAt))
 	}
+}
+
+// ReportSilence has the other voters of record call ConfirmSilence. It is cheap to repeat.
+func (p *Peer) ReportSilence(silence time.Duration, record *wire.Record) {
+	p.monitor.ReportSilence(silence, record)
 }
 
 // SilenceDuration returns how long an overdue peer has not answered, or 0 for any other.
-func (p *Peer) SilenceDuration() time.Duration {
-	if !p.IsOverdue() {
-		return 0
-	}
-	return p.monitor.detector.SilenceDuration()
+func (p *Peer) SilenceDuration() time.Duration { return p.monitor.GetSilenceDuration() }
+
+// IsBusy reports that the peer works, but has said that it answers late.
+func (p *Peer) IsBusy() bool {
+	return p.monitor.GetState() == reachability.Busy || p.IsSelf() && p.manager.IsBusy()
 }
 
-// IsOverdue reports that a probe is unanswered for about RTT + 50 ms. A suspected peer is overdue.
-func (p *Peer) IsOverdue() bool { return p.IsSuspected() || p.monitor.health.isOverdue }
+// GetDelay returns what the load of both nodes and of the network adds to a round trip.
+func (p *Peer) GetDelay() time.Duration { return p.monitor.GetDelay() }
+
+// IsOverdue reports that the answer to a probe is late. A suspected peer is overdue.
+func (p *Peer) IsOverdue() bool { return p.monitor.IsOverdue() }
 
 // IsSuspected reports that the peer stayed silent while awaited, or that a dial failed. A suspected
 // peer is redialled until it returns.
-func (p *Peer) IsSuspected() bool { return p.monitor.health.isSuspected }
+func (p *Peer) IsSuspected() bool { return p.monitor.IsSuspected() }
 
 // IsAvailable reports that the peer is not suspected and its disk is not stalled.
-func (p *Peer) IsAvailable() bool { return !p.IsSuspected() && !p.monitor.health.isDiskStalled }
+func (p *Peer) IsAvailable() bool { return p.monitor.IsAvailable() }
 
 // DownDuration returns how long the peer has been unavailable, or 0 if it is available.
-func (p *Peer) DownDuration() time.Duration {
-	if p.IsAvailable() {
-		return 0
+func (p *Peer) DownDuration() time.Duration { return p.monitor.GetDownDuration() }
+
+// ShouldBypass reports whether requests should go to another voter before the peer is suspected.
+func (p *Peer) ShouldBypass() bool { return p.monitor.ShouldBypass() && !p.manager.ShouldDeferDials() }
+
+// IsDialSilent reports that the peer is not connected, and that load does not explain why.
+func (p *Peer) IsDialSilent() bool {
+	return !p.IsConnected() && !p.monitor.IsUnderLoad() && !p.manager.ShouldDeferDials()
+}
+
+// IsBusy reports that this node has recently been short of CPU or of network capacity. Its frames say so.
+func (m *Manager) IsBusy() bool { return m.tracker.IsBusy() }
+
+// GetDelay returns what the load of this node and of its network adds to each of its round trips.
+func (m *Manager) GetDelay() time.Duration { return m.tracker.GetDelay() }
+
+// IsIsolated reports that this node's failure domain seems to be cut off from all others.
+func (m *Manager) IsIsolated() bool { return m.tracker.IsIsolated() }
+
+// CheckQuorum returns the state of the quorum of record, and starts the checks that refine it. The handler
+// gets HandleHealthChange for a voter when the state may have changed.
+func (m *Manager) CheckQuorum(record *wire.Record, hasFailed bool) reachability.QuorumState {
+	return m.tracker.CheckQuorum(record, hasFailed)
+}
+
+// ListOverdueVoters returns their node names, and how many of them a quorum needs.
+func (m *Manager) ListOverdueVoters(record *wire.Record) (names []string, neededCount int) {
+	return m.tracker.ListOverdueVoters(record)
+}
+
+// ProbeSuspected redials the suspected members of record promptly.
+func (m *Manager) ProbeSuspected(record *wire.Record) {
+	for _, member := range record.GetConfiguration().GetMembers() {
+		if peer := m.GetPeer(member.Node); peer.IsSuspected() {
+			peer.Probe()
+		}
 	}
-	return p.manager.env.Clock.Now() - p.monitor.unavailableAt
+}
+
+// DialSuccessor connects to the voter that would replace the owner of record, so that a failover needs no dial.
+func (m *Manager) DialSuccessor(record *wire.Record) {
+	if record == nil || m.ShouldDeferDials() {
+		return
+	}
+	if ranked := location.RankMembers(record); len(ranked) > 1 {
+		if successor := m.GetPeer(ranked[1].Node); !successor.IsConnected() {
+			successor.Probe()
+		}
+	}
 }

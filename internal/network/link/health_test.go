@@ -125,9 +125,8 @@ func TestBusyLinkThatFallsSilentIsSuspectedWithoutARequest(t *testing.T) {
 func TestIsolationDoesNotWaitForASlowFirstPeer(t *testing.T) {
 	n, a, b := startPair(t)
 	require.NoError(t, a.runCall(n.startNode("c")))
-	a.runTurn(a.getLink(b).Probe)
-	b.pauseFor(200 * time.Millisecond) // The late answer lengthens the timeouts of b.
-	n.runFor(300 * time.Millisecond)
+	// The notice lengthens the timeouts of b.
+	a.runTurn(func() { a.HandleFrame(a.endpoints[0].id, &wire.Frame{BusyDelayMs: 100, BusyNotice: &wire.BusyNotice{}}) })
 	n.blocked[[2]string{"a", "b"}], n.blocked[[2]string{"a", "c"}] = true, true
 	a.startCall(b, "")
 	n.waitUntil(time.Second, a.IsIsolated)

@@ -106,9 +106,14 @@ func (p *Peer) applyState(c *connection, hello *wire.Hello) {
 	}
 	p.boot.stateVersion = hello.StateVersion
 	p.boot.isRecovering = hello.Recovering
-	next := p.monitor.health
-	next.isDiskStalled = hello.DiskStalled
-	p.monitor.setHealth(next)
+	p.setDiskStalled(hello.DiskStalled)
+}
+
+func (p *Peer) setDiskStalled(isStalled bool) {
+	if isStalled && !p.monitor.IsDiskStalled() {
+		p.calls.failCalls(ErrDiskStalled, func(call *Call) bool { return call.needsDisk })
+	}
+	p.monitor.SetDiskStalled(isStalled)
 }
 
 func (m *Manager) recheckPeers() {

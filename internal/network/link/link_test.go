@@ -149,7 +149,9 @@ func TestSilentBulkConnectionIsReplaced(t *testing.T) {
 	n.runFor(time.Second)
 	runBulkCall := func() error {
 		result := &callResult{}
-		a.runTurn(func() { a.getLink(b).CallBulk(newMessage("", ""), time.Minute, result.recordReply) })
+		a.runTurn(func() {
+			a.getLink(b).Call(newMessage("", strings.Repeat(".", 200_000)), time.Minute, result.recordReply)
+		})
 		n.waitUntil(6*time.Second, result.isDone)
 		return result.err
 	}

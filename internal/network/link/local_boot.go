@@ -6,12 +6,13 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/clusterstate"
 )
 
 // takeoverDelay is how long the process that superseded this one must be unreachable before this one
 // replaces it. It spans several redials, so that each peer that reaches the other process can say so.
-const takeoverDelay = 3 * maxRedialDelay
+const takeoverDelay = 3 * timeouts.MaxRedialDelay
 
 // exclusionLifetime ends an exclusion that no peer repeats. It exceeds the longest interval between redials.
 const exclusionLifetime = 2 * maxBackgroundRedialDelay

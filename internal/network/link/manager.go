@@ -1,8 +1,8 @@
 // Package link turns connections into one link for each peer: batched messages, calls, boot IDs,
 // the cluster state, RTT samples and health.
 //
-// Messages may be lost, duplicated or reordered; normally those with one key stay in order. No
-// method of Manager or Peer that a protocol package calls runs a callback before it returns.
+// Messages may be lost, duplicated or reordered; normally those with one key and one class of body stay
+// in order. No method of Manager or Peer that a protocol package calls runs a callback before it returns.
 package link
 
 import (
@@ -12,7 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/clusterstate"
-	"github.com/bivane/fabric/internal/network/liveness"
+	"github.com/bivane/fabric/internal/network/reachability"
 )
 
 // Handler receives the events of all links.
@@ -22,7 +22,7 @@ type Handler interface {
 	// HandleReset reports that messages to or from peer may have been lost. If either end watches
 	// the link, both ends get it.
 	HandleReset(peer *Peer)
-	// HandleHealthChange reports a change of IsOverdue, IsSuspected or IsAvailable.
+	// HandleHealthChange reports that IsOverdue, IsSuspected, IsAvailable or a result of CheckQuorum may have changed.
 	HandleHealthChange(peer *Peer)
 	// HandleRestart reports that a boot ID replaced an earlier one. It precedes that boot's messages.
 	HandleRestart(peer *Peer)
@@ -60,15 +60,13 @@ type Manager struct {
 	callbacks     []func()
 	localTimer    *host.Timer
 
-	lag          liveness.LagEstimator
-	overdueCount int
-	congestion   liveness.CongestionEstimator
-	disk         *liveness.DiskMonitor
-	isolation    isolationCheck
-	sweepTimer   *host.Timer
-	sweepDueAt   time.Duration
-	busyLinks    []busyLink
-	busyTimer    *host.Timer
+	uplink      uplink
+	tracker     *reachability.Tracker
+	disk        *reachability.DiskMonitor
+	sweepTimer  *host.Timer
+	sweepDueAt  time.Duration
+	activeLinks []activeLink
+	activeTimer *host.Timer
 
 	statistics       Statistics
 	nextRefusalLogAt time.Duration
@@ -87,6 +85,8 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 		peersByName: map[string]*Peer{},
 		connections: map[host.ConnectionID]*connection{},
 	}
+	m.tracker = reachability.NewTracker(env, func(node *wire.Node) *reachability.Monitor { return m.GetPeer(node).monitor })
+	m.uplink.initialize(m)
 	m.state = clusterstate.Load(env, disk.TableClusterEntry, m.handleStateChange)
 	m.lazyState = clusterstate.Load(env, disk.TableLazyEntry, func([]*wire.ClusterEntry) {})
 	// The stored entry of this node's own name is its disk's start counter.
@@ -94,12 +94,12 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	m.state.MergeEntries(m.localBoot.bootEntry)
 	m.self = m.GetPeer(env.Self)
 	m.self.boot.id = env.BootID
-	m.self.monitor.rtt.AddSample(0, 0)
+	m.self.monitor.RTT.AddSample(0, 0)
 	m.localTimer = env.Clock.NewTimer(func() { m.DeliverLocal() })
-	m.disk = liveness.NewDiskMonitor(env.Clock, env.Disk, m.handleDiskChange)
+	m.disk = reachability.NewDiskMonitor(env, m.handleDiskChange)
 	m.redials = redialQueue{manager: m, timer: env.Clock.NewTimer(m.redials.dialNext)}
 	m.sweepTimer = env.Clock.NewTimer(m.sweepLinks)
-	m.busyTimer = env.Clock.NewTimer(m.probeSilentLinks)
+	m.activeTimer = env.Clock.NewTimer(m.probeSilentLinks)
 	m.scheduleSweep()
 	return m
 }
@@ -146,7 +146,7 @@ func (m *Manager) SetAdmission(check func(*wire.Node) error) {
 	m.recheckPeers()
 }
 
-// IsDiskStalled reports whether the node's oldest unfinished sync is older than about 500 ms.
+// IsDiskStalled reports whether the node's oldest unfinished sync is older than timeouts.DiskStall.
 func (m *Manager) IsDiskStalled() bool { return m.disk.IsStalled() }
 
 // DeliverLocal runs deferred callbacks and delivers the queued loopback messages. It reports
@@ -166,6 +166,7 @@ func (m *Manager) DeliverLocal() bool {
 
 // Flush ends a turn: it sends one frame on each connection that has something to send.
 func (m *Manager) Flush() {
+	m.tracker.UpdateLoad()
 	m.disk.Poll()
 	// FillPiggyback may append to flushQueue.
 	for index := 0; index < len(m.flushQueue); index++ {
@@ -193,7 +194,7 @@ func (m *Manager) runCallbacks() {
 
 func (m *Manager) handleDiskChange() {
 	m.env.Logger.Warn("disk progress changed", "stalled", m.disk.IsStalled())
-	m.self.monitor.setHealth(health{isDiskStalled: m.disk.IsStalled()})
+	m.self.setDiskStalled(m.disk.IsStalled())
 	m.announceState()
 }
 

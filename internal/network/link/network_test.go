@@ -138,13 +138,18 @@ func (p *process) runTurn(event func()) {
 	default:
 		p.env.Clock.SetNow(now)
 		event()
-		p.env.Clock.RunTimers()
-		p.DeliverLocal()
-		p.Flush()
-		p.env.Disk.Flush()
+		for p.env.Admission.RunTurn(p.endTurn) {
+			continue
+		}
 		deadline, _ := p.env.Clock.NextDeadline()
 		p.wakeTimer.Reset(deadline - now)
 	}
+}
+
+func (p *process) endTurn() {
+	p.DeliverLocal()
+	p.Flush()
+	p.env.Disk.Flush()
 }
 
 // pauseFor resumes with the timers before the queued events, which is the worst order.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/network/liveness"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/network/reachability"
 )
 
 // Peer is the link to one node, across its connections and boots. Each of its parts owns the state of one concern.
@@ -22,18 +22,24 @@ type Peer struct {
 	boot        bootTracker
 	calls       callTable
 	losses      lossTracker
-	monitor     healthMonitor
+	prober      prober
+	monitor     *reachability.Monitor
+	queues      [admission.ClassCount]SendQueue
 }
 
 func newPeer(m *Manager, node *wire.Node) *Peer {
 	p := &Peer{manager: m, node: node}
 	p.connections = connectionSet{peer: p}
 	p.dialler = peerDialler{peer: p, env: m.env}
-	p.bulk = bulkChannel{peer: p, env: m.env, capacityBytes: host.MaxQueuedBytes}
+	p.bulk = bulkChannel{peer: p, windowBytes: initialWindowBytes}
 	p.boot = bootTracker{peer: p, env: m.env}
 	p.calls = callTable{peer: p, env: m.env, lastID: m.env.BootID >> (64 - callIDBits)}
 	p.losses = lossTracker{peer: p}
-	p.monitor = healthMonitor{peer: p, env: m.env, detector: liveness.NewDetector(m.env.Clock, &m.lag, detectorTarget{p})}
+	p.monitor = m.tracker.NewMonitor(monitoredLink{p})
+	p.prober = prober{peer: p}
+	for class := range admission.ClassCount {
+		p.queues[class] = SendQueue{peer: p, class: class}
+	}
 	return p
 }
 
@@ -50,24 +56,18 @@ func (p *Peer) BootID() uint64 { return p.boot.id }
 func (p *Peer) IsRecovering() bool { return p.boot.isRecovering }
 
 // RTT returns the filtered round-trip time, or false before the first sample.
-func (p *Peer) RTT() (time.Duration, bool) { return p.monitor.rtt.Estimate() }
+func (p *Peer) RTT() (time.Duration, bool) { return p.monitor.RTT.Estimate() }
 
 // IsConnected reports whether a message would leave without waiting for a handshake.
 func (p *Peer) IsConnected() bool { return p.IsSelf() || p.control != nil && p.control.isEstablished() }
 
 // Send queues message for the end of the turn and dials if necessary. The caller does not modify
 // message afterwards, but may send it to other peers.
-func (p *Peer) Send(message *wire.Message) {
-	if message.CallId != 0 || message.ReplyTo != 0 {
-		message = &wire.Message{Key: message.Key, Body: message.Body}
-	}
-	p.enqueueMessage(message, false)
-}
+func (p *Peer) Send(message *wire.Message) { p.queues[classifyMessage(message)].Send(message) }
 
 // SendAwaited is Send for a message that something waits on: silence leads to suspicion quickly.
 func (p *Peer) SendAwaited(message *wire.Message) {
-	p.Send(message)
-	p.monitor.awaitAcknowledgement()
+	p.queues[classifyMessage(message)].SendAwaited(message)
 }
 
 // PrepareBulk dials the bulk connection ahead of its use by either end.
@@ -83,7 +83,7 @@ func (p *Peer) Watch() {
 	p.watchCount++
 	if p.watchCount == 1 {
 		// An unwatched peer is checked rarely, so that time does not count as downtime.
-		p.monitor.unavailableAt = p.manager.env.Clock.Now()
+		p.monitor.ResetDownDuration()
 	}
 	if p.IsSuspected() {
 		p.dialler.scheduleRedial()
@@ -101,45 +101,21 @@ func (p *Peer) Unwatch() {
 	p.watchCount--
 }
 
-func (p *Peer) enqueueMessage(message *wire.Message, useBulk bool) *connection {
-	m := p.manager
-	if p.IsSelf() {
-		m.localMessages = append(m.localMessages, message)
-		return nil
-	}
-	if p.IsSuspected() && !p.IsConnected() || p.dialler.ensureControl() == nil {
-		p.losses.hasDiscarded = true
-		return nil
-	}
-	c, size := p.control, message.SizeVT()
-	isCall := message.CallId != 0 || message.ReplyTo != 0
-	if useBulk {
-		c = p.bulk.ensureConnection()
-	} else if p.bulk.prefersMessage(size) || isCall && p.bulk.overflowsControl(size) || p.bulk.connection.isCarryingKey(message.Key) {
-		c = p.bulk.ensureConnection()
-		c.pinKey(message.Key)
-	}
-	c.outbox = append(c.outbox, message)
-	c.outboxBytes += size
-	if !isMaintenance(message) {
-		c.outboxPayloadBytes += size
-	}
-	c.lastMessageNumber = c.sentNumber + 1
-	m.scheduleFrame(c)
-	if c.outboxBytes >= frameTargetBytes {
-		p.dialler.startQueuedDial()
-		// The acknowledgement shows progress while a long burst drains.
-		c.needsPing = true
-		m.sendFrame(c, nil)
-	}
-	return c
-}
-
 func (p *Peer) deliverMessage(message *wire.Message) {
-	if message.ReplyTo == 0 {
+	if message.ReplyTo != 0 {
+		if call := p.calls.byID[message.ReplyTo]; call != nil {
+			call.finish(message, nil)
+		}
+		return
+	}
+	switch body := message.Body.(type) {
+	case *wire.Message_Suspicion:
+		p.manager.tracker.HandleSuspicion(body.Suspicion)
+		p.Reply(message, wire.NewOutcome(nil))
+	case *wire.Message_ReachabilityCheck:
+		p.manager.tracker.HandleReachabilityCheck(p.node, body.ReachabilityCheck, func(err error) { p.Reply(message, wire.NewOutcome(err)) })
+	default:
 		p.manager.handler.HandleMessage(p, message)
-	} else if call := p.calls.byID[message.ReplyTo]; call != nil {
-		call.finish(message, nil)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 // peerDialler opens a link's control connection: it chooses the address, the timeout and the time of each attempt.
@@ -36,7 +37,7 @@ func (d *peerDialler) ensureControl() *connection {
 	d.dialledAt = d.env.Clock.Now()
 	if err := p.manager.admission(&wire.Node{Name: p.node.Name, Site: p.node.Site}); err != nil {
 		d.failedDialCount++
-		p.monitor.markSuspected(err)
+		p.prober.markSuspected(err)
 		d.scheduleRedial()
 		return nil
 	}
@@ -52,9 +53,9 @@ func (d *peerDialler) ensureControl() *connection {
 func (d *peerDialler) computeDialTimeout() time.Duration {
 	// Without an RTT, an occasional long attempt reaches a peer behind a very slow path.
 	if _, isMeasured := d.peer.RTT(); !isMeasured && d.failedDialCount%4 == 1 {
-		return maxSilenceTimeout
+		return timeouts.MaxConnectionSilence
 	}
-	return min(d.peer.monitor.getSilenceTimeout()+10*d.peer.manager.lag.Estimate(d.env.Clock.Now()), maxSilenceTimeout)
+	return d.peer.prober.getSilenceTimeout()
 }
 
 // setAddress takes the address of the peer's newest boot.
@@ -70,7 +71,7 @@ func (d *peerDialler) dialControl(state dialState) {
 	p := d.peer
 	p.manager.setDialState(p.control, state)
 	p.manager.startDial(p.control, d.computeDialTimeout())
-	p.monitor.awaitAcknowledgement()
+	p.prober.awaitAcknowledgement()
 }
 
 // startQueuedDial lets the peer's dial bypass the window.
@@ -96,7 +97,7 @@ func (d *peerDialler) scheduleRedial() {
 		return
 	}
 	env := d.env
-	delay := env.DrawBackoff(minRedialDelay, maxRedialDelay, d.failedDialCount, 4)
+	delay := env.DrawBackoff(minRedialDelay, timeouts.MaxRedialDelay, d.failedDialCount, 4)
 	d.redialTimer = env.Clock.AfterFunc(max(0, d.dialledAt+delay-env.Clock.Now()), d.redialControl)
 }
 

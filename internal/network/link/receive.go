@@ -25,9 +25,9 @@ func (m *Manager) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
 	}
 	c.advancePhase(phaseOpen)
 	c.handshake = handshake
-	c.openedAt = m.env.Clock.Now()
+	c.openedAt = m.env.Clock.Now() - m.env.Admission.GetEventWait()
 	if c.peer != nil && c == c.peer.control {
-		c.peer.monitor.restartDetector()
+		c.peer.prober.restartDetector()
 	}
 }
 
@@ -55,13 +55,34 @@ func (m *Manager) acknowledgeOnControl(bulk *connection) {
 func (m *Manager) HandleFrame(id host.ConnectionID, frame *wire.Frame) {
 	c := m.connections[id]
 	switch {
-	case c == nil || frame.BusyNotice != nil:
+	case c == nil:
+	case frame.BusyNotice != nil:
+		m.handleBusyNotice(c, frame)
 	case frame.Refusal != "":
 		m.handleRefusal(c, frame)
 	case c.duplicateCheck != nil:
 		c.duplicateCheck.holdFrame(frame)
 	default:
 		m.receiveFrame(c, frame)
+	}
+}
+
+// handleBusyNotice also accepts a notice before the hello, which waits for the peer's event loop too.
+func (m *Manager) handleBusyNotice(c *connection, frame *wire.Frame) {
+	p := c.peer
+	if p == nil || c.handshake.Node != p.node.Name {
+		return
+	}
+	if !c.isEstablished() {
+		c.helloTimer.Reset(helloTimeout)
+	}
+	if c != p.control || p.IsSuspected() && !c.isEstablished() {
+		return
+	}
+	p.monitor.RecordLoad(time.Duration(frame.BusyDelayMs) * time.Millisecond)
+	p.monitor.RecordRoundTrip()
+	if p.prober.isAwaited() {
+		p.monitor.Detector.AwaitAfterNotice(time.Duration(frame.BusyNotice.StallMs) * time.Millisecond)
 	}
 }
 
@@ -95,7 +116,10 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 	if frame.Number > c.receivedNumber+1 {
 		p.losses.reportGap()
 	}
-	c.receivedNumber, c.receivedAt = frame.Number, m.env.Clock.Now()
+	c.receivedNumber, c.receivedAt, c.receiveWait = frame.Number, m.env.Clock.Now(), m.env.Admission.GetEventWait()
+	if !c.isBulk() {
+		p.monitor.RecordLoad(time.Duration(frame.BusyDelayMs) * time.Millisecond)
+	}
 	if c.isBulk() && len(frame.Messages) > 0 && p.IsConnected() {
 		m.acknowledgeOnControl(c)
 	} else if frame.Ping || c.isBulk() && len(frame.Messages) > 0 {
@@ -105,10 +129,10 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 	}
 	if !c.isBulk() && c != p.control {
 		// The peer may use this connection because the one that this end prefers is dead.
-		p.monitor.awaitAcknowledgement()
+		p.prober.awaitAcknowledgement()
 	}
 	if frame.Ping && p.node.Name < m.env.Self.Name {
-		p.monitor.isKeepaliveResponder = true
+		p.prober.isKeepaliveResponder = true
 	}
 	for _, acknowledgement := range frame.BulkAcknowledgements {
 		for _, bulk := range p.connections.all {
@@ -129,19 +153,19 @@ func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
 	if c == p.control {
 		p.boot.refuseDuplicates()
 		if hold <= maxProgressHold {
-			p.monitor.handleProgress()
-		} else if !p.monitor.health.isOverdue && !p.monitor.isAwaited() {
-			p.monitor.detector.Stop()
+			p.prober.handleRoundTrip()
+		} else if !p.IsOverdue() && !p.prober.isAwaited() {
+			p.monitor.Detector.Stop()
 		}
 	}
-	sample := now - sentAt - hold
+	sample := now - sentAt - hold - c.receiveWait - time.Duration(frame.WaitMs)*time.Millisecond
 	if !isTracked || c.isBulk() || hold > maxSampleHold || sample < 0 {
 		return
 	}
-	if p.monitor.rtt.AddSample(now, sample) {
+	if p.monitor.RecordSample(sample) {
 		c.newSample, c.hasNewSample = sample, true
 	}
-	m.congestion.Observe(now, p.node.FailureDomain, sample-p.monitor.rtt.Minimum())
+	m.uplink.meter.recordSample(c, sentAt, sample)
 }
 
 // deliverFrame runs the handler, which may close c at any point.

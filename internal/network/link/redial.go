@@ -5,19 +5,19 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 // A suspected peer that nothing waits for is redialled at a node-wide rate. Without that bound, an
 // overloaded node suspects hundreds of peers, and redialling them all keeps it overloaded.
 const (
 	minRedialDelay = 25 * time.Millisecond
-	maxRedialDelay = time.Second
 	// demandPeriod is how long an unwatched peer is redialled promptly after a probe or a call.
 	demandPeriod           = 3 * time.Second
 	backgroundDialInterval = 200 * time.Millisecond
-	// A node that is not congested dials faster if it must, so that peers which stay down do not hide one that returns.
-	minBackgroundRedialDelay = 2 * maxRedialDelay
-	maxBackgroundRedialDelay = 5 * maxRedialDelay
+	// A node that is not busy dials faster if it must, so that peers which stay down do not hide one that returns.
+	minBackgroundRedialDelay = 2 * timeouts.MaxRedialDelay
+	maxBackgroundRedialDelay = 5 * timeouts.MaxRedialDelay
 	// maxRepeatedDials bounds the prompt redials of unwatched peers.
 	maxRepeatedDials = 8
 )
@@ -44,7 +44,7 @@ func (q *redialQueue) dialNext() {
 		return
 	}
 	q.timer.Reset(backgroundDialInterval)
-	if !m.IsCongested() {
+	if !m.ShouldDeferDials() {
 		q.timer.RunWithin(maxBackgroundRedialDelay / time.Duration(len(q.peers)))
 	}
 	index := slices.IndexFunc(q.peers, func(p *Peer) bool {

@@ -77,7 +77,7 @@ func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
 
 func (m *Manager) removeRefusedConnection(c *connection, reason error) {
 	if c.peer != nil && c == c.peer.control {
-		c.peer.monitor.markSuspected(reason)
+		c.peer.prober.markSuspected(reason)
 	}
 	m.removeConnection(c, reason)
 }

@@ -24,9 +24,9 @@ func (m *Manager) Statistics() Statistics {
 		case p.IsSelf():
 		case p.IsSuspected():
 			statistics.SuspectedLinks++
-		case p.monitor.health.isDiskStalled:
+		case p.monitor.IsDiskStalled():
 			statistics.DiskStalledLinks++
-		case p.monitor.health.isOverdue:
+		case p.IsOverdue():
 			statistics.OverdueLinks++
 		case p.IsConnected():
 			statistics.HealthyLinks++

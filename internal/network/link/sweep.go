@@ -2,10 +2,10 @@ package link
 
 import (
 	"errors"
-	"maps"
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -13,8 +13,8 @@ const (
 	sweepInterval = time.Second
 	// keepaliveSilence makes every second sweep send a keepalive. The end that answers them waits
 	// for responderSilence, so a pair has one exchange and not two.
-	keepaliveSilence = 1250 * time.Millisecond
-	responderSilence = 2500 * time.Millisecond
+	keepaliveSilence = timeouts.Keepalive - sweepInterval*3/4
+	responderSilence = timeouts.Keepalive + sweepInterval/2
 	// idleTimeout is long because a new connection costs two RTTs.
 	idleTimeout = 30 * time.Minute
 	// standbyTimeout closes the connection that lost a simultaneous dial.
@@ -31,29 +31,25 @@ func (m *Manager) scheduleSweep() {
 }
 
 func (m *Manager) sweepLinks() {
-	now := m.env.Clock.Now()
+	now, inputTime := m.env.Clock.Now(), m.tracker.GetInputTime()
 	lateness := now - m.sweepDueAt
-	m.lag.Observe(now, lateness)
 	m.scheduleSweep()
 	for _, p := range m.peers {
 		// After a local pause, acknowledgements may still wait in the socket buffers.
 		if lateness < sweepInterval {
-			p.connections.closeExpired(now)
+			p.connections.closeExpired(inputTime)
 		}
-		p.monitor.sendKeepalive(now)
+		p.prober.sendKeepalive(inputTime)
 		for _, c := range p.connections.all {
 			if c.stream.IsBehind() {
 				// The acknowledgement shows whether the request or its answer was lost.
 				m.schedulePing(c)
 			}
 		}
-		if c := p.bulk.connection; c != nil {
-			maps.DeleteFunc(c.pinnedKeys, func(_ string, number uint64) bool { return number <= c.acknowledgedNumber })
-			if c.isEstablished() && c.hasUnacknowledgedMessages() {
-				m.schedulePing(c)
-			}
-		}
+		p.bulk.sweepConnection()
+		p.monitor.ExpireLoad()
 	}
-	m.selectBusyLinks()
-	m.widenIsolationCheck()
+	m.selectActiveLinks()
+	m.tracker.WidenIsolationCheck()
+	m.uplink.meter.rate.ageEstimates()
 }

@@ -63,7 +63,7 @@ func (o *Overlay) HandleHealthChange(peer *link.Peer) {
 	if node := site.FindNode(peer.Node().Name); node != nil {
 		node.peer = peer
 	}
-	if peer.IsSuspected() && site != o.local && !o.links.IsCongested() {
+	if peer.IsSuspected() && site != o.local && !o.links.ShouldDeferDials() {
 		o.upkeep.probeSite(site, peer)
 	}
 	o.table.scheduleRebuild()

@@ -57,7 +57,7 @@ func (o *Overlay) GossipPeers() []*link.Peer {
 }
 
 func (t *table) scheduleRebuild() {
-	if t.overlay.links.IsCongested() {
+	if t.overlay.links.ShouldDeferDials() {
 		t.timer.RunWithin(congestedRebuildDelay)
 	} else {
 		t.timer.RunWithin(rebuildDelay)

@@ -169,7 +169,7 @@ func (u *upkeep) runRound() {
 	default:
 		u.queryRandomSite(takeFirst(o.table.shortlist, measuredCount), queryRing|queryNearest|queryLongLinks)
 	}
-	if o.links.IsCongested() {
+	if o.links.ShouldDeferDials() {
 		// Measurements would be inflated, and would add to the congestion.
 		u.interval = congestedRoundInterval
 		u.timer.Reset(o.addJitter(u.interval))

@@ -55,10 +55,6 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.placer.HandleSurvey(from, message)
 	case *wire.Message_ContentChunk:
 		w.sessions.Cache().HandleChunk(from, message)
-	case *wire.Message_Suspicion:
-		w.router.HandleSuspicion(from, message)
-	case *wire.Message_ReachabilityCheck:
-		w.router.HandleReachabilityCheck(from, message)
 	case *wire.Message_Routed, *wire.Message_Overlay:
 		w.overlay.HandleMessage(from, message)
 	case *wire.Message_WallTime:

@@ -1,32 +1,33 @@
-package liveness
+package reachability
 
 import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
-	diskStallThreshold    = 450 * time.Millisecond
+	diskStallThreshold    = timeouts.DiskStall - timeouts.ProbeStep
 	diskRecoveryThreshold = 200 * time.Millisecond
 )
 
 // DiskMonitor reports when the node's own syncs stop completing, and when they resume.
 type DiskMonitor struct {
-	clock    *host.Clock
-	disk     *host.Disk
+	env      *host.Environment
 	timer    *host.Timer
 	onChange func()
-	// isConfirming is set for one stepInterval after the threshold passes. After a pause of the
+	// isConfirming is set for one timeouts.ProbeStep after the threshold passes. After a pause of the
 	// process, that lets the event loop see a sync that has already completed.
 	isConfirming bool
 	isStalled    bool
 }
 
 // NewDiskMonitor returns a monitor that calls onChange from a timer when IsStalled changes.
-func NewDiskMonitor(clock *host.Clock, disk *host.Disk, onChange func()) *DiskMonitor {
-	m := &DiskMonitor{clock: clock, disk: disk, onChange: onChange}
-	m.timer = clock.NewTimer(m.updateState)
+func NewDiskMonitor(env *host.Environment, onChange func()) *DiskMonitor {
+	m := &DiskMonitor{env: env, onChange: onChange}
+	m.timer = env.Clock.NewTimer(m.updateState)
 	return m
 }
 
@@ -35,7 +36,7 @@ func (m *DiskMonitor) IsStalled() bool { return m.isStalled }
 
 // Poll schedules the next check, if one is needed. The event loop calls it in each turn.
 func (m *DiskMonitor) Poll() {
-	switch stall := m.disk.StallDuration(); {
+	switch stall := m.env.Disk.StallDuration(); {
 	case m.isStalled && stall < diskRecoveryThreshold:
 		m.timer.RunWithin(0)
 	case !m.isStalled && stall > 0 && !m.timer.IsPending():
@@ -44,10 +45,12 @@ func (m *DiskMonitor) Poll() {
 }
 
 // getThreshold is higher on a node that is short of CPU, because a sync waits for that several times.
-func (m *DiskMonitor) getThreshold() time.Duration { return diskStallThreshold + 8*m.clock.Backoff() }
+func (m *DiskMonitor) getThreshold() time.Duration {
+	return diskStallThreshold + 8*m.env.Admission.GetDelay(admission.Control)
+}
 
 func (m *DiskMonitor) updateState() {
-	switch stall := m.disk.StallDuration(); {
+	switch stall := m.env.Disk.StallDuration(); {
 	case m.isStalled:
 		if stall < diskRecoveryThreshold {
 			m.isStalled = false
@@ -60,6 +63,6 @@ func (m *DiskMonitor) updateState() {
 		m.onChange()
 	default:
 		m.isConfirming = true
-		m.timer.Reset(stepInterval)
+		m.timer.Reset(timeouts.ProbeStep)
 	}
 }

@@ -1,4 +1,4 @@
-package liveness
+package reachability
 
 import (
 	"fmt"
@@ -18,13 +18,13 @@ func TestCongestionNeedsSeveralDomainsOverTime(t *testing.T) {
 		"one local stall":   {8, time.Millisecond, 0},
 		"occasional losses": {8, time.Second, 0},
 	} {
-		var estimator CongestionEstimator
+		var estimator networkDelay
 		var now time.Duration
 		for index := range 8 {
 			now += example.interval
-			estimator.Observe(now, fmt.Sprint(index%example.domainCount), time.Second)
+			estimator.recordSample(now, fmt.Sprint(index%example.domainCount), time.Second)
 		}
-		require.Equal(t, example.expected, estimator.Estimate(now), name)
-		require.Zero(t, estimator.Estimate(now+lagDecayTime), name)
+		require.Equal(t, example.expected, estimator.getDelay(now), name)
+		require.Zero(t, estimator.getDelay(now+decayDuration), name)
 	}
 }

@@ -1,0 +1,109 @@
+package link
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/host/timeouts"
+)
+
+// From minAwaitedFrameRTT, the receiver acknowledges awaited frames by a timer, which saves the
+// round trip of a probe. On a shorter link the saving does not pay for the timer.
+const minAwaitedFrameRTT = 25 * time.Millisecond
+
+// prober sends the probes and keepalives of a control connection, and runs the peer's detector while
+// something waits for that connection.
+type prober struct {
+	peer *Peer
+	// isKeepaliveResponder means that the other end sends this pair's keepalives.
+	isKeepaliveResponder bool
+}
+
+func (r *prober) markSuspected(cause error) {
+	p := r.peer
+	if p.IsSuspected() {
+		return
+	}
+	m := p.manager
+	m.statistics.SuspicionCount++
+	p.monitor.MarkSuspected(cause)
+	p.calls.failAllCalls(ErrSuspected)
+	if p.control != nil && p.control.dialState == dialInWindow {
+		m.endDial(p.control, dialRepeated, false)
+	}
+	p.boot.retryHeldConnections()
+	m.redials.addPeer(p)
+	m.tracker.StartIsolationCheck(p.monitor)
+}
+
+func (r *prober) handleRoundTrip() {
+	r.peer.monitor.RecordRoundTrip()
+	r.restartDetector()
+}
+
+func (r *prober) restartDetector() {
+	detector := r.peer.monitor.Detector
+	detector.Stop()
+	if r.isAwaited() && !r.peer.IsSuspected() {
+		detector.Await()
+	}
+}
+
+func (r *prober) isAwaited() bool {
+	p := r.peer
+	return p.control != nil && p.control.dialState != dialQueued &&
+		(len(p.calls.byID) > 0 || p.control.awaitedNumber > p.control.acknowledgedNumber)
+}
+
+// needsUpdate reports whether the peer is in a state that only a connection can end.
+func (r *prober) needsUpdate() bool { return r.peer.IsOverdue() || !r.peer.IsAvailable() }
+
+func (r *prober) awaitAcknowledgement() {
+	p := r.peer
+	if p.control != nil && p.control.dialState != dialQueued && !p.IsSuspected() {
+		p.control.awaitedNumber = p.control.sentNumber + 1
+		p.monitor.Detector.Await()
+	}
+}
+
+func (r *prober) isDistant() bool {
+	rtt, _ := r.peer.RTT()
+	return rtt >= minAwaitedFrameRTT
+}
+
+func (r *prober) sendProbe() {
+	p := r.peer
+	// A busy peer may acknowledge each probe only after the next one, and the probes would never end.
+	if c := p.control; !p.IsBusy() || c.awaitedNumber <= c.acknowledgedNumber {
+		c.awaitedNumber = c.sentNumber + 1
+	}
+	p.manager.schedulePing(p.control)
+}
+
+func (r *prober) getSilenceTimeout() time.Duration {
+	return min(timeouts.ConnectionSilence+4*(r.peer.monitor.RTT.UpperBound()+r.peer.GetDelay()), timeouts.MaxConnectionSilence)
+}
+
+func (r *prober) sendKeepalive(now time.Duration) {
+	p := r.peer
+	c := p.control
+	if c == nil || !c.isEstablished() {
+		return
+	}
+	silence := keepaliveSilence
+	if r.isKeepaliveResponder || p.watchCount == 0 {
+		silence = responderSilence
+	}
+	networkDelay := p.manager.tracker.GetNetworkDelay()
+	if networkDelay > 0 && c.awaitedNumber > c.acknowledgedNumber {
+		return
+	}
+	silence += 4 * networkDelay
+	if p.IsSuspected() {
+		r.sendProbe()
+	} else if now-c.progressAt >= silence && (p.watchCount > 0 || p.monitor.IsDiskStalled() || c.hasUnacknowledgedMessages()) {
+		r.isKeepaliveResponder = false
+		// No request waits, so the keepalive has a longer timeout than a probe.
+		r.sendProbe()
+		p.monitor.Detector.Await()
+	}
+}

@@ -1,0 +1,79 @@
+package link
+
+import "time"
+
+// Rates are in bytes per second. journal/uplink.md has the measurements behind these values.
+const (
+	minUplinkRate = 2e6 / 8
+	maxUplinkRate = 10e9 / 8
+	// The first decrease starts from assumedUplinkRate, unless deliveries have shown that the uplink is faster.
+	assumedUplinkRate = 100e6 / 8
+	// Above targetQueueingDelay, the rate falls so that the queue would drain in drainDuration.
+	targetQueueingDelay = 4 * time.Millisecond
+	drainDuration       = 40 * time.Millisecond
+	// The increase in each uplinkProbeInterval grows to maxIncrease during the rampDuration after a decrease,
+	// so the rate stays near a limit that is still there, and soon leaves one that is not.
+	maxIncrease  = 0.04
+	rampDuration = time.Second
+	// In each sweepInterval, the rate rises by idleIncrease and the peak of the deliveries falls by peakDecay.
+	idleIncrease = 0.05
+	peakDecay    = 0.3
+	// deliveryPeriod is long enough to even out acknowledgements that arrive together.
+	deliveryPeriod = 100 * time.Millisecond
+)
+
+// uplinkRate finds the highest rate at which large messages cause no queue. It starts without a limit, and
+// belongs to the node and not to a transfer, so only an uplink that has been full ever delays a message.
+type uplinkRate struct {
+	bytesPerSecond float64
+	// The last decrease answered a queue of decreaseDelay, which is 0 once that has drained.
+	decreasedAt, decreaseDelay time.Duration
+	// deliveredBytes were acknowledged since periodStartedAt.
+	deliveredBytes   int
+	periodStartedAt  time.Duration
+	peakDeliveryRate float64
+}
+
+func newUplinkRate() uplinkRate { return uplinkRate{bytesPerSecond: maxUplinkRate} }
+
+func (r *uplinkRate) recordDelivery(now time.Duration, sizeBytes int) {
+	if elapsed := now - r.periodStartedAt; elapsed >= deliveryPeriod {
+		r.deliveredBytes, r.periodStartedAt = 0, now
+	}
+	// A larger frame may have been in transit for longer than the period.
+	r.deliveredBytes += min(sizeBytes, frameTargetBytes)
+	r.peakDeliveryRate = max(r.peakDeliveryRate, float64(r.deliveredBytes)/deliveryPeriod.Seconds())
+}
+
+// recordDelay takes the queueingDelay of frames that left at sentAt.
+func (r *uplinkRate) recordDelay(now, sentAt, queueingDelay time.Duration) {
+	switch {
+	case sentAt <= r.decreasedAt:
+		// The last decrease had no effect on this sample.
+	case queueingDelay <= targetQueueingDelay:
+		r.decreaseDelay = 0
+	case queueingDelay+(sentAt-r.decreasedAt)/10 > r.decreaseDelay:
+		r.decreasedAt, r.decreaseDelay = now, queueingDelay
+		rate := min(r.bytesPerSecond, max(2*r.peakDeliveryRate, assumedUplinkRate))
+		rate *= max(0.5, 1-float64(queueingDelay)/float64(drainDuration))
+		// A delay that has another cause must not take the rate far below what the uplink has just delivered.
+		r.bytesPerSecond = min(r.bytesPerSecond, max(rate, r.peakDeliveryRate/2, minUplinkRate))
+	}
+}
+
+// increaseRate is called in each uplinkProbeInterval in which the rate has delayed a message.
+func (r *uplinkRate) increaseRate(now time.Duration) {
+	if elapsed := now - r.decreasedAt; r.decreaseDelay == 0 || elapsed > rampDuration {
+		r.scaleRate(1 + maxIncrease*min(1, float64(elapsed)/float64(rampDuration)))
+	}
+}
+
+// ageEstimates is called in each sweepInterval.
+func (r *uplinkRate) ageEstimates() {
+	r.scaleRate(1 + idleIncrease)
+	r.peakDeliveryRate *= 1 - peakDecay
+}
+
+func (r *uplinkRate) scaleRate(factor float64) {
+	r.bytesPerSecond = min(r.bytesPerSecond*factor, maxUplinkRate)
+}

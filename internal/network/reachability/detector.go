@@ -1,0 +1,145 @@
+package reachability
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
+)
+
+const (
+	// An earlier silence that others report shortens the steps after the first, down to minProbeStep.
+	minProbeStep = 10 * time.Millisecond
+	// With more than maxOverdueCount overdue peers, the cause is not one lost packet.
+	maxOverdueCount = 3
+)
+
+// Detector times one peer's silence while something waits for it. It is idle otherwise.
+//
+// Each step of the wait for a probe's answer starts when the previous one ran, so a local pause of any
+// length consumes only one.
+type Detector struct {
+	monitor *Monitor
+	clock   *host.Clock
+	timer   *host.Timer
+	// silentSince is when this node began to wait, and reportedSilence how much earlier another one did.
+	silentSince, reportedSilence time.Duration
+	dueAt, answeredAt            time.Duration
+	// step is 0 until the first probe is sent.
+	step int
+}
+
+func newDetector(monitor *Monitor) *Detector {
+	d := &Detector{monitor: monitor, clock: monitor.tracker.env.Clock}
+	d.timer = d.clock.NewTimer(d.runStep)
+	return d
+}
+
+// Await starts to time the silence, unless the detector already does.
+func (d *Detector) Await() {
+	if !d.IsRunning() {
+		d.silentSince, d.reportedSilence = d.getWaitStart(), 0
+		d.scheduleStep(0, max(0, d.monitor.link.EstimateResponseTime()-d.GetSilenceDuration())+d.getProbeDelay())
+	}
+}
+
+// AwaitAfterNotice is Await after a busy notice. The notice proves only that the peer's event loop ran
+// stallDuration earlier, so a loop that hangs is found as soon as a process that stops.
+func (d *Detector) AwaitAfterNotice(stallDuration time.Duration) {
+	d.silentSince, d.reportedSilence = d.clock.Now()-stallDuration, 0
+	d.scheduleStep(0, max(0, d.getProbeDelay()-stallDuration))
+}
+
+// Probe sends a probe now, unless one is unanswered. Under load, it first waits until the last answer is old.
+func (d *Detector) Probe() {
+	d.Await()
+	switch dueAt := min(d.dueAt, d.answeredAt+timeouts.BusyProbeDelay); {
+	case d.step > 0:
+	case d.monitor.IsUnderLoad() && dueAt > d.clock.Now():
+		d.scheduleStep(0, dueAt-d.clock.Now())
+	default:
+		d.sendFirstProbe()
+	}
+}
+
+// ExtendSilence counts the running silence from since. The part before a probe is normal, and no evidence.
+func (d *Detector) ExtendSilence(since time.Duration) {
+	d.reportedSilence = max(d.reportedSilence, d.silentSince-max(since, d.answeredAt)-d.getProbeDelay())
+}
+
+// GetSilenceDuration returns the age of the last silence that the detector has timed.
+func (d *Detector) GetSilenceDuration() time.Duration { return d.clock.Now() - d.silentSince }
+
+// Stop makes the detector idle.
+func (d *Detector) Stop() { d.timer.Stop() }
+
+// IsRunning reports whether the detector is timing a silence.
+func (d *Detector) IsRunning() bool { return d.timer.IsPending() }
+
+func (d *Detector) recordAnswer() {
+	d.answeredAt = d.clock.Now()
+	d.Stop()
+}
+
+func (d *Detector) getProbeDelay() time.Duration {
+	if d.monitor.IsUnderLoad() {
+		return timeouts.BusyProbeDelay
+	}
+	return timeouts.ProbeDelay
+}
+
+func (d *Detector) getProbeStep() time.Duration {
+	if d.monitor.IsUnderLoad() {
+		return timeouts.BusyProbeStep
+	}
+	return timeouts.ProbeStep
+}
+
+// getWaitStart lets an awaited frame stand for a probe, except under load: only a probe gets a busy notice.
+func (d *Detector) getWaitStart() time.Duration {
+	if sentAt, isFound := d.monitor.link.FindAwaitedFrame(); isFound && !d.monitor.IsUnderLoad() {
+		return sentAt
+	}
+	return d.clock.Now()
+}
+
+func (d *Detector) sendFirstProbe() {
+	link, now := d.monitor.link, d.clock.Now()
+	link.SendProbe()
+	answerDueAt := min(now, d.getWaitStart()+timeouts.ProbeDelay) + link.EstimateResponseTime()
+	d.scheduleStep(1, max(0, answerDueAt-now)+d.getProbeStep())
+}
+
+func (d *Detector) scheduleStep(step int, delay time.Duration) {
+	d.step, d.dueAt = step, d.clock.Now()+delay
+	d.timer.Reset(delay)
+}
+
+func (d *Detector) scheduleNextStep() {
+	d.scheduleStep(d.step+1, max(d.getProbeStep()-d.reportedSilence/(timeouts.ProbeStepCount-1), minProbeStep))
+}
+
+func (d *Detector) runStep() {
+	m := d.monitor
+	switch remaining := d.dueAt - m.tracker.GetInputTime(); {
+	case remaining > 0:
+		d.timer.Reset(remaining)
+	case d.step == 0:
+		d.sendFirstProbe()
+	case d.step == 1:
+		d.scheduleNextStep()
+		m.setState(Overdue, m.isDiskStalled)
+		m.tracker.StartIsolationCheck(m)
+	case d.step < timeouts.ProbeStepCount:
+		// Further segments let TCP repair a lost probe before its retransmission timeout.
+		if !m.IsUnderLoad() && m.tracker.overdueCount <= maxOverdueCount {
+			m.link.SendProbe()
+		}
+		d.scheduleNextStep()
+	case m.link.EstimateResponseTime() > d.GetSilenceDuration():
+		// The estimate rises if a queue in the network has shown meanwhile.
+		d.scheduleStep(d.step, m.link.EstimateResponseTime()-d.GetSilenceDuration())
+	default:
+		m.link.HandleSilence()
+	}
+}

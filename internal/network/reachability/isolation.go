@@ -1,0 +1,82 @@
+package reachability
+
+import (
+	"slices"
+	"time"
+)
+
+// isolationSampleSize is the number of failure domains that must be silent for isolation.
+const isolationSampleSize = 5
+
+// isolationCheck distinguishes a failed peer from a failure of this site's own network.
+type isolationCheck struct {
+	// sample holds the probed peers, one for each failure domain. It is empty without a check.
+	sample []*Monitor
+	// startedEarly means that the first peer of sample was only overdue when the check started.
+	startedEarly bool
+}
+
+// IsIsolated reports that peers in several other failure domains were probed, all are silent,
+// and no node outside this failure domain has answered since.
+func (t *Tracker) IsIsolated() bool {
+	sample := t.isolation.sample
+	if len(sample) < 2 || slices.ContainsFunc(sample, func(peer *Monitor) bool { return !peer.IsOverdue() }) {
+		return false
+	}
+	if !t.isolation.startedEarly {
+		sample = sample[1:]
+	}
+	// While one peer went from overdue to suspected, the others have had time to answer.
+	return slices.ContainsFunc(sample, (*Monitor).IsSuspected)
+}
+
+func (t *Tracker) isInOtherDomain(peer *Monitor) bool {
+	return peer.link.Node().FailureDomain != t.env.Self.FailureDomain
+}
+
+// StartIsolationCheck probes the peers that can answer soonest, after silent has failed to answer.
+func (t *Tracker) StartIsolationCheck(silent *Monitor) {
+	if len(t.isolation.sample) > 1 || !t.isInOtherDomain(silent) {
+		return
+	}
+	sample := []*Monitor{silent}
+	for len(sample) < isolationSampleSize {
+		next := t.findNearestPeer(sample)
+		if next == nil {
+			break
+		}
+		sample = append(sample, next)
+	}
+	t.isolation = isolationCheck{sample, !silent.IsSuspected()}
+	for _, peer := range sample[1:] {
+		peer.link.Probe()
+	}
+}
+
+// findNearestPeer returns the peer that can answer soonest in a failure domain that sample lacks, or nil.
+func (t *Tracker) findNearestPeer(sample []*Monitor) (nearest *Monitor) {
+	var nearestTime time.Duration
+	for _, peer := range t.monitors {
+		isSameDomain := func(other *Monitor) bool { return other.link.Node().FailureDomain == peer.link.Node().FailureDomain }
+		probeTime := peer.link.EstimateProbeTime()
+		if (nearest == nil || probeTime < nearestTime) && t.isInOtherDomain(peer) && !slices.ContainsFunc(sample, isSameDomain) {
+			nearest, nearestTime = peer, probeTime
+		}
+	}
+	return nearest
+}
+
+func (t *Tracker) endIsolationCheck(responsive *Monitor) {
+	if t.isolation.sample != nil && t.isInOtherDomain(responsive) {
+		t.isolation.sample = nil
+	}
+}
+
+// WidenIsolationCheck probes random peers, because a regional outage can cover the whole sample.
+func (t *Tracker) WidenIsolationCheck() {
+	if t.IsIsolated() {
+		for range isolationSampleSize {
+			t.monitors[t.env.Random.IntN(len(t.monitors))].link.Probe()
+		}
+	}
+}
