@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // NewError returns an error with a formatted message.
@@ -36,6 +37,11 @@ func CheckOutcome(reply *Message, err error) error {
 		return errors.New(refusal)
 	}
 	return err
+}
+
+// GetRetryAfter returns RetryAfterMs as a duration.
+func (e *Error) GetRetryAfter() time.Duration {
+	return time.Duration(e.GetRetryAfterMs()) * time.Millisecond
 }
 
 // IsRetryable reports whether the same request may succeed later. Its outcome is then unknown.

@@ -1,6 +1,8 @@
 // Package wire holds the messages that nodes exchange and store, generated from proto/.
 package wire
 
+import "time"
+
 // NewRequestMessage returns the message that carries request to the group of key.
 func NewRequestMessage(key string, request *Request) *Message {
 	return &Message{Key: key, Body: &Message_Request{Request: request}}
@@ -18,6 +20,12 @@ func NewLookupMessage(key string, searchNeighbours bool) *Message {
 
 // NewLocateRequest returns the request for a group's confirmed location.
 func NewLocateRequest() *Request { return &Request{Operation: &Request_Locate{Locate: &Locate{}}} }
+
+// GetElapsed returns ElapsedMs as a duration.
+func (r *Request) GetElapsed() time.Duration { return time.Duration(r.ElapsedMs) * time.Millisecond }
+
+// SetElapsed sets ElapsedMs. It rounds down, so that the request expires at its sender first.
+func (r *Request) SetElapsed(elapsed time.Duration) { r.ElapsedMs = uint32(elapsed.Milliseconds()) }
 
 // CreatesDocument reports whether the request's operation creates a missing document.
 func (r *Request) CreatesDocument() bool {

@@ -14,11 +14,7 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	case *wire.Message_Raft:
 		w.engine.HandleRaftMessage(from, message.Key, body.Raft)
 	case *wire.Message_Request:
-		if body.Request.FromGateway {
-			w.sessions.HandleGatewayRequest(from, message)
-		} else {
-			w.router.HandleRequest(from, message)
-		}
+		w.router.HandleRequest(from, message)
 	case *wire.Message_Delivery:
 		w.sessions.HandleDelivery(from, message.Key, body.Delivery)
 	case *wire.Message_Interest:

@@ -12,6 +12,11 @@ import (
 	"github.com/bivane/fabric/internal/serving/routing"
 )
 
+// ServeGatewayRequest implements routing.Handler.
+func (w wiring) ServeGatewayRequest(gateway *link.Peer, key string, request *wire.Request, reply func(*wire.Response)) {
+	w.sessions.HandleGatewayRequest(gateway, key, request, reply)
+}
+
 // ServeRequest implements routing.Handler.
 func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
 	if !replica.IsInService() || !replica.TryRead(func() { w.serveMachine(replica, from, request, reply) }) {

@@ -137,6 +137,7 @@ func TestRetriedMoveKeepsTheEntriesOfAnAbandonedOne(t *testing.T) {
 	require.True(t, c.RunUntil(time.Minute, c.hasMoved))
 	require.Less(t, c.countSentBytes()-earlierBytes, totalBytes*2/3)
 	c.requireEdits(edits)
+	c.RunFor(farRTT) // The move request holds bytes of its class until the new owner has answered it.
 	for _, node := range c.Nodes() {
 		require.Zero(t, node.Environment().Admission.GetReservedBytes(admission.Move))
 	}

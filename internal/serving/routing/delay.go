@@ -14,8 +14,8 @@ func (r *Router) DescribeDelay(key string) *wire.Error {
 }
 
 func (t *route) describeDelay() *wire.Error {
-	if t.lastFailure != nil {
-		return t.lastFailure
+	if t.failures.cause != nil {
+		return t.failures.cause
 	}
 	if t.record == nil && !location.IsShardKey(t.key) {
 		// The request to the home shard has started later, so it has not failed yet.

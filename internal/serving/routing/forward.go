@@ -10,35 +10,9 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// arrival is a request that a router has sent to this node.
-type arrival struct {
-	router *Router
-	from   *link.Peer
-	// fromBootID is the boot of from that sent the request.
-	fromBootID uint64
-	message    *wire.Message
-	request    *wire.Request
-	// forwardCount includes the forwards from this node that failed (I5).
-	forwardCount uint32
-	hasWaited    bool
-	hasForwarded bool
-	// isInDoubt is set once a forward has ended without a result, and so may have taken effect.
-	isInDoubt bool
-}
-
-// HandleRequest serves a request if this node is the owner. Otherwise it forwards the request, waits
+// serveOrForward serves the request if this node is the owner. Otherwise it forwards the request, waits
 // for an election, or redirects.
-func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
-	request := message.GetRequest()
-	arrived := &arrival{router: r, from: from, fromBootID: from.BootID(), message: message, request: request, forwardCount: request.ForwardCount}
-	arrived.dispatchRequest()
-}
-
-func (a *arrival) dispatchRequest() {
-	// The sender has restarted while the request waited. A subscription would pass for one of its new boot.
-	if a.from.BootID() != a.fromBootID {
-		return
-	}
+func (a *arrival) serveOrForward() {
 	router, key := a.router, a.message.Key
 	replica := router.engine.Load(key)
 	if replica == nil {
@@ -129,7 +103,8 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 	request.ForwardCount, request.EntrySite = a.forwardCount, GetEntrySite(a.from, a.request)
 	request.Relayed = location.VersionOf(record) == a.getFollowedVersion()
 	owner := router.links.GetPeer(location.Owner(record))
-	owner.Call(wire.NewRequestMessage(key, request), GetTimeout(request.SizeVT()), func(reply *wire.Message, err error) {
+	request.SetElapsed(router.env.Clock.Now() - a.receivedAt)
+	owner.Call(wire.NewRequestMessage(key, request), a.deadline-router.env.Clock.Now(), func(reply *wire.Message, err error) {
 		response := reply.GetResponse()
 		a.forwardCount = max(a.forwardCount, response.GetForwardCount())
 		a.isInDoubt = response == nil || response.Error.IsRetryable()
@@ -140,7 +115,7 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 		if response.GetRecord() != nil {
 			router.engine.UpdateForwardingPointer(key, response.Record)
 			router.learnRecord(key, response.Record)
-		} else if response == nil || response.Error.IsRetryable() {
+		} else if a.isInDoubt && response.GetError().GetCode() != wire.ErrorCode_ERROR_CODE_OVERLOADED {
 			// The owner has failed or has no better record, so a replica here may be elected.
 			a.dispatchRequest()
 			return
@@ -165,5 +140,5 @@ func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
 	if found := response.Location; found != nil && found.Path[0] != a.from.Node().Site {
 		found.Path = append([]string{a.from.Node().Site}, found.Path...)
 	}
-	a.from.Reply(a.message, wire.NewResponseMessage(response))
+	a.replyToSender(response)
 }

@@ -1,11 +1,13 @@
 package routing
 
 import (
+	"time"
+
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
 
-// localAppends serves the small appends to documents that this node owns, which most edits are. They
+// localAppends serves the appends to documents that this node owns, which most edits are. They
 // need no route, call or timer of their own. One that the owner redirects continues on a route.
 type localAppends struct {
 	router *Router
@@ -16,8 +18,8 @@ type localAppends struct {
 	replyTimer, expiryTimer *host.Timer
 }
 
-// maxLocalAppendBytes keeps the timeouts so similar that appends expire in order of arrival.
-const maxLocalAppendBytes = 16 << 10
+// minExpiryInterval separates the scans for expired appends.
+const minExpiryInterval = 10 * time.Millisecond
 
 type localAppend struct {
 	pendingRequest
@@ -37,7 +39,7 @@ func newLocalAppends(router *Router) *localAppends {
 // serveIfOwned passes pending to this node's replica of key if it qualifies, and reports whether it did.
 func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 	router := l.router
-	if pending.request.GetAppend() == nil || pending.sizeBytes > maxLocalAppendBytes || pending.request.ElapsedMs > 0 {
+	if pending.request.GetAppend() == nil || pending.deadline <= router.env.Clock.Now() {
 		return false
 	}
 	replica, active := router.engine.Find(key), router.routes[key]
@@ -87,7 +89,7 @@ func (l *localAppends) removeAppend(ended *localAppend) {
 func (l *localAppends) handleResponse(ended *localAppend, response *wire.Response) {
 	if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
 		l.removeAppend(ended)
-		ended.isInDoubt = true
+		ended.recordFailure(response)
 		ended.redirectCount++
 		l.router.statistics.Redirects++
 		l.router.routeRequest(ended.key, &ended.pendingRequest)
@@ -107,7 +109,7 @@ func (l *localAppends) deliverResponses() {
 	// A callback may add to answered.
 	for index := 0; index < len(l.answered); index++ {
 		answered := l.answered[index]
-		l.router.countRequest(&answered.pendingRequest, -1)
+		l.router.statistics.PendingRequests--
 		answered.done(answered.response, l.router.links.Self())
 		// The append stays in the list while an earlier one is unanswered.
 		answered.pendingRequest, answered.response = pendingRequest{}, nil
@@ -118,11 +120,18 @@ func (l *localAppends) deliverResponses() {
 
 func (l *localAppends) expireAppends() {
 	now := l.router.env.Clock.Now()
-	for l.first != nil && l.first.deadline <= now {
-		l.router.statistics.Timeouts++
-		l.answerAppend(l.first, &wire.Response{Error: newTimeoutError()})
+	var expired []*localAppend
+	for waiting := l.first; waiting != nil; waiting = waiting.next {
+		switch {
+		case waiting.hasEnded:
+		case waiting.deadline <= now:
+			expired = append(expired, waiting)
+		default:
+			l.expiryTimer.RunWithin(max(waiting.deadline-now, minExpiryInterval))
+		}
 	}
-	if l.first != nil {
-		l.expiryTimer.Reset(l.first.deadline - now)
+	for _, ended := range expired {
+		l.router.statistics.Timeouts++
+		l.answerAppend(ended, &wire.Response{Error: newTimeoutError()})
 	}
 }

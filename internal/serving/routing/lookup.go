@@ -140,7 +140,7 @@ func (t *route) askShardPosition() {
 func (t *route) handleHomeResult(result *wire.LookupResult) {
 	if !result.GetFromHomeShard() {
 		t.searchWidely()
-	} else if t.record == nil || t.failureCount > 2*immediateRetryCount {
+	} else if t.record == nil || t.failures.stage == stageSearch {
 		t.consultHomeShard()
 	}
 }
@@ -149,7 +149,7 @@ func (t *route) handleHomeResult(result *wire.LookupResult) {
 func (t *route) searchWidely() {
 	router, now := t.router, t.router.env.Clock.Now()
 	t.lookup.homeFailureCount++
-	if t.record != nil && !t.isRecordInDoubt(2*immediateRetryCount+1) || max(t.lookup.searchResumesAt, router.nextSearchAt) > now ||
+	if t.record != nil && !t.failures.hasReached(stageSearch, now) || max(t.lookup.searchResumesAt, router.nextSearchAt) > now ||
 		router.links.QueueingDelay() > 0 {
 		return
 	}
@@ -198,7 +198,7 @@ func (t *route) consultHomeShard() {
 		if failure != nil && !t.isClosed() {
 			t.searchWidely()
 		}
-		t.lastFailure = cmp.Or(failure, t.lastFailure)
+		t.failures.cause = cmp.Or(failure, t.failures.cause)
 		if isCreated {
 			requests[creatorIndex].hasCreated = true
 		}

@@ -24,13 +24,15 @@ func (t *route) resolveLoss(registered *wire.Record, requests []*pendingRequest)
 	t.lookup.outstandingCount++
 	t.router.handler.ResolveLoss(t.key, t.record, registered, replacer, func(record *wire.Record, failure *wire.Error) {
 		t.lookup.outstandingCount--
-		t.lastFailure = cmp.Or(failure, t.lastFailure)
+		t.failures.cause = cmp.Or(failure, t.failures.cause)
 		if failure.GetIsDocumentLost() {
 			t.failRequests(requests, failure)
 		}
 		for _, pending := range t.requests {
 			// The tombstone is the success of the deletion that wrote it.
-			pending.isInDoubt = pending.isInDoubt || pending.request == replacer
+			if pending.request == replacer {
+				pending.effect = max(pending.effect, effectPossible)
+			}
 		}
 		t.router.learnRecord(t.key, record)
 	})

@@ -35,11 +35,11 @@ type partitionCheck struct {
 // this node does not.
 func (t *route) checkPartition() {
 	router := t.router
-	if t.isClosed() || t.failureCount == 0 && t.target != nil && !t.target.IsSelf() && !t.target.IsOverdue() {
+	if t.isClosed() || !t.failures.hasFailed() && t.target != nil && !t.target.IsSelf() && !t.target.IsOverdue() {
 		return
 	}
 	overdue, neededCount := router.listOverdueVoters(t.record)
-	if (t.failureCount > 0 || neededCount > 0) && router.links.IsIsolated() {
+	if (t.failures.hasFailed() || neededCount > 0) && router.links.IsIsolated() {
 		t.failAsIsolated("site %q reaches no other site")
 		return
 	}

@@ -8,32 +8,59 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
+const largeSnapshotBytes = 128 << 10
+
+// effect is what the calls of a request that ended without its answer may have done. It only rises.
+type effect uint8
+
+const (
+	effectNone effect = iota
+	// effectPossible means that a call may have taken effect.
+	effectPossible
+	// effectPending means that an abandoned call may still take effect (I11).
+	effectPending
+)
+
 type pendingRequest struct {
 	request   *wire.Request
 	done      func(*wire.Response, *link.Peer)
 	sizeBytes int
-	deadline  time.Duration
-	call      *link.Call
+	// receivedAt is when the gateway received the request, on this node's clock.
+	receivedAt, deadline time.Duration
+	// call is the one copy in flight, or nil. target and attemptNumber describe the last call.
+	call          *link.Call
+	target        *link.Peer
+	attemptNumber uint32
 
 	redirectCount, lookupHops uint32
 	hasCreated                bool
-	// isInDoubt is set once an attempt may have taken effect, and hasAbandonedAttempt once one still may.
-	isInDoubt, hasAbandonedAttempt bool
+	effect                    effect
 }
 
 func (p *pendingRequest) abandonAttempt() {
 	p.call.Cancel()
-	p.call, p.isInDoubt, p.hasAbandonedAttempt = nil, true, true
+	p.call, p.effect = nil, effectPending
 }
 
-// isLarge reports whether the request is sent again only after its own attempt has failed, because a
-// cancelled attempt would still occupy the link.
-func (p *pendingRequest) isLarge() bool {
-	return len(p.request.GetSnapshot().GetData()) > largeSnapshotBytes
+// recordFailure takes the response of a call that is not the request's answer, or nil without one.
+func (p *pendingRequest) recordFailure(response *wire.Response) {
+	p.effect = max(p.effect, effectPossible)
+	// A node that forwarded the request may have abandoned that attempt itself.
+	if response == nil || response.ForwardCount > 0 {
+		p.effect = effectPending
+	}
+}
+
+// staysInFlight reports whether the call outlasts a change of the target. A large one would still occupy
+// the link if it were cancelled. The batch reads of recoveries stay unless an attempt has failed: they need
+// no order, and the burst of their responses is what makes a new owner overdue.
+func (p *pendingRequest) staysInFlight(hasRouteFailed bool) bool {
+	return len(p.request.GetSnapshot().GetData()) > largeSnapshotBytes ||
+		!hasRouteFailed && p.request.GetShardBatchRead() != nil
 }
 
 func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
-	if p.isInDoubt {
+	if p.effect != effectNone {
 		ResolveRetry(p.request, response)
 	}
 	p.done(response, responder)
@@ -58,7 +85,10 @@ func ResolveRetry(request *wire.Request, response *wire.Response) {
 func (t *route) addRequest(pending *pendingRequest) {
 	t.requests = append(t.requests, pending)
 	t.expiryTimer.RunWithin(pending.deadline - t.router.env.Clock.Now())
-	if t.target != nil {
+	if t.retryTimer.IsPending() {
+		// Earlier requests wait for the timer, and this one must not overtake them.
+		t.scheduleResend()
+	} else if t.phase == routeSending {
 		t.sendRequest(pending)
 	}
 }
@@ -101,16 +131,12 @@ func (t *route) removeRequest(pending *pendingRequest) bool {
 	pending.call.Cancel()
 	t.requests = slices.Delete(t.requests, index, index+1)
 	t.releaseAdmission()
-	t.router.countRequest(pending, -1)
-	if t.isClosed() {
-		t.retryTimer.Stop()
-		t.expiryTimer.Stop()
-		delete(t.router.routes, t.key)
+	t.router.statistics.PendingRequests--
+	if len(t.requests) == 0 {
+		t.enterClosed()
 	}
 	return true
 }
-
-func (t *route) isClosed() bool { return len(t.requests) == 0 }
 
 func (p *pendingRequest) isCreating() bool {
 	return p.request.HistoryId == 0 && p.request.CreatesDocument()

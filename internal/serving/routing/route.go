@@ -6,43 +6,50 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
 const (
-	// immediateRetryCount attempts in a row may fail before the backoff starts.
-	immediateRetryCount = 3
-	minRetryDelay       = 10 * time.Millisecond
-	maxRetryDelay       = 500 * time.Millisecond
-	largeSnapshotBytes  = 128 << 10
-	// failureLifetime is how long a route that gets answers keeps its detour, failure count and suspicion.
-	failureLifetime = time.Second
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
 )
 
-// route holds the unanswered requests for one key. They all go to one target, and when an attempt
-// of one fails, all are sent again in order.
+// routePhase is the state of a route. It alternates between the first two phases until it closes.
+type routePhase uint8
+
+const (
+	// routeWaiting has no target. retryTimer starts the next attempt, and a newer record makes it run at once.
+	routeWaiting routePhase = iota
+	// routeSending is one attempt: it sends each request to the target, as soon as that has capacity.
+	routeSending
+	// routeClosed has no requests. Its lookups may still end, but a new request opens a new route.
+	routeClosed
+)
+
+// route takes the unanswered requests for one key to its owner. A request has at most one call in
+// flight, which is cancelled only when the request expires or the route chooses another target.
 type route struct {
 	router   *Router
 	key      string
 	record   *wire.Record
 	requests []*pendingRequest
-	// target is nil while the requests wait for retryTimer or a lookup.
+	phase    routePhase
+	// target is set in routeSending.
 	target *link.Peer
-	// failureCount is the number of failed attempts since the record changed or the failures expired.
-	failureCount                     int
-	firstFailureAt, failuresExpireAt time.Duration
-	// lastFailure is the most specific reason for the delay, if one is known.
-	lastFailure             *wire.Error
-	retryTimer, expiryTimer *host.Timer
-	lookup                  lookupState
-	admission               admissionState
-	// avoided is a voter that the next attempt skips, and dialTimer limits the wait for a dial to target.
-	avoided   *link.Peer
-	dialTimer *host.Timer
+	// attemptNumber counts the times that the route has left routeSending.
+	attemptNumber uint32
+	// heldUntil is when the target has capacity for each class again.
+	heldUntil [admission.ClassCount]time.Duration
+	// dialTimer limits the wait for a dial to target.
+	retryTimer, expiryTimer, dialTimer *host.Timer
+
+	failures         escalation
+	failuresExpireAt time.Duration
+	lookup           lookupState
+	admission        admissionState
 	// suspectedSite is a site that a client has left because it stopped answering.
 	suspectedSite string
-	// isAppendHeld is set while an append waits for capacity on the link to target.
-	isAppendHeld bool
 }
 
 func (r *Router) openRoute(key string, token []byte) *route {
@@ -54,33 +61,64 @@ func (r *Router) openRoute(key string, token []byte) *route {
 		r.cache.addRoute(key, opened.record)
 	}
 	opened.expiryTimer = r.env.Clock.NewTimer(opened.expireRequests)
-	opened.retryTimer = r.env.Clock.NewTimer(opened.sendAll)
+	opened.retryTimer = r.env.Clock.NewTimer(opened.sendRequests)
 	r.routes[key] = opened
-	opened.target = opened.chooseTarget()
+	target := opened.chooseTarget()
 	if epoch, siteName := parseToken(token); epoch > opened.record.GetEpoch() && siteName != location.Owner(opened.record).GetSite() {
 		if site := r.overlay.PeekSite(siteName); site != nil {
-			opened.followToken(site)
+			target = opened.followToken(site)
 		}
 	}
-	if opened.target == nil {
-		opened.retryTimer.Reset(0)
+	if target != nil {
+		opened.enterSending(target)
+	} else {
+		opened.enterWaiting(0)
 	}
 	return opened
 }
 
-func (t *route) sendAll() {
-	if t.target == nil {
+func (t *route) enterSending(target *link.Peer) {
+	t.phase, t.target = routeSending, target
+	for _, pending := range t.requests {
+		if pending.call != nil && pending.target != target && !pending.staysInFlight(t.failures.hasFailed()) {
+			pending.abandonAttempt()
+		}
+	}
+}
+
+// enterWaiting leaves the calls in flight, because they may succeed, and the next target may be the same.
+func (t *route) enterWaiting(delay time.Duration) {
+	t.phase, t.target = routeWaiting, nil
+	t.attemptNumber++
+	clear(t.heldUntil[:])
+	t.failuresExpireAt = t.router.env.Clock.Now() + failureLifetime
+	t.dialTimer.Stop()
+	t.retryTimer.Reset(delay)
+}
+
+func (t *route) enterClosed() {
+	t.phase = routeClosed
+	t.retryTimer.Stop()
+	t.expiryTimer.Stop()
+	t.dialTimer.Stop()
+	delete(t.router.routes, t.key)
+}
+
+func (t *route) isClosed() bool { return t.phase == routeClosed }
+
+// sendRequests sends, in order, the requests that have no call in flight.
+func (t *route) sendRequests() {
+	if t.phase == routeWaiting {
 		t.startAttempt()
 	}
-	t.isAppendHeld = false
 	for _, pending := range t.requests {
-		if t.target != nil && pending.call == nil {
+		if t.phase == routeSending && pending.call == nil {
 			t.sendRequest(pending)
 		}
 	}
 }
 
-// startAttempt sets the target, unless it fails the requests or schedules a retry.
+// startAttempt enters routeSending, unless it fails the requests or finds no target.
 func (t *route) startAttempt() {
 	if t.record.GetConfiguration().GetDeleted() {
 		t.failRequests(t.requests, NewDeletedError())
@@ -95,61 +133,26 @@ func (t *route) startAttempt() {
 	if t.isClosed() || !t.requestAdmission() {
 		return
 	}
-	t.target = t.chooseTarget()
-	if t.target == nil || t.isRecordInDoubt(immediateRetryCount) {
+	target, now := t.chooseTarget(), t.router.env.Clock.Now()
+	if target == nil || t.failures.hasReached(stageLookup, now) {
 		t.startLookup()
 	}
-	if t.target == nil {
-		t.raiseFailureCount(immediateRetryCount)
-		t.handleFailure()
+	if target != nil {
+		t.enterSending(target)
+	} else {
+		t.failures.raiseStage(stageLookup, now)
+		t.failAttempt()
 	}
 }
 
-func (t *route) sendRequest(pending *pendingRequest) {
-	if t.holdRequest(pending) {
-		return
+func (t *route) failAttempt() {
+	env := t.router.env
+	t.failures.recordFailure(env.Clock.Now())
+	var delay time.Duration
+	if count := t.failures.backoffCount; count > 0 {
+		delay = env.DrawBackoff(minRetryDelay, maxRetryDelay, count, 2)
 	}
-	target, request := t.target, stampRequest(pending.request, t.record, pending.hasAbandonedAttempt)
-	t.reportOwner()
-	t.watchDial()
-	if request.GetRead().GetSubscribe().GetEditorCount() > 0 {
-		t.router.handler.HandleEditorOpen(t.key, target)
-		t.dialSuccessor()
-	}
-	pending.call = target.Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
-		pending.call = nil
-		t.handleResponse(pending, reply.GetResponse(), target)
-	})
-}
-
-func (t *route) handleResponse(pending *pendingRequest, response *wire.Response, responder *link.Peer) {
-	switch code := response.GetError().GetCode(); {
-	case response == nil:
-	case code == wire.ErrorCode_ERROR_CODE_REDIRECT:
-		pending.redirectCount++
-		t.router.statistics.Redirects++
-	case code == wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED:
-		t.lastFailure = response.Error
-	default:
-		t.router.statistics.RequestsByForwards[min(response.ForwardCount, MaxForwardCount)]++
-		t.removeRequest(pending)
-		t.router.learnRecord(t.key, response.Record)
-		t.expireFailures()
-		response.RedirectCount = pending.redirectCount
-		response.LookupHops = pending.lookupHops
-		response.Created = pending.hasCreated
-		pending.finish(response, responder)
-		return
-	}
-	pending.isInDoubt, t.avoided = true, nil
-	// A node that forwarded the request may have abandoned that attempt itself.
-	pending.hasAbandonedAttempt = pending.hasAbandonedAttempt || response == nil || response.ForwardCount > 0
-	if response.GetIsCutOff() {
-		t.avoided = responder
-		t.reportSilence(responder, suspicionSilence)
-	}
-	t.handleFailure()
-	t.router.learnRecord(t.key, location.Newest(response.GetRecord(), t.router.findRecord(t.key)))
+	t.enterWaiting(delay)
 }
 
 // expireFailures follows an answer. The route of a busy document never closes, so it would otherwise
@@ -168,76 +171,16 @@ func (t *route) expireFailures() {
 	t.followRecord(t.record)
 }
 
-// isRecordInDoubt reports whether attemptCount attempts have failed, or fewer over a long time. A stale
-// replica may hold each attempt for so long that the requests expire before they reach that count.
-func (t *route) isRecordInDoubt(attemptCount int) bool {
-	return t.failureCount >= attemptCount || t.failureCount > 1 && t.router.env.Clock.Now()-t.firstFailureAt >= failureLifetime
-}
-
-func (t *route) raiseFailureCount(count int) {
-	if t.failureCount == 0 {
-		t.firstFailureAt = t.router.env.Clock.Now()
-	}
-	t.failureCount = max(t.failureCount, count)
-}
-
-func (t *route) handleFailure() {
-	t.raiseFailureCount(t.failureCount + 1)
-	var delay time.Duration
-	if excess := t.failureCount - immediateRetryCount; excess > 0 {
-		delay = t.router.env.DrawBackoff(minRetryDelay, maxRetryDelay, excess, 2)
-	}
-	t.restartAttempt(delay, (*pendingRequest).isLarge)
-}
-
 // followRecord starts afresh with record. Requests in flight to another node are sent again at
 // once, which is faster than their forward and safe because every operation is idempotent.
 func (t *route) followRecord(record *wire.Record) {
-	t.record = record
-	t.failureCount = 0
-	t.lastFailure = nil
-	t.avoided = nil
+	t.record, t.failures = record, escalation{}
 	// The answer to a deletion in flight is its success, not that the document is gone.
-	if t.target == nil || !record.Configuration.Deleted && t.chooseTarget() != t.target {
-		t.switchTarget()
+	if t.phase == routeWaiting || !record.Configuration.Deleted && t.chooseTarget() != t.target {
+		t.enterWaiting(0)
 	} else {
 		t.reportOwner()
 	}
-}
-
-// switchTarget leaves a target that has not failed. The batch reads of recoveries stay in flight: they need
-// no order, and the burst of their responses is what makes a new owner overdue.
-func (t *route) switchTarget() {
-	t.restartAttempt(0, func(pending *pendingRequest) bool {
-		return pending.isLarge() || pending.request.GetShardBatchRead() != nil
-	})
-}
-
-func (t *route) restartAttempt(delay time.Duration, staysInFlight func(*pendingRequest) bool) {
-	for _, pending := range t.requests {
-		if pending.call != nil && !staysInFlight(pending) {
-			pending.abandonAttempt()
-		}
-	}
-	t.target = nil
-	t.failuresExpireAt = t.router.env.Clock.Now() + failureLifetime
-	t.dialTimer.Stop()
-	t.retryTimer.Reset(delay)
-}
-
-// CopyRequest returns a new attempt of request: the fields that reach the owner unchanged.
-func CopyRequest(request *wire.Request) *wire.Request {
-	return &wire.Request{Operation: request.Operation, HistoryId: request.HistoryId, FenceCount: request.FenceCount}
-}
-
-// stampRequest returns an attempt of request that follows record. hasAbandoned says whether this node
-// has given up on an earlier attempt without an answer.
-func stampRequest(request *wire.Request, record *wire.Record, hasAbandoned bool) *wire.Request {
-	attempt, version := CopyRequest(request), location.VersionOf(record)
-	attempt.Generation, attempt.Epoch, attempt.ConfigurationIndex = version.Generation, version.Epoch, version.ConfigurationIndex
-	attempt.GroupId = record.GetConfiguration().GetGroupId()
-	attempt.HasAbandonedAttempt = request.HasAbandonedAttempt || hasAbandoned
-	return attempt
 }
 
 // NewDeletedError returns the error for any request to a deleted document.

@@ -20,9 +20,6 @@ import (
 const (
 	// MaxForwardCount bounds the forwards of one attempt (I5).
 	MaxForwardCount = 3
-	// The requests that a router holds are bounded in number and in bytes.
-	maxPendingCount = 1 << 18
-	maxPendingBytes = 512 << 20
 	// minBytesPerSecond is the rate below which a large request counts as making no progress.
 	minBytesPerSecond = 2 << 20
 	// MaxTimeout is longer than a router holds any request.
@@ -33,6 +30,8 @@ const (
 type Handler interface {
 	// HandleEditorOpen precedes a request that subscribes this site's editors at target.
 	HandleEditorOpen(key string, target *link.Peer)
+	// ServeGatewayRequest runs a request that a gateway of this site has sent to the node that routes key.
+	ServeGatewayRequest(gateway *link.Peer, key string, request *wire.Request, reply func(*wire.Response))
 	// ServeRequest runs a request at the owner.
 	ServeRequest(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response))
 	// FindRegistered returns the record of a document in this node's replica of its home shard, or nil.
@@ -69,8 +68,7 @@ type Router struct {
 	local        *localAppends
 	shardRecords *shardRecords
 	// routes holds the keys with unanswered requests.
-	routes       map[string]*route
-	pendingBytes int
+	routes map[string]*route
 	// nextSearchAt is when the wide searches so far have used up their budget.
 	nextSearchAt time.Duration
 	reports      suspicionReports
@@ -95,20 +93,13 @@ func GetTimeout(sizeBytes int) time.Duration {
 	return service.RequestTimeout + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
 }
 
-// Submit takes the operation of request to the owner of key, retrying until GetTimeout has passed.
-// Requests for one key are sent, and sent again, in order. done is called once and never from
-// Submit; responder is the peer that answered, or nil.
+// Submit takes the operation of request to the owner of key, retrying until request.ElapsedMs reaches
+// GetTimeout. Requests for one key are first sent in order. done is called once and never from Submit;
+// responder is the peer that answered, or nil. The caller has admitted the request, or bounds its own.
 func (r *Router) Submit(key string, request *wire.Request, done func(response *wire.Response, responder *link.Peer)) {
-	sizeBytes := request.SizeVT()
-	if r.statistics.PendingRequests >= maxPendingCount || r.pendingBytes >= maxPendingBytes {
-		r.env.Clock.AfterFunc(0, func() {
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "node %q has too many unanswered requests", r.env.Self.Name), nil)
-		})
-		return
-	}
-	timeout := GetTimeout(sizeBytes) - time.Duration(request.ElapsedMs)*time.Millisecond
-	pending := pendingRequest{request: request, done: done, sizeBytes: sizeBytes, deadline: r.env.Clock.Now() + timeout}
-	r.countRequest(&pending, 1)
+	sizeBytes, receivedAt := request.SizeVT(), r.env.Clock.Now()-request.GetElapsed()
+	pending := pendingRequest{request: request, done: done, sizeBytes: sizeBytes, receivedAt: receivedAt, deadline: receivedAt + GetTimeout(sizeBytes)}
+	r.statistics.PendingRequests++
 	if !r.local.serveIfOwned(key, &pending) {
 		r.routeRequest(key, new(pending))
 	}
@@ -126,12 +117,6 @@ func (r *Router) routeRequest(key string, pending *pendingRequest) {
 		active.suspectSite(site)
 	}
 	active.addRequest(pending)
-}
-
-// countRequest adds pending to the bounded totals if delta is 1, and subtracts it if delta is -1.
-func (r *Router) countRequest(pending *pendingRequest, delta int) {
-	r.statistics.PendingRequests += delta
-	r.pendingBytes += delta * pending.sizeBytes
 }
 
 // Statistics returns the current counts.

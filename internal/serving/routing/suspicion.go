@@ -81,14 +81,14 @@ func (r *Router) probeSuspected(record *wire.Record) {
 // checked it when the requests reach them, and relay these if it is alive.
 func (t *route) handleOverdueTarget() {
 	t.reportSilence(t.target, t.target.SilenceDuration())
-	if rtt, _ := t.target.RTT(); rtt >= distantRTT && t.record != nil && t.failureCount == 0 && t.avoided == nil && !t.router.links.IsCongested() {
+	if rtt, _ := t.target.RTT(); rtt >= distantRTT && t.record != nil && !t.failures.hasFailed() && t.failures.avoided == nil && !t.router.links.IsCongested() {
 		t.avoidTarget()
 	}
 }
 
 func (t *route) avoidTarget() {
-	t.avoided = t.target
-	t.switchTarget()
+	t.failures.avoided = t.target
+	t.enterWaiting(0)
 }
 
 // reportSilence asks the other voters to probe silent. Without a record, it first looks for them.
@@ -116,10 +116,10 @@ func (t *route) reportOwner() {
 		return
 	}
 	node := location.FindExpectedOwner(t.record)
-	if node.Site == t.suspectedSite {
-		t.reportSilence(t.router.links.GetPeer(node), suspicionSilence)
-	} else if node.Name != t.target.Node().Name {
-		owner := t.router.links.GetPeer(node)
+	if owner := t.router.links.GetPeer(node); node.Site == t.suspectedSite {
+		owner.ConfirmSilence(suspicionSilence)
+		t.reportSilence(owner, suspicionSilence)
+	} else if owner != t.target {
 		t.reportSilence(owner, owner.SilenceDuration())
 	}
 }

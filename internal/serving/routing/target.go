@@ -9,18 +9,19 @@ import (
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
-// followToken targets the site that a client's token names. A token names no other replica, and a
+// followToken returns the target at the site that a client's token names. A token names no other replica, and a
 // dial to a silent node takes over a second to fail, so a lookup runs in parallel unless the link is
 // open and no node of the site is suspected.
-func (t *route) followToken(site *overlay.Site) {
-	t.target = t.router.overlay.RangePeer(site, location.Position(t.key))
+func (t *route) followToken(site *overlay.Site) *link.Peer {
+	target := t.router.overlay.RangePeer(site, location.Position(t.key))
 	hasSuspect := slices.ContainsFunc(site.Nodes(), func(node *overlay.Node) bool {
 		peer := t.router.links.FindPeer(node.Node.Name)
 		return peer != nil && peer.IsSuspected()
 	})
-	if t.target != nil && !t.target.IsSelf() && (hasSuspect || !t.target.IsConnected()) {
+	if target != nil && !target.IsSelf() && (hasSuspect || !target.IsConnected()) {
 		t.startLookup()
 	}
+	return target
 }
 
 // chooseTarget returns the expected owner, and after repeated failures each reachable voter in rank order.
@@ -28,8 +29,8 @@ func (t *route) chooseTarget() *link.Peer {
 	if t.record == nil || t.record.Configuration.Deleted {
 		return nil
 	}
-	links := t.router.links
-	if owner := links.GetPeer(location.FindExpectedOwner(t.record)); t.failureCount <= 1 && !owner.IsSuspected() && t.avoided == nil {
+	links, avoided := t.router.links, t.failures.avoided
+	if owner := links.GetPeer(location.FindExpectedOwner(t.record)); t.failures.stage < stageVoters && !owner.IsSuspected() && avoided == nil {
 		return owner
 	}
 	reachable := slices.DeleteFunc(location.RankMembers(t.record), func(member *wire.Member) bool {
@@ -38,9 +39,9 @@ func (t *route) chooseTarget() *link.Peer {
 	if len(reachable) == 0 {
 		return nil
 	}
-	index := max(0, t.failureCount-2)
-	if t.avoided != nil {
-		index = 1 + slices.IndexFunc(reachable, func(member *wire.Member) bool { return member.Node.Name == t.avoided.Node().Name })
+	index := t.failures.voterIndex
+	if avoided != nil {
+		index = 1 + slices.IndexFunc(reachable, func(member *wire.Member) bool { return member.Node.Name == avoided.Node().Name })
 	}
 	return links.GetPeer(reachable[index%len(reachable)].Node)
 }

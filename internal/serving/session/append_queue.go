@@ -10,109 +10,154 @@ import (
 	"github.com/bivane/fabric/internal/serving/routing"
 )
 
-// appendQueue pipelines the appends of one session. An append that overtakes an earlier one finds a
-// gap at the owner; that is not the client's fault, so it is sent again after the earlier one.
+// slowAnswerDelay exceeds the ack latency of any owner that is neither busy nor failing over.
+const slowAnswerDelay = 500 * time.Millisecond
+
+// appendQueue sends the appends of one session. While answers are prompt it pipelines them, so that a
+// distant owner delays each by one round trip only. While they are slow it has one request in flight, and
+// the appends behind that share the next one, so the cost of an edit falls as the load rises (I10).
+//
+// An append that overtakes an earlier one finds a gap at the owner. That is not the client's fault, so
+// it is sent again after the earlier one.
 type appendQueue struct {
 	manager *Manager
 	key     string
 	// historyID is 0 until the session knows its history.
 	historyID uint64
+	// routeToken is the client's, until the first answer. An append has priority, so it may overtake the open.
+	routeToken []byte
 	// unfinished is in the client's order.
 	unfinished []*queuedAppend
-	// isHeld defers every append while the session's open is queued.
-	isHeld bool
-	// mayHaveDeferred is false only if no unfinished append is deferred. It saves each append a scan.
-	mayHaveDeferred bool
+	// timer sends and expires the appends that are not in flight. It is nil until one has had to wait.
+	timer             *host.Timer
+	wasLastAnswerSlow bool
 	// lastFailure is the last retryable error, and failedClientSeq the last edit that got one.
 	lastFailure     *wire.Error
 	failedClientSeq uint64
 }
 
+type appendPhase uint8
+
+const (
+	// appendQueued waits for the end of the turn, or for the answer to a slow request.
+	appendQueued appendPhase = iota
+	appendInFlight
+	// appendDeferred has been sent, and waits until every earlier append has finished.
+	appendDeferred
+)
+
 type queuedAppend struct {
-	edits *wire.Append
-	done  func(*wire.Response)
-	// isDeferred is set while the append waits until every earlier one has finished.
-	isDeferred bool
-	addedAt    time.Duration
-	// expiryTimer runs from the first deferral, because the router times each submission anew.
-	expiryTimer *host.Timer
+	edits              *wire.Append
+	done               func(*wire.Response)
+	phase              appendPhase
+	receivedAt, sentAt time.Duration
 }
+
+func (a *queuedAppend) isWaiting() bool { return a.phase != appendInFlight }
 
 func (q *appendQueue) addAppend(edits *wire.Append, done func(*wire.Response)) {
-	added := &queuedAppend{edits: edits, done: done, addedAt: q.manager.env.Clock.Now()}
-	q.unfinished = append(q.unfinished, added)
-	q.mayHaveDeferred = q.mayHaveDeferred && slices.ContainsFunc(q.unfinished, func(earlier *queuedAppend) bool { return earlier.isDeferred })
-	if q.isHeld || q.mayHaveDeferred {
-		q.deferAppend(added)
+	elapsed := time.Duration(edits.ElapsedMs) * time.Millisecond
+	edits.ElapsedMs = 0
+	q.unfinished = append(q.unfinished, &queuedAppend{edits: edits, done: done, receivedAt: q.manager.env.Clock.Now() - elapsed})
+	if len(q.unfinished) == 1 && elapsed == 0 {
+		q.sendBatch(0)
 	} else {
-		q.sendAppend(added)
+		// More appends may follow in this turn.
+		q.scheduleReview(0)
 	}
 }
 
-func (q *appendQueue) sendAppend(queued *queuedAppend) {
-	queued.isDeferred = false
-	wasFirst := q.unfinished[0] == queued
-	request := &wire.Request{HistoryId: q.historyID, Operation: &wire.Request_Append{Append: queued.edits}}
+func (q *appendQueue) scheduleReview(delay time.Duration) {
+	if q.timer == nil {
+		q.timer = q.manager.env.Clock.NewTimer(q.sendWaiting)
+	}
+	q.timer.RunWithin(delay)
+}
+
+// sendWaiting sends the waiting appends that may go now, and ends those that have expired.
+func (q *appendQueue) sendWaiting() {
+	index, now := slices.IndexFunc(q.unfinished, (*queuedAppend).isWaiting), q.manager.env.Clock.Now()
+	if index < 0 {
+		return
+	}
+	isSlow := q.wasLastAnswerSlow || now-q.unfinished[0].sentAt >= slowAnswerDelay
+	if index == 0 || q.unfinished[index].phase == appendQueued && !isSlow {
+		for index < len(q.unfinished) && q.unfinished[index].isWaiting() {
+			index += q.sendBatch(index)
+		}
+	}
+	if offset := slices.IndexFunc(q.unfinished[index:], (*queuedAppend).isWaiting); offset >= 0 {
+		q.checkExpiry(q.unfinished[index+offset])
+	}
+}
+
+// checkExpiry takes the oldest waiting append. The router ends those that are in flight.
+func (q *appendQueue) checkExpiry(oldest *queuedAppend) {
+	remaining := oldest.receivedAt + routing.GetTimeout(oldest.edits.SizeVT()) - q.manager.env.Clock.Now()
+	q.scheduleReview(max(remaining, 0))
+	if remaining <= 0 {
+		q.finishAppend(oldest, wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the append timed out behind an earlier one"))
+	}
+}
+
+// sendBatch sends one request with the append at index and those that can join it, and returns their number.
+func (q *appendQueue) sendBatch(index int) int {
+	edits, appendCount := mergeAppends(q.unfinished[index:])
+	for _, member := range q.unfinished[index:][:appendCount] {
+		member.phase, member.sentAt = appendInFlight, q.manager.env.Clock.Now()
+	}
+	first, wasOldest := q.unfinished[index], index == 0
+	request := &wire.Request{HistoryId: q.historyID, RouteToken: q.routeToken, Operation: &wire.Request_Append{Append: edits}}
+	request.SetElapsed(first.sentAt - first.receivedAt)
 	// After a retryable error, the client itself repeats an attempt that may still arrive.
-	request.HasAbandonedAttempt = wasFirst && queued.edits.FirstClientSeq <= q.failedClientSeq
+	request.HasAbandonedAttempt = wasOldest && edits.FirstClientSeq <= q.failedClientSeq
 	q.manager.submitToSite(q.key, request, func(response *wire.Response, _ *link.Peer) {
-		response.Error = checkHistory(q.historyID, response)
-		switch {
-		case !slices.Contains(q.unfinished, queued): // It has expired.
-		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && !wasFirst:
-			q.deferAppend(queued)
-			q.sendDeferred()
-		default:
-			q.handleResult(queued, response)
-		}
+		q.handleResponse(first, appendCount, wasOldest, response)
 	})
+	return appendCount
 }
 
-func (q *appendQueue) deferAppend(queued *queuedAppend) {
-	queued.isDeferred, q.mayHaveDeferred = true, true
-	if queued.expiryTimer == nil {
-		clock := q.manager.env.Clock
-		queued.expiryTimer = clock.AfterFunc(queued.addedAt+routing.GetTimeout(queued.edits.SizeVT())-clock.Now(), func() {
-			q.handleResult(queued, wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the append timed out behind an earlier one"))
-		})
-	}
-}
-
-func (q *appendQueue) handleResult(queued *queuedAppend, response *wire.Response) {
-	q.finishAppend(queued, response)
-	q.failDeferred(queued.edits.FirstClientSeq+uint64(len(queued.edits.Edits)), response.Error)
-	q.sendDeferred()
-}
-
-// sendDeferred sends the deferred appends that no earlier one precedes.
-func (q *appendQueue) sendDeferred() {
-	for _, next := range q.unfinished {
-		if !next.isDeferred {
-			break
+// handleResponse takes the response to the appendCount appends from first on.
+func (q *appendQueue) handleResponse(first *queuedAppend, appendCount int, wasOldest bool, response *wire.Response) {
+	response.Error, q.routeToken = checkHistory(q.historyID, response), nil
+	q.wasLastAnswerSlow = q.manager.env.Clock.Now()-first.sentAt >= slowAnswerDelay
+	index, failure := slices.Index(q.unfinished, first), response.Error
+	isAnswered := wasOldest || failure.GetCode() != wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP
+	var nextClientSeq uint64
+	for ; isAnswered && appendCount > 0; appendCount-- {
+		answered, part := q.unfinished[index], response
+		if appendCount > 1 {
+			part = splitResponse(response, len(answered.edits.Edits))
 		}
-		q.sendAppend(next)
+		// The owner stops at a refused edit, so a terminal error says nothing about the appends after it.
+		isAnswered, nextClientSeq = part.Error == nil || part.Error.IsRetryable(), getNextClientSeq(answered.edits)
+		q.finishAppend(answered, part)
 	}
+	for _, unanswered := range q.unfinished[index:][:appendCount] {
+		unanswered.phase = appendDeferred
+	}
+	q.failWaiting(nextClientSeq, failure)
+	q.sendWaiting()
 }
 
-// failDeferred finishes the deferred appends that continue a failed one at nextClientSeq. Sending them
-// again would answer only one in each round trip.
-func (q *appendQueue) failDeferred(nextClientSeq uint64, failure *wire.Error) {
+// failWaiting finishes the waiting appends that continue a failed one at nextClientSeq. Sending them
+// would only find the gap.
+func (q *appendQueue) failWaiting(nextClientSeq uint64, failure *wire.Error) {
 	if !failure.IsRetryable() && failure.GetCode() != wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP {
 		return
 	}
-	for len(q.unfinished) > 0 && q.unfinished[0].isDeferred && q.unfinished[0].edits.FirstClientSeq == nextClientSeq {
-		nextClientSeq += uint64(len(q.unfinished[0].edits.Edits))
+	for len(q.unfinished) > 0 && q.unfinished[0].isWaiting() && q.unfinished[0].edits.FirstClientSeq == nextClientSeq {
+		nextClientSeq = getNextClientSeq(q.unfinished[0].edits)
 		q.finishAppend(q.unfinished[0], &wire.Response{Error: failure})
 	}
 }
 
 func (q *appendQueue) finishAppend(queued *queuedAppend, response *wire.Response) {
-	queued.expiryTimer.Stop()
 	index := slices.Index(q.unfinished, queued)
 	q.unfinished = slices.Delete(q.unfinished, index, index+1)
 	if failure := response.Error; failure.IsRetryable() {
 		q.lastFailure = failure
-		q.failedClientSeq = max(q.failedClientSeq, queued.edits.FirstClientSeq+uint64(len(queued.edits.Edits))-1)
+		q.failedClientSeq = max(q.failedClientSeq, getNextClientSeq(queued.edits)-1)
 	} else if failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && failure.NextClientSeq <= q.failedClientSeq {
 		response.Error = q.lastFailure
 	}

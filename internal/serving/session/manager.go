@@ -85,17 +85,16 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 }
 
 // HandleGatewayRequest routes a request for a gateway of this site.
-func (m *Manager) HandleGatewayRequest(gateway *link.Peer, message *wire.Message) {
-	request := message.GetRequest()
+func (m *Manager) HandleGatewayRequest(gateway *link.Peer, key string, request *wire.Request, done func(*wire.Response)) {
 	reply := func(response *wire.Response) {
 		response.Record = nil
-		gateway.Reply(message, wire.NewResponseMessage(response))
+		done(response)
 	}
 	if request.GetRead() != nil {
-		m.serveGatewayRead(gateway, message.Key, request, reply)
+		m.serveGatewayRead(gateway, key, request, reply)
 		return
 	}
-	m.router.Submit(message.Key, request, func(response *wire.Response, _ *link.Peer) { reply(response) })
+	m.router.Submit(key, request, func(response *wire.Response, _ *link.Peer) { reply(response) })
 }
 
 // HandleLinkFailure ends the subscriptions on the link to peer, which may have lost a push.

@@ -51,7 +51,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 	gatewayFeed := m.getFeed(feedID{location.DocumentKey(options.DocumentID), wire.Tier_TIER_GATEWAY})
 	opened := &session{
 		feed: gatewayFeed, options: options, listener: listener, cursor: options.After,
-		appends: appendQueue{manager: m, key: gatewayFeed.key, historyID: options.HistoryID},
+		appends: appendQueue{manager: m, key: gatewayFeed.key, historyID: options.HistoryID, routeToken: options.RouteToken},
 	}
 	gatewayFeed.sessions = append(gatewayFeed.sessions, opened)
 	if options.Editor {

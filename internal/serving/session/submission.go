@@ -12,6 +12,8 @@ import (
 
 const (
 	siteRetryDelay = 10 * time.Millisecond
+	// routerMargin lets the router report a timeout first, because it knows the cause.
+	routerMargin = 50 * time.Millisecond
 	// maxFenceCounts bounds Manager.fenceCounts. A missing count costs one round trip to the owner.
 	maxFenceCounts = 1 << 14
 )
@@ -22,6 +24,19 @@ type fenceID struct {
 	isForAppends bool
 }
 
+// submission is a request of this gateway, until its answer or its deadline. It has one attempt at a time,
+// at the node that routes the key for this site.
+type submission struct {
+	manager *Manager
+	key     string
+	// request is the last attempt.
+	request    *wire.Request
+	done       func(*wire.Response, *link.Peer)
+	receivedAt time.Duration
+	// isRetry is set once an earlier attempt may have taken effect.
+	isRetry bool
+}
+
 // submitToSite runs a request of this gateway. Only here may a request get a newer fence count, which
 // keeps the attempts of an answered request fenced wherever they still are (I11).
 func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
@@ -29,35 +44,72 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 		m.env.Clock.AfterFunc(0, func() { done(&wire.Response{Error: failure}, nil) })
 		return
 	}
-	m.submitUntil(m.env.Clock.Now()+routing.GetTimeout(request.SizeVT()), key, request, done)
+	submitted := &submission{manager: m, key: key, request: request, done: done, receivedAt: m.env.Clock.Now() - request.GetElapsed()}
+	if !request.IsFencedByClient {
+		request.FenceCount = m.fenceCounts[submitted.getFenceID()]
+	}
+	submitted.sendAttempt()
 }
 
-func (m *Manager) submitUntil(deadline time.Duration, key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
-	fence := fenceID{key, request.GetAppend() != nil || request.GetRead() != nil}
-	handleResponse := func(response *wire.Response, responder *link.Peer) {
-		isFenced := response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_FENCED
-		if isFenced || response.FenceCount != 0 {
-			m.learnFenceCount(fence, response.FenceCount)
+func (s *submission) getFenceID() fenceID {
+	return fenceID{s.key, s.request.GetAppend() != nil || s.request.GetRead() != nil}
+}
+
+func (s *submission) getRemainingTime() time.Duration {
+	return s.receivedAt + routing.GetTimeout(s.request.SizeVT()) - s.manager.env.Clock.Now()
+}
+
+func (s *submission) sendAttempt() {
+	m, request, peer := s.manager, s.request, s.manager.findRouterPeer(s.key)
+	request.SetElapsed(m.env.Clock.Now() - s.receivedAt)
+	if request.GetAppend() != nil && peer.IsSelf() {
+		m.router.Submit(s.key, request, s.handleResponse)
+		return
+	}
+	request.FromGateway = true
+	peer.Call(wire.NewRequestMessage(s.key, request), s.getRemainingTime()+routerMargin, func(reply *wire.Message, err error) {
+		if err == nil {
+			s.handleResponse(reply.GetResponse(), peer)
+		} else {
+			next := s.copyRequest()
+			next.HasAbandonedAttempt = true
+			s.retryAfter(siteRetryDelay, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q did not answer: %v", peer.Node().Name, err))
 		}
-		switch {
-		case !isFenced || request.IsFencedByClient:
-			done(response, responder)
-		case m.env.Clock.Now() >= deadline:
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", response.Error.Message), nil)
-		default:
-			next := routing.CopyRequest(request)
-			next.ElapsedMs = uint32(max(0, routing.GetTimeout(next.SizeVT())-(deadline-m.env.Clock.Now())).Milliseconds())
-			m.submitUntil(deadline, key, next, resolveRetry(request, done))
-		}
+	})
+}
+
+func (s *submission) handleResponse(response *wire.Response, responder *link.Peer) {
+	failure := response.Error
+	isFenced := failure.GetCode() == wire.ErrorCode_ERROR_CODE_FENCED
+	if isFenced || response.FenceCount != 0 {
+		s.manager.learnFenceCount(s.getFenceID(), response.FenceCount)
 	}
-	if !request.IsFencedByClient {
-		request.FenceCount = m.fenceCounts[fence]
+	if isFenced && !s.request.IsFencedByClient {
+		next := s.copyRequest()
+		next.FenceCount = response.FenceCount
+		s.retryAfter(0, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", failure.Message))
+		return
 	}
-	if request.GetAppend() != nil && m.findRouterPeer(key).IsSelf() {
-		m.router.Submit(key, request, handleResponse)
-	} else {
-		m.callSite(key, request, deadline, routing.MaxTimeout, handleResponse)
+	if s.isRetry {
+		routing.ResolveRetry(s.request, response)
 	}
+	s.done(response, responder)
+}
+
+func (s *submission) copyRequest() *wire.Request {
+	next := routing.CopyRequest(s.request)
+	next.RouteToken, next.IsFencedByClient = s.request.RouteToken, s.request.IsFencedByClient
+	return next
+}
+
+// retryAfter sends next after delay, or answers the request with failure if its deadline comes first.
+func (s *submission) retryAfter(delay time.Duration, next *wire.Request, failure *wire.Error) {
+	if delay >= s.getRemainingTime() {
+		s.done(&wire.Response{Error: failure}, nil)
+		return
+	}
+	s.request, s.isRetry = next, true
+	s.manager.env.Clock.AfterFunc(delay, s.sendAttempt)
 }
 
 func (m *Manager) learnFenceCount(fence fenceID, fenceCount uint64) {
@@ -69,35 +121,4 @@ func (m *Manager) learnFenceCount(fence fenceID, fenceCount uint64) {
 
 func (m *Manager) findRouterPeer(key string) *link.Peer {
 	return cmp.Or(m.overlay.RouterPeer(location.Position(key)), m.links.Self())
-}
-
-// callSite sends request to the node that routes key for this site, or to the next node if that one
-// fails. It leaves the deadline of a first call to the router, which may extend it for a large response.
-func (m *Manager) callSite(key string, request *wire.Request, deadline, timeout time.Duration, done func(*wire.Response, *link.Peer)) {
-	peer := m.findRouterPeer(key)
-	request.FromGateway = true
-	peer.Call(wire.NewRequestMessage(key, request), timeout, func(reply *wire.Message, err error) {
-		switch {
-		case err == nil:
-			done(reply.GetResponse(), peer)
-		case m.env.Clock.Now() >= deadline:
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q did not answer: %v", peer.Node().Name, err), nil)
-		default:
-			m.env.Clock.AfterFunc(siteRetryDelay, func() { m.retrySite(key, request, deadline, done) })
-		}
-	})
-}
-
-func (m *Manager) retrySite(key string, abandoned *wire.Request, deadline time.Duration, done func(*wire.Response, *link.Peer)) {
-	request := routing.CopyRequest(abandoned)
-	request.RouteToken, request.HasAbandonedAttempt = abandoned.RouteToken, true
-	m.callSite(key, request, deadline, deadline-m.env.Clock.Now(), resolveRetry(request, done))
-}
-
-// resolveRetry wraps done for a request whose earlier attempt may have taken effect, or still may.
-func resolveRetry(request *wire.Request, done func(*wire.Response, *link.Peer)) func(*wire.Response, *link.Peer) {
-	return func(response *wire.Response, responder *link.Peer) {
-		routing.ResolveRetry(request, response)
-		done(response, responder)
-	}
 }

@@ -1,0 +1,113 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// requestOverheadBytes is the memory of a waiting request beyond its encoded size.
+const requestOverheadBytes = 1 << 10
+
+// arrival is a request that a gateway or a router has sent to this node, from its admission to its response.
+type arrival struct {
+	router *Router
+	from   *link.Peer
+	// fromBootID is the boot of from that sent the request.
+	fromBootID uint64
+	message    *wire.Message
+	request    *wire.Request
+	// receivedAt is when the gateway received the request, on this node's clock. It omits the time on the
+	// network, so the request never expires here before it does at its sender.
+	receivedAt, deadline time.Duration
+	// admittedBytes is what the request holds of the memory budget.
+	admittedBytes int
+	// forwardCount includes the forwards from this node that failed (I5).
+	forwardCount uint32
+	hasWaited    bool
+	hasForwarded bool
+	// isInDoubt is set once a forward has ended without a result, and so may have taken effect.
+	isInDoubt bool
+}
+
+// ClassifyRequest returns the class in which each node admits and schedules request.
+func ClassifyRequest(request *wire.Request) admission.Class {
+	switch request.Operation.(type) {
+	case *wire.Request_ShardBatchRead: // Edits and commits wait for the recoveries that send it.
+		return admission.Control
+	case *wire.Request_Append:
+		return admission.Edit
+	case *wire.Request_ShardList:
+		return admission.Repair
+	case *wire.Request_Move, *wire.Request_Relocate:
+		return admission.Move
+	case *wire.Request_Snapshot, *wire.Request_Restore:
+		return admission.Background
+	default:
+		if request.GetRead().GetBackup() != nil {
+			return admission.Background
+		}
+		return admission.Read
+	}
+}
+
+// HandleRequest queues a peer's request in its class, or refuses it with a retry hint. The frame that
+// carries it has the priority of a commit, which the request must not inherit.
+func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
+	request := message.GetRequest()
+	sizeBytes, receivedAt := request.SizeVT(), r.env.Clock.Now()-request.GetElapsed()
+	if !from.IsSelf() {
+		receivedAt -= r.env.Admission.GetEventWait()
+	}
+	arrived := &arrival{
+		router: r, from: from, fromBootID: from.BootID(), message: message, request: request, forwardCount: request.ForwardCount,
+		receivedAt: receivedAt, deadline: receivedAt + GetTimeout(sizeBytes),
+	}
+	if from.IsSelf() {
+		// The request was admitted where it entered this node.
+		arrived.dispatchRequest()
+		return
+	}
+	class := ClassifyRequest(request)
+	retryAfter, isAdmitted := r.env.Admission.Admit(class, sizeBytes+requestOverheadBytes)
+	if !isAdmitted {
+		refusal := wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "node %q admits no more requests of class %q", r.env.Self.Name, class)
+		refusal.Error.RetryAfterMs, refusal.ForwardCount = uint32(retryAfter.Milliseconds()), request.ForwardCount
+		arrived.replyToSender(refusal)
+		return
+	}
+	arrived.admittedBytes = sizeBytes + requestOverheadBytes
+	r.env.Admission.Post(class, arrived.dispatchRequest)
+}
+
+// dispatchRequest runs after each wait of the request: in the queue, for an election or for a forward.
+func (a *arrival) dispatchRequest() {
+	switch now := a.router.env.Clock.Now(); {
+	case a.from.BootID() != a.fromBootID:
+		// The sender has restarted. A subscription would pass for one of its new boot.
+		a.releaseBytes()
+	case now >= a.deadline:
+		a.replyToSender(&wire.Response{Error: newTimeoutError(), ForwardCount: a.forwardCount})
+	case a.request.FromGateway:
+		request := CopyRequest(a.request)
+		request.RouteToken, request.HasAbandonedAttempt = a.request.RouteToken, a.request.HasAbandonedAttempt
+		request.SetElapsed(now - a.receivedAt)
+		a.router.handler.ServeGatewayRequest(a.from, a.message.Key, request, a.replyToSender)
+	default:
+		a.serveOrForward()
+	}
+}
+
+func (a *arrival) replyToSender(response *wire.Response) {
+	a.releaseBytes()
+	a.from.Reply(a.message, wire.NewResponseMessage(response))
+}
+
+func (a *arrival) releaseBytes() {
+	if a.admittedBytes > 0 {
+		a.router.env.Admission.Release(ClassifyRequest(a.request), a.admittedBytes)
+		a.admittedBytes = 0
+	}
+}

@@ -1,0 +1,128 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+const backlogPollInterval = 10 * time.Millisecond
+
+func (t *route) sendRequest(pending *pendingRequest) {
+	now := t.router.env.Clock.Now()
+	if now >= pending.deadline || t.holdRequest(pending) {
+		return
+	}
+	target, request := t.target, stampRequest(pending.request, t.record, pending.effect == effectPending)
+	request.SetElapsed(now - pending.receivedAt)
+	t.reportOwner()
+	t.watchDial()
+	if request.GetRead().GetSubscribe().GetEditorCount() > 0 {
+		t.router.handler.HandleEditorOpen(t.key, target)
+		t.dialSuccessor()
+	}
+	pending.target, pending.attemptNumber = target, t.attemptNumber
+	pending.call = target.Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
+		pending.call = nil
+		t.handleResponse(pending, reply.GetResponse())
+	})
+}
+
+// holdRequest reports whether pending waits for capacity, at the target or on the link to it. Appends stay in order.
+func (t *route) holdRequest(pending *pendingRequest) bool {
+	class, now := ClassifyRequest(pending.request), t.router.env.Clock.Now()
+	switch {
+	case now < t.heldUntil[class]:
+		t.retryTimer.RunWithin(t.heldUntil[class] - now)
+	case t.target.IsBacklogged(pending.sizeBytes) && !t.target.IsSuspected():
+		if class == admission.Edit {
+			t.heldUntil[class] = now + backlogPollInterval
+		}
+		t.retryTimer.RunWithin(backlogPollInterval)
+	default:
+		return false
+	}
+	return true
+}
+
+// handleResponse takes a nil response if the link has failed.
+func (t *route) handleResponse(pending *pendingRequest, response *wire.Response) {
+	switch code := response.GetError().GetCode(); {
+	case response == nil:
+		t.handleFailure(pending, response)
+	case code == wire.ErrorCode_ERROR_CODE_REDIRECT:
+		pending.redirectCount++
+		t.router.statistics.Redirects++
+		t.handleFailure(pending, response)
+	case code == wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED:
+		t.failures.cause = response.Error
+		t.handleFailure(pending, response)
+	case code == wire.ErrorCode_ERROR_CODE_OVERLOADED && response.Error.RetryAfterMs > 0:
+		t.handleRefusal(pending, response)
+	default:
+		t.handleAnswer(pending, response, pending.target)
+	}
+}
+
+func (t *route) handleAnswer(pending *pendingRequest, response *wire.Response, responder *link.Peer) {
+	t.router.statistics.RequestsByForwards[min(response.ForwardCount, MaxForwardCount)]++
+	t.removeRequest(pending)
+	t.router.learnRecord(t.key, response.Record)
+	t.expireFailures()
+	response.RedirectCount, response.LookupHops, response.Created = pending.redirectCount, pending.lookupHops, pending.hasCreated
+	pending.finish(response, responder)
+}
+
+// handleRefusal obeys the retry hint of a target that is overloaded. The target is the right one, so the
+// route stays with it. The random part keeps the routes that were refused together from returning together.
+func (t *route) handleRefusal(pending *pendingRequest, response *wire.Response) {
+	env, class, hint := t.router.env, ClassifyRequest(pending.request), response.Error.GetRetryAfter()
+	pending.recordFailure(response)
+	if pending.target == t.target && t.heldUntil[class] <= env.Clock.Now() {
+		t.failures.cause = response.Error
+		t.heldUntil[class] = env.Clock.Now() + hint + time.Duration(env.Random.Int64N(int64(hint/2)))
+	}
+	t.scheduleResend()
+	t.router.learnRecord(t.key, response.Record)
+}
+
+// handleFailure counts one failure for each attempt, however many of its calls fail.
+func (t *route) handleFailure(pending *pendingRequest, response *wire.Response) {
+	pending.recordFailure(response)
+	if pending.attemptNumber == t.attemptNumber {
+		t.failures.avoided = nil
+		if response.GetIsCutOff() {
+			t.failures.avoided = pending.target
+			t.reportSilence(pending.target, suspicionSilence)
+		}
+		t.failAttempt()
+	} else {
+		t.scheduleResend()
+	}
+	t.router.learnRecord(t.key, location.Newest(response.GetRecord(), t.router.findRecord(t.key)))
+}
+
+// scheduleResend has the current attempt, if there is one, send the requests that have no call.
+func (t *route) scheduleResend() {
+	if t.phase == routeSending {
+		t.retryTimer.RunWithin(0)
+	}
+}
+
+// CopyRequest returns a new attempt of request: the fields that reach the owner unchanged.
+func CopyRequest(request *wire.Request) *wire.Request {
+	return &wire.Request{Operation: request.Operation, HistoryId: request.HistoryId, FenceCount: request.FenceCount}
+}
+
+// stampRequest returns an attempt of request that follows record. hasAbandoned says whether this node
+// has given up on an earlier attempt without an answer.
+func stampRequest(request *wire.Request, record *wire.Record, hasAbandoned bool) *wire.Request {
+	attempt, version := CopyRequest(request), location.VersionOf(record)
+	attempt.Generation, attempt.Epoch, attempt.ConfigurationIndex = version.Generation, version.Epoch, version.ConfigurationIndex
+	attempt.GroupId = record.GetConfiguration().GetGroupId()
+	attempt.HasAbandonedAttempt = request.HasAbandonedAttempt || hasAbandoned
+	return attempt
+}
