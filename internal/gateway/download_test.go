@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
@@ -19,11 +20,13 @@ func TestDownloadsOfLargeSnapshotsShareABudget(t *testing.T) {
 	fabric.SetInterceptor(func(documentID string, _ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
 		snapshot := &wire.Snapshot{Seq: 1}
 		if documentID == "large" {
-			snapshot.Data = data
+			snapshot.Data, data = data, data[1:] // No two downloads share a buffer.
 		}
 		done(&wire.Response{Page: &wire.Page{Seq: 1, Snapshot: snapshot}})
 	})
-	server := gatewaytest.Start(t, gateway.Config{Service: fabric})
+	gate := capacitytest.NewLoop().Gate
+	gate.SetMemory(11*protocol.MaxDocumentBytes, 0)
+	server := gatewaytest.Start(t, gateway.Config{Service: fabric, Gate: gate})
 	startDownload := func(documentID string) (status int, cancel func()) {
 		response, err := http.Get(server.URL + "/v1/docs/" + documentID)
 		require.NoError(t, err)

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,16 +47,16 @@ func TestReadersWaitWhileDeletedTextCannotBeErased(t *testing.T) {
 }
 
 func TestDocumentWithoutDeletedTextIsCheckedOnceAndKeepsItsEdits(t *testing.T) {
-	f, requestCount := startGateway(t, gateway.Config{}), 0
+	f, requestCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a"), yjstest.EncodeInsertion(1, 1, "b"))
 	f.service.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		requestCount++
+		requestCount.Add(1)
 		done(execute())
 	})
 	for _, expectedCount := range []int{3, 4} {
 		f.sendRaw("GET /v1/docs/notes?limit=1", "")
 		require.Len(t, f.service.ReadAll("notes").Edits, 2)
-		require.Equal(t, expectedCount, requestCount)
+		require.Equal(t, expectedCount, int(requestCount.Load()))
 	}
 }
 

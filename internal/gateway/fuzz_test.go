@@ -17,6 +17,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
@@ -72,7 +73,7 @@ func FuzzNativeProtocol(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, frame, rawBytes []byte) {
 		service := servicetest.New(t)
-		handler, err := gateway.New(gateway.Config{Service: service})
+		handler, err := gateway.New(gateway.Config{Service: service, Gate: capacitytest.NewLoop().Gate})
 		require.NoError(t, err)
 		input := append(ws.MustCompileFrame(ws.MaskFrame(ws.NewBinaryFrame(frame))), rawBytes...)
 		conn := &scriptedConn{input: bytes.NewReader(input), closed: make(chan struct{})}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/native"
 	"github.com/bivane/fabric/internal/gateway/origin"
@@ -48,9 +49,10 @@ type SiteInfo struct {
 	RTT  time.Duration
 }
 
-// Config connects a Gateway to its node. Service is required, and all parts are goroutine-safe.
+// Config connects a Gateway to its node. Service and Gate are required, and all parts are goroutine-safe.
 type Config struct {
 	Service    service.Service
+	Gate       *capacity.Gate
 	Site, Node string
 	// ListSites returns this site and then others, nearest first.
 	ListSites func() []SiteInfo
@@ -58,6 +60,8 @@ type Config struct {
 	CheckHealth func() *wire.Error
 	// HealthChanges receives a value after the result of CheckHealth has changed.
 	HealthChanges <-chan struct{}
+	// IsSpilled reports whether the client that has drawn the random ticket should use another site.
+	IsSpilled func(ticket uint64) bool
 	// Turn tracks the event loop on which Service runs its callbacks.
 	Turn *socket.Turn
 	// Verifier is nil on a node that requires no tokens.
@@ -89,22 +93,22 @@ func New(config Config) (*Gateway, error) {
 	}
 	config.Turn = cmp.Or(config.Turn, &socket.Turn{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	g := &Gateway{config: config, hub: socket.NewHub(config.Limits, config.Turn)}
+	g := &Gateway{config: config, hub: socket.NewHub(config.Limits, config.Gate, config.Turn)}
 	policy.DelayRefusal = g.delayOriginRefusal
 	g.Handler = policy.Wrap(http.HandlerFunc(g.routeRequest))
 	countError := registerMetrics(config.Registerer, g.hub)
 	g.yjs = yjsocket.New(yjsocket.Config{
-		Service: config.Service, Verifier: config.Verifier, Hub: g.hub, CheckHealth: g.checkHealth,
+		Service: config.Service, Verifier: config.Verifier, Gate: config.Gate, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
 		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections),
 	})
 	g.documents = httpapi.New(httpapi.Config{
-		Yjs: g.yjs, Service: g.yjs.ClientService(), Verifier: config.Verifier, Turn: config.Turn, CountError: countError,
+		Yjs: g.yjs, Service: g.yjs.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
 	})
 	g.native = native.New(native.Config{
 		Service: g.yjs.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
-		Turn: config.Turn, ListSites: g.listSites, CheckHealth: g.checkHealth, CountError: countError,
-		Yjs: g.yjs, OpenYjsSession: g.yjs.OpenSession,
+		Gate: config.Gate, ListSites: g.listSites, CheckHealth: g.checkHealth, CountError: countError,
+		Yjs: g.yjs, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled,
 	})
 	if config.HealthChanges != nil {
 		go g.watchIsolation()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
@@ -165,18 +166,20 @@ func TestFragmentsMaySplitAMessageAnywhere(t *testing.T) {
 
 func TestOneTurnIsOneWriteAndBlockedLoopWithholdsPongs(t *testing.T) {
 	t.Parallel()
-	turn := &socket.Turn{}
-	f := startGateway(t, gateway.Config{Turn: turn})
+	turn, loop := &socket.Turn{}, capacitytest.NewLoop()
+	f := startGateway(t, gateway.Config{Turn: turn, Gate: loop.Gate})
 	s := f.dialSocket()
 	s.sendMessages(`ping {nonce: 1}`)
 	require.EqualValues(t, 1, s.readMessage().GetPong().GetNonce())
 	turn.Begin()
-	require.Eventually(t, turn.IsBlocked, testTimeout, 10*time.Millisecond)
+	resumeLoop := loop.Stall(400 * time.Millisecond)
+	defer resumeLoop()
+	require.True(t, loop.IsHung())
 	s.sendMessages(`ping {nonce: 2}`, openEditor, formatAppend(1, 10))
 	require.Eventually(t, func() bool { return f.service.ReadAll("notes").GetSeq() == 1 }, testTimeout, time.Millisecond)
 	turn.End()
 	require.NotNil(t, s.readMessage().GetPong())
-	require.Len(t, s.unread, 4, "Opened, the route token, the result and the page share its frame")
+	require.Len(t, s.unread, 5, "Busy, Opened, the route token, the result and the page share its frame")
 }
 
 func TestExpiredTokenEndsOpenSession(t *testing.T) {

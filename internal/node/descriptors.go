@@ -35,7 +35,7 @@ func divideDescriptors(limit int) descriptorBudget {
 	// Authenticated peers are never refused, so their share is only a reserve.
 	peerConnections := min(maxPeerConnections, sockets/4)
 	budget.clientConnections = sockets - budget.peerHandshakes - budget.adminConnections - peerConnections
-	budget.webSockets = budget.clientConnections - budget.clientConnections/8
+	budget.webSockets = budget.clientConnections - budget.clientConnections/16
 	return budget
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/nonblocking"
@@ -28,6 +29,7 @@ import (
 	"github.com/bivane/fabric/internal/node/eventloop"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/serving/mailbox"
 	"github.com/bivane/fabric/internal/storage"
 )
 
@@ -45,6 +47,7 @@ type node struct {
 	platform    Platform
 
 	loop       *eventloop.Loop
+	gate       *capacity.Gate
 	turn       socket.Turn
 	store      *storage.Store
 	memory     *memoryBudget
@@ -140,11 +143,12 @@ func (n *node) bindPorts(ctx context.Context) (err error) {
 	if n.peerListener, err = listenWhenFree(ctx, net.ListenConfig{KeepAlive: -1}, n.config.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen: %w", err)
 	}
-	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), n.descriptors.clientConnections)
+	n.gate = capacity.NewGate(n.loop.Admission())
+	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), n.descriptors.clientConnections, n.gate)
 	if err != nil {
 		return err
 	}
-	n.adminServer, err = n.listenHTTP("admin_listen", n.config.AdminListen, n.config.HasAdminTLS(), n.descriptors.adminConnections)
+	n.adminServer, err = n.listenHTTP("admin_listen", n.config.AdminListen, n.config.HasAdminTLS(), n.descriptors.adminConnections, nil)
 	return err
 }
 
@@ -198,8 +202,10 @@ func (n *node) buildFabricConfig() fabric.Config {
 
 func (n *node) startGateway(context.Context) (err error) {
 	n.gateway, err = gateway.New(gateway.Config{
-		Service: &concurrentService{loop: n.loop, service: n.fabric.Service(), ackLatency: n.metrics.ackLatency},
-		Site:    n.self.Site, Node: n.self.Name, ListSites: n.state.listSites, Turn: &n.turn,
+		Service: &mailbox.Service{
+			Fabric: n.fabric.Service(), Admission: n.loop.Admission(), Now: n.loop.Now, ObserveAck: n.metrics.ackLatency.Observe,
+		},
+		Site: n.self.Site, Node: n.self.Name, ListSites: n.state.listSites, Turn: &n.turn, Gate: n.gate,
 		CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},

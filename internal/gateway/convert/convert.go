@@ -21,10 +21,15 @@ func Page(page *wire.Page) *protocol.Page {
 	}
 	edits := make([]protocol.Edit, len(page.Edits))
 	for index, edit := range page.Edits {
-		edits[index] = protocol.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data, Subject: edit.Subject}
+		CopyEdit(&edits[index], edit)
 		converted.Edits[index] = &edits[index]
 	}
 	return converted
+}
+
+// CopyEdit converts edit into destination, which then shares its data.
+func CopyEdit(destination *protocol.Edit, edit *wire.Edit) {
+	*destination = protocol.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data, Subject: edit.Subject}
 }
 
 // Location converts found, which may be nil. During a move it lists the half of the joint

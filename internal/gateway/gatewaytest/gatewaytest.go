@@ -2,6 +2,7 @@
 package gatewaytest
 
 import (
+	"cmp"
 	"context"
 	"net/http/httptest"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
@@ -21,10 +23,13 @@ type Server struct {
 
 // Start serves a gateway with config until the test ends.
 func Start(t testing.TB, config gateway.Config) *Server {
+	config.Gate = cmp.Or(config.Gate, capacitytest.NewLoop().Gate)
 	handler, err := gateway.New(config)
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(handler)
-	server.Listener = socket.NewListener(server.Listener, socket.DefaultMaxConnections, func() {})
+	server.Listener = socket.NewListener(server.Listener, socket.ListenerConfig{
+		MaxConnections: socket.DefaultMaxConnections, Gate: config.Gate, OnRefusal: func() {},
+	})
 	server.Config.ConnContext = socket.AttachConn
 	server.Start()
 	t.Cleanup(func() {

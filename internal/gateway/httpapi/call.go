@@ -10,13 +10,16 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/upload"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (
-	// blockedLoopTimeout is the length of a turn from which the fabric's own timeout is not relied on.
+	// callBytes is the memory of a request apart from its connection and a large body.
+	callBytes = 4 << 10
+	// blockedLoopTimeout is the length of a stall from which the fabric's own timeout is not relied on.
 	blockedLoopTimeout = time.Second
 	// discardTimeout is how long the rest of a refused body is read.
 	discardTimeout = 2 * time.Second
@@ -31,19 +34,25 @@ type call struct {
 	target      Target
 	query       *query
 	isAbandoned func() bool
+	// receivedAt starts the timeout, which excludes the time that the body takes to arrive.
+	receivedAt time.Time
+	// bodyMemory is nil unless the body is large.
+	bodyMemory *capacity.Reservation
 	// bodyConsumed is set once the whole body has been read.
 	bodyConsumed bool
 	// deadline, unless it is nil, ends the wait for the owner before the fabric's own timeout.
 	deadline <-chan time.Time
 }
 
-// readBody returns the request body. The caller releases reserved, also after an error.
-func (c *call) readBody(budget *upload.Budget, limit int, tooLarge *protocol.Error) (data []byte, reserved int64, failure *protocol.Error) {
+// readBody returns the request body.
+func (c *call) readBody(limit int, tooLarge *protocol.Error) (data []byte, failure *protocol.Error) {
 	if encoding := c.request.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
-		return nil, 0, protocol.NewError(protocol.CodeInvalidRequest, "Content-Encoding is %.32q; the body must not be encoded", encoding)
+		return nil, protocol.NewError(protocol.CodeInvalidRequest, "Content-Encoding is %.32q; the body must not be encoded", encoding)
 	}
 	source := upload.Source{Reader: c.request.Body, Size: c.request.ContentLength, SetReadDeadline: c.controller.SetReadDeadline}
-	data, reserved, err := budget.ReadAll(c.request.Context(), source, limit)
+	startedAt := time.Now()
+	data, memory, err := upload.ReadAll(c.request.Context(), c.config.Gate, source, limit)
+	c.bodyMemory, c.receivedAt = memory, c.receivedAt.Add(time.Since(startedAt))
 	switch {
 	case err == nil:
 		c.bodyConsumed = true
@@ -51,14 +60,14 @@ func (c *call) readBody(budget *upload.Budget, limit int, tooLarge *protocol.Err
 		_ = c.controller.SetReadDeadline(time.Time{})
 	case errors.Is(err, upload.ErrTooLarge):
 		failure = tooLarge
-	case errors.Is(err, upload.ErrOverloaded):
-		failure = protocol.NewError(protocol.CodeOverloaded, "%v", err)
+	case errors.Is(err, capacity.ErrNoMemory):
+		failure = capacity.ErrNoMemory
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		failure = protocol.NewError(protocol.CodeUploadTimeout, "the request body made no progress for %v", service.RequestTimeout)
 	default:
 		failure = protocol.NewError(protocol.CodeInvalidRequest, "the request body is incomplete: %v", err)
 	}
-	return data, reserved, failure
+	return data, failure
 }
 
 // submitRequest runs request at the document's owner.
@@ -71,7 +80,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 	if c.isAbandoned() {
 		return nil, protocol.NewError(protocol.CodeUnavailable, "the client closed the connection before the request could start")
 	}
-	request.HistoryId = c.target.HistoryID
+	request.HistoryId, request.ElapsedMs = c.target.HistoryID, uint32(time.Since(c.receivedAt).Milliseconds())
 	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) { responses <- response })
 	timeouts := time.NewTicker(service.RequestTimeout)
 	defer timeouts.Stop()
@@ -90,7 +99,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 }
 
 func (c *call) checkEventLoop() *protocol.Error {
-	if duration := c.config.Turn.Duration(); duration > blockedLoopTimeout {
+	if duration := c.config.Gate.GetStallDuration(); duration > blockedLoopTimeout {
 		return protocol.NewError(protocol.CodeUnavailable,
 			"the node's event loop has been blocked for %v", duration.Round(time.Millisecond))
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
-	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -53,14 +53,18 @@ func parseAppend(query *query) (*wire.Append, *protocol.Error) {
 	if identified != (clientSeq != nil) {
 		query.recordError("the parameters client_id and client_seq require each other")
 	}
+	knownSeq := query.getNumber("known_seq", 0)
+	if knownSeq != nil && !identified {
+		query.recordError("the parameter known_seq requires client_id")
+	}
 	if query.failure != nil {
 		return nil, query.failure
 	}
 	if !identified {
 		// The fabric's own retries of this request need an identity (I4).
-		return &wire.Append{ClientId: rand.Text(), FirstClientSeq: 1, ExpectedSeq: expectedSeq}, nil
+		return &wire.Append{ClientId: rand.Text(), FirstClientSeq: 1, ExpectedSeq: expectedSeq, IsAnonymous: true}, nil
 	}
-	return &wire.Append{ClientId: clientID, FirstClientSeq: *clientSeq, ExpectedSeq: expectedSeq}, protocol.ValidateClientID(clientID)
+	return &wire.Append{ClientId: clientID, FirstClientSeq: *clientSeq, ExpectedSeq: expectedSeq, KnownSeq: knownSeq}, protocol.ValidateClientID(clientID)
 }
 
 // checkFirstEdit returns why edits cannot start a document, which they then must not create.
@@ -82,8 +86,7 @@ func (c *call) appendEdit() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	data, reserved, failure := c.readBody(c.editBudget, service.MaxEditBytes, errEditTooLarge)
-	defer c.editBudget.Release(reserved)
+	data, failure := c.readBody(service.MaxEditBytes, errEditTooLarge)
 	if failure != nil {
 		return failure
 	}
@@ -122,13 +125,11 @@ func (c *call) readDocument() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	if snapshotBytes := int64(len(response.Page.GetSnapshot().GetData())); snapshotBytes > socket.LargeOutputBytes {
-		if !c.downloadBudget.TryAcquire(snapshotBytes) {
-			return protocol.NewError(protocol.CodeOverloaded, "the node's %d bytes for downloads of snapshots are in use", downloadBudgetBytes)
-		}
-		defer c.downloadBudget.Release(snapshotBytes)
+	body := pageBody{response.Page, after}
+	if pagememo.IsLarge(body.page) {
+		return c.writeLargePage(body)
 	}
-	c.writePage(convert.Page(response.Page), after)
+	c.writeSmallPage(body)
 	return nil
 }
 
@@ -141,17 +142,17 @@ func (c *call) writeSnapshot() *protocol.Error {
 	if query.failure != nil {
 		return query.failure
 	}
-	data, reserved, failure := c.readBody(c.snapshotBudget, service.MaxDocumentBytes, errSnapshotTooLarge)
-	defer c.snapshotBudget.Release(reserved)
+	data, failure := c.readBody(service.MaxDocumentBytes, errSnapshotTooLarge)
 	if failure != nil {
 		return failure
 	}
 	snapshot := &wire.Snapshot{Seq: *seq, Data: data}
-	checkStartedAt := time.Now()
+	checkStartedAt := c.receivedAt
 	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), c.target, snapshot); failure != nil {
 		return failure
 	}
 	// The check and the write share one timeout, but a long check leaves the write a second.
+	c.receivedAt = time.Now()
 	c.deadline = time.After(routing.GetTimeout(len(data)) - min(time.Since(checkStartedAt), service.RequestTimeout-time.Second) + replyMargin)
 	_, failure = c.submitRequest(convert.ApplyFence(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, fence))
 	if failure == nil {

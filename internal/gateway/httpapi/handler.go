@@ -8,39 +8,31 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/gateway/upload"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
-)
-
-const (
-	// bodyBudgetBytes bounds the large request bodies of one kind that a node holds at once.
-	bodyBudgetBytes = 256 << 20
-	// downloadBudgetBytes bounds the large snapshots that are being written to clients.
-	downloadBudgetBytes = 1 << 30
 )
 
 // Config holds the dependencies of a Handler.
 type Config struct {
 	Service    service.Service
 	Verifier   *auth.Verifier
-	Turn       *socket.Turn
+	Gate       *capacity.Gate
 	CountError func(*protocol.Error)
 	Yjs        Yjs
 }
 
 // Handler serves the paths under /v1/docs/.
 type Handler struct {
-	config Config
-	// The budgets are separate, so that slow snapshot uploads never delay a paste.
-	editBudget, snapshotBudget *upload.Budget
-	downloadBudget             *semaphore.Weighted
+	config                    Config
+	plainRuns, compressedRuns pagememo.Memo[[]byte]
 }
 
 // endpoint writes its response, or returns an error without writing.
@@ -57,7 +49,7 @@ var (
 		permission: auth.Read, serve: (*call).readDocument, parameters: []string{"after", "limit", "known_seq"},
 	}
 	appendEndpoint = endpoint{
-		permission: auth.Write, serve: (*call).appendEdit, parameters: []string{"client_id", "client_seq", "expected_seq"}, hasBody: true,
+		permission: auth.Write, serve: (*call).appendEdit, parameters: []string{"client_id", "client_seq", "expected_seq", "known_seq"}, hasBody: true,
 	}
 	snapshotEndpoint = endpoint{
 		permission: auth.Snapshot, serve: (*call).writeSnapshot, parameters: []string{"seq", "fence_count", "is_retry"}, hasBody: true,
@@ -82,12 +74,7 @@ var endpoints = map[string]map[string]endpoint{
 }
 
 // New returns a Handler.
-func New(config Config) *Handler {
-	return &Handler{
-		config: config, editBudget: upload.NewBudget(bodyBudgetBytes), snapshotBudget: upload.NewBudget(bodyBudgetBytes),
-		downloadBudget: semaphore.NewWeighted(downloadBudgetBytes),
-	}
-}
+func New(config Config) *Handler { return &Handler{config: config} }
 
 // ServeDocument serves a request whose escaped path is /v1/docs/ followed by path.
 func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, path string) {
@@ -97,6 +84,7 @@ func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, path str
 func (h *Handler) serveCall(w http.ResponseWriter, r *http.Request, dispatch func(*call) *protocol.Error) {
 	limitBodyWait(w, r)
 	c := &call{Handler: h, response: w, request: r, controller: http.NewResponseController(w), isAbandoned: socket.WatchAbandonment(r)}
+	defer func() { c.bodyMemory.Release() }()
 	if failure := dispatch(c); failure != nil {
 		h.config.CountError(failure)
 		c.writeError(failure)
@@ -129,6 +117,18 @@ func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (fa
 	if failure = c.parseInput(selected); failure != nil {
 		return failure
 	}
+	class := admission.Read
+	if selected.hasBody {
+		class = admission.Edit
+	}
+	c.receivedAt = time.Now()
+	if failure = c.checkEventLoop(); failure != nil {
+		return failure
+	}
+	if failure = c.config.Gate.WaitForAdmission(c.request.Context(), class, callBytes); failure != nil {
+		return failure
+	}
+	defer c.config.Gate.Release(class, callBytes)
 	return selected.serve(c)
 }
 

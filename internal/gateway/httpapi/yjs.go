@@ -80,8 +80,7 @@ func (c *call) compactYjsDocument() *protocol.Error {
 }
 
 func (c *call) storeYjsUpdate() *protocol.Error {
-	data, reserved, failure := c.readBody(c.snapshotBudget, MaxYjsUpdateBytes, ErrYjsUpdateTooLarge)
-	defer c.snapshotBudget.Release(reserved)
+	data, failure := c.readBody(MaxYjsUpdateBytes, ErrYjsUpdateTooLarge)
 	if failure != nil {
 		return failure
 	}

@@ -30,16 +30,22 @@ func (c *connection) handleAppend(sessionID uint32, request *protocol.Append, si
 	}
 	firstClientSeq, submitted := request.FirstClientSeq, false
 	c.withSession(sessionID, func(s *session) {
-		if failure := s.validateAppend(request); failure != nil {
+		if failure := s.admitAppend(request, size); failure != nil {
 			s.sendResult(firstClientSeq, &wire.Response{}, failure)
 			return
 		}
 		submitted = true
-		edits := &wire.Append{ClientId: s.clientID, FirstClientSeq: firstClientSeq, Edits: request.Edits, ExpectedSeq: request.ExpectedSeq}
+		c.busy.awaitedCount.Add(1)
+		edits := &wire.Append{
+			ClientId: s.clientID, FirstClientSeq: firstClientSeq, Edits: request.Edits, ExpectedSeq: request.ExpectedSeq,
+			KnownSeq: request.KnownSeq, IsFirstUnacknowledged: request.IsFirstUnacknowledged,
+		}
 		lastClientSeq := firstClientSeq + uint64(len(request.Edits)) - 1
 		s.echo.submittedClientSeq.Store(lastClientSeq)
 		s.handle.Append(edits, func(response *wire.Response) {
 			c.socket.Release(size)
+			c.config.Gate.ReleaseEdit(size)
+			c.busy.awaitedCount.Add(-1)
 			s.sendResult(firstClientSeq, response, problem.FromWire(response.Error))
 			s.releaseEcho(lastClientSeq)
 		})
@@ -48,6 +54,18 @@ func (c *connection) handleAppend(sessionID uint32, request *protocol.Append, si
 		c.socket.Release(size)
 	}
 	return nil
+}
+
+// admitAppend also refuses the edits that continue refused ones, because they could only find a gap.
+func (s *session) admitAppend(request *protocol.Append, size int) *protocol.Error {
+	if failure := s.validateAppend(request); failure != nil {
+		return failure
+	}
+	if s.refusal == nil || request.FirstClientSeq != s.refusedEnd {
+		s.refusal = s.connection.config.Gate.AdmitEdit(size)
+	}
+	s.refusedEnd = request.FirstClientSeq + uint64(len(request.Edits))
+	return s.refusal
 }
 
 func (s *session) validateAppend(request *protocol.Append) *protocol.Error {

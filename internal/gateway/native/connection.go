@@ -21,6 +21,7 @@ type connection struct {
 	message protocol.ClientMessage
 	// upload is nil unless the reader's next message must be a Yjs update.
 	upload *announcedUpload
+	busy   busyState
 
 	// mutex guards sessions and orders calls to the Service. Those may block, so the event loop
 	// never takes it.
@@ -52,8 +53,6 @@ func classifyReadError(err error) *protocol.Error {
 		return failure
 	}
 	switch _, isNetworkError := errors.AsType[net.Error](err); {
-	case errors.Is(err, upload.ErrOverloaded):
-		return protocol.NewError(protocol.CodeOverloaded, "%v", err)
 	case isNetworkError, errors.Is(err, io.EOF):
 		return nil
 	default:
@@ -90,6 +89,7 @@ func (c *connection) readFrame() error {
 		size, headerErr := readMessageSize(frame)
 		switch {
 		case errors.Is(headerErr, io.EOF):
+			c.reportLoad()
 			return nil
 		case headerErr != nil:
 			err = headerErr
@@ -100,7 +100,7 @@ func (c *connection) readFrame() error {
 				"the message has %d bytes; the limit is %d, for an edit of 4 MiB", size, protocol.MaxMessageBytes)
 		case size > upload.ChunkBytes && !c.hasSessions():
 			// Only an Append is this large, and its session has been refused or has ended. So a client
-			// without a valid token cannot use the upload budget.
+			// without a valid token cannot use the memory budget.
 			err = c.socket.DiscardPart(size)
 		default:
 			err = c.readMessage(size)
@@ -155,10 +155,7 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 	case *protocol.ClientMessage_Close:
 		c.withSession(message.Id, func(s *session) { s.endSession(nil) })
 	case *protocol.ClientMessage_Ping:
-		if !c.closeIfUnhealthy() {
-			c.sendMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: body.Ping.Nonce}}})
-			c.socket.FlushUnlessBlocked()
-		}
+		c.handlePing(body.Ping.Nonce)
 	default:
 		return newViolation("the message with ID %d has no known body", message.Id)
 	}

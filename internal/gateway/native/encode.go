@@ -28,6 +28,11 @@ func (c *connection) sendMessage(message *protocol.ServerMessage) {
 	scratchPool.Put(buffer)
 }
 
+// enqueueMessage is sendMessage with socket.Conn.Enqueue.
+func (c *connection) enqueueMessage(message *protocol.ServerMessage) {
+	c.socket.Enqueue(protocol.AppendToFrame(nil, message))
+}
+
 // pageEncoder lets all sessions of a fan-out, which receive one page in turn, share its encoding. The
 // event loop owns it.
 type pageEncoder struct {
@@ -42,10 +47,8 @@ func (e *pageEncoder) encodePage(page *wire.Page) []byte {
 		return e.data
 	}
 	data := append(e.dataBuffer[:0], make([]byte, page.SizeVT())...)
-	_, _ = page.MarshalToSizedBufferVT(data)  // It has no failure for proto3.
-	if len(data) <= socket.LargeOutputBytes { // No fan-out shares a large snapshot.
-		e.page, e.data = page, data
-	}
+	_, _ = page.MarshalToSizedBufferVT(data) // It has no failure for proto3.
+	e.page, e.data = page, data
 	return data
 }
 

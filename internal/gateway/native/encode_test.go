@@ -9,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
 func describeFields(message protoreflect.MessageDescriptor) (description []any) {
@@ -37,7 +36,7 @@ func TestPageSchemasMatch(t *testing.T) {
 
 func TestPageEncoderHandlesAlternatingPages(t *testing.T) {
 	var pages []*wire.Page
-	for index, size := range []int{10, 20, 2000, socket.LargeOutputBytes} {
+	for index, size := range []int{10, 20, 2000, 2 * protocol.MaxMessageBytes} {
 		pages = append(pages, &wire.Page{Edits: []*wire.Edit{{Data: bytes.Repeat([]byte{byte(index)}, size)}}})
 	}
 	var encoder pageEncoder

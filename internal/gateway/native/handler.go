@@ -2,12 +2,17 @@
 package native
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -38,11 +43,13 @@ type Config struct {
 	Service    service.Service
 	Verifier   *auth.Verifier
 	Hub        *socket.Hub
-	Turn       *socket.Turn
+	Gate       *capacity.Gate
 	Site, Node string
 	ListSites  func() []*protocol.Site
 	// CheckHealth returns why clients should use another node, or nil.
 	CheckHealth func() *protocol.Error
+	// IsSpilled, unless it is nil, reports whether the client that has drawn ticket should use another site.
+	IsSpilled func(ticket uint64) bool
 	// CountError counts an error that is sent to a client, and ignores nil.
 	CountError func(*protocol.Error)
 	Yjs        httpapi.Yjs
@@ -54,10 +61,14 @@ type Config struct {
 type Handler struct {
 	config Config
 	pages  pageEncoder
+	runs   pagememo.Memo[parts]
+	// notifiedCount counts the connections that get Busy notices.
+	notifiedCount atomic.Int64
+	startedAt     time.Time
 }
 
 // New returns a Handler.
-func New(config Config) *Handler { return &Handler{config: config} }
+func New(config Config) *Handler { return &Handler{config: config, startedAt: time.Now()} }
 
 func checkHandshake(r *http.Request) *protocol.Error {
 	offered := strings.FieldsFunc(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","), func(r rune) bool {
@@ -80,7 +91,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, failure)
 		return
 	}
-	c := &connection{Handler: h, sessions: map[uint32]*session{}}
+	c := &connection{Handler: h, sessions: map[uint32]*session{}, busy: busyState{spillTicket: rand.Uint64()}}
 	// OnShutdown may run as soon as Upgrade has registered the connection.
 	upgraded := make(chan struct{})
 	defer close(upgraded)
@@ -103,7 +114,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Get("sites") != "0" {
 		hello.Sites = h.config.ListSites()
 	}
-	c.sendMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Hello{Hello: hello}})
-	c.socket.FlushUnlessBlocked()
+	c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Hello{Hello: hello}})
+	c.socket.FlushUnlessHung()
 	go c.serveMessages()
 }

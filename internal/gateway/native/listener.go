@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
+	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -20,6 +21,8 @@ const (
 var _ service.PresenceRefusalListener = (*session)(nil)
 
 func (s *session) HandleOpened(head *wire.Page, route service.RouteStatistics) {
+	s.finishOpen()
+	s.openedSeq = head.Seq
 	opened := &protocol.Opened{
 		Seq: head.Seq, Epoch: head.Epoch, Owner: head.Owner, HistoryId: head.HistoryId, Subject: s.subject,
 		Route: convert.Route(route.ForwardCount, route.LookupHops, route.RedirectCount),
@@ -35,17 +38,29 @@ func (s *session) HandlePage(page *wire.Page) bool {
 		return false
 	}
 	c := s.connection
-	if c.socket.SendDelivery(c.pages.encodeMessage(s.id, page)) {
-		return true
+	if s.isDownload(page) {
+		go s.deliverLargePage(page)
+		return false
 	}
+	return c.socket.SendDelivery(c.pages.encodeMessage(s.id, page)) || !c.pauseIfCongested(s)
+}
+
+// isDownload reports whether page is sent from outside the event loop. That pauses the subscription, after
+// which a current session would have to read the edits that it has missed. So a push is a download only if
+// it exceeds every ordinary edit.
+func (s *session) isDownload(page *wire.Page) bool {
+	return pagememo.IsLarge(page) && (page.Snapshot != nil || page.Edits[0].Seq <= s.openedSeq ||
+		page.Edits[len(page.Edits)-1].Seq < page.Seq || pagememo.CountDataBytes(page) > protocol.MaxMessageBytes)
+}
+
+// pauseIfCongested makes s wait for OnDrain, unless the socket has drained and none would follow.
+func (c *connection) pauseIfCongested(s *session) (isPaused bool) {
 	c.pausedMutex.Lock()
 	defer c.pausedMutex.Unlock()
-	// The socket may have drained since, and then no further OnDrain would resume the session.
-	if !c.socket.IsCongested() && c.socket.Context().Err() == nil {
-		return true
+	if isPaused = c.socket.IsCongested() || c.socket.Context().Err() != nil; isPaused {
+		c.paused = append(c.paused, s)
 	}
-	c.paused = append(c.paused, s)
-	return false
+	return isPaused
 }
 
 func (s *session) HandleRouteToken(token []byte) {
@@ -67,7 +82,8 @@ func (s *session) HandlePresenceRefusal(failure *protocol.Error) {
 
 func (s *session) HandleError(cause *wire.Error) {
 	c, failure := s.connection, problem.FromWire(cause)
-	if !failure.Retryable {
+	// An open that finds no capacity waits in its client, where it costs the node nothing.
+	if !failure.Retryable || failure.Code == protocol.CodeOverloaded && s.isOpening.Load() {
 		go c.withSession(s.id, func(*session) { s.endSession(failure) })
 		return
 	}

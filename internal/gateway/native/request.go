@@ -6,13 +6,18 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
+	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 )
 
 // requestBytes is what a Request counts toward back-pressure. It stands for the unknown size of the
 // answer, and allows about 500 requests in progress on a connection.
 const requestBytes = 64 << 10
+
+// requestMemoryBytes is the memory of a Request until it has its answer.
+const requestMemoryBytes = 2 << 10
 
 func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 	if request.GetStoreYjsUpdate() != nil || request.GetCompactYjsDocument() != nil {
@@ -26,20 +31,47 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 		c.sendResponse(id, &protocol.Response{Error: failure})
 		return nil
 	}
+	return c.startRequest(id, func(finish func()) {
+		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) { c.answerRequest(id, response, finish) })
+	})
+}
+
+// startRequest refuses the Request with id, or calls start, which must call finish after it has answered.
+func (c *connection) startRequest(id uint32, start func(finish func())) error {
 	if err := c.socket.Acquire(requestBytes); err != nil {
 		return err
 	}
-	c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) {
-		c.sendResponse(id, &protocol.Response{
-			Error:    problem.FromWire(response.Error),
-			Route:    convert.Route(response.ForwardCount, response.LookupHops, response.RedirectCount),
-			Page:     convert.Page(response.Page),
-			Created:  response.Created,
-			Location: convert.Location(response.Location),
-		})
+	if refusal := c.config.Gate.AdmitRequest(admission.Read, requestMemoryBytes); refusal != nil {
 		c.socket.Release(requestBytes)
+		c.sendResponse(id, &protocol.Response{Error: refusal})
+		return nil
+	}
+	c.busy.awaitedCount.Add(1)
+	start(func() {
+		c.socket.Release(requestBytes)
+		c.config.Gate.Release(admission.Read, requestMemoryBytes)
+		c.busy.awaitedCount.Add(-1)
 	})
 	return nil
+}
+
+func (c *connection) answerRequest(id uint32, response *wire.Response, finish func()) {
+	converted := &protocol.Response{
+		Error:    problem.FromWire(response.Error),
+		Route:    convert.Route(response.ForwardCount, response.LookupHops, response.RedirectCount),
+		Created:  response.Created,
+		Location: convert.Location(response.Location),
+	}
+	if page := response.Page; pagememo.IsLarge(page) {
+		go func() {
+			defer finish()
+			c.sendLargeResponse(id, converted, page)
+		}()
+		return
+	}
+	converted.Page = convert.Page(response.Page)
+	c.sendResponse(id, converted)
+	finish()
 }
 
 func validateRequest(request *protocol.Request) *protocol.Error {

@@ -2,14 +2,19 @@ package native
 
 import (
 	"cmp"
+	"sync/atomic"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // maxRouteTokenBytes is far above the size of any token that the fabric issues.
 const maxRouteTokenBytes = 4 << 10
+
+// openBytes is the memory of a session and of its first read. Once it is open, the measured heap includes it.
+const openBytes = 8 << 10
 
 // session is one open document. Unless noted, its methods require connection.mutex.
 type session struct {
@@ -26,6 +31,13 @@ type session struct {
 	// lastPlacement is the one that the client last received. The event loop owns it.
 	lastPlacement *protocol.Placement
 	echo          echoHold
+	// openedSeq is the seq of Opened. The event loop owns it.
+	openedSeq uint64
+	// isOpening is set from the admission of the Open until its answer. Any goroutine may clear it.
+	isOpening atomic.Bool
+	// refusal, unless it is nil, answered the last Append, whose edits ended before refusedEnd.
+	refusal    *protocol.Error
+	refusedEnd uint64
 }
 
 func (c *connection) handleOpen(id uint32, open *protocol.Open) {
@@ -49,6 +61,13 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 		s.sendClosed(failure)
 		return
 	}
+	if refusal := c.config.Gate.AdmitRequest(admission.Read, openBytes); refusal != nil {
+		s.stopWatch()
+		s.sendClosed(refusal)
+		return
+	}
+	s.isOpening.Store(true)
+	c.busy.awaitedCount.Add(1)
 	s.subject = s.grant.Subject()
 	options := service.OpenOptions{
 		DocumentID: open.DocumentId, ClientID: open.ClientId, Editor: open.Editor, After: open.After, SkipHistory: open.SkipHistory,
@@ -68,6 +87,14 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 		s.handle = c.config.OpenYjsSession(options, s)
 	} else {
 		s.handle = c.config.Service.Open(options, s)
+	}
+}
+
+// finishOpen runs when the Open has its answer, on any goroutine.
+func (s *session) finishOpen() {
+	if s.isOpening.CompareAndSwap(true, false) {
+		s.connection.config.Gate.Release(admission.Read, openBytes)
+		s.connection.busy.awaitedCount.Add(-1)
 	}
 }
 
@@ -124,6 +151,7 @@ func (s *session) endSession(failure *protocol.Error) {
 	c.socket.SetSessionCount(len(c.sessions))
 	s.stopWatch()
 	s.handle.Close()
+	s.finishOpen()
 	if failure != nil {
 		s.sendClosed(failure)
 	}

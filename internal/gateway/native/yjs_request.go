@@ -36,9 +36,12 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) erro
 	case refusal != nil:
 		c.sendResponse(id, &protocol.Response{Error: refusal})
 	default:
-		return c.startOperation(id, requestBytes, func() *protocol.Response {
-			result, failure := c.config.Yjs.CompactDocument(context.Background(), target)
-			return &protocol.Response{Error: failure, SnapshotBytes: uint64(result.SnapshotBytes)}
+		return c.startRequest(id, func(finish func()) {
+			go func() {
+				defer finish()
+				result, failure := c.config.Yjs.CompactDocument(context.Background(), target)
+				c.sendResponse(id, &protocol.Response{Error: failure, SnapshotBytes: uint64(result.SnapshotBytes)})
+			}()
 		})
 	}
 	return nil
@@ -68,10 +71,7 @@ func (c *connection) readUpload(size int64) error {
 	}
 	announced.target.ClientID = rand.Text()
 	c.omitUploadEcho(announced)
-	return c.startOperation(announced.id, len(data), func() *protocol.Response {
-		_, failure := c.config.Yjs.StoreUpdate(context.Background(), announced.target, message.GetYjsUpdate())
-		return &protocol.Response{Error: failure}
-	})
+	return c.startUpdate(announced, message.GetYjsUpdate())
 }
 
 func (c *connection) omitUploadEcho(announced *announcedUpload) {
@@ -84,14 +84,21 @@ func (c *connection) omitUploadEcho(announced *announcedUpload) {
 	}
 }
 
-// startOperation answers the request with id from a goroutine. Like an append, it outlasts its connection.
-func (c *connection) startOperation(id uint32, sizeBytes int, operation func() *protocol.Response) error {
-	if err := c.socket.Acquire(sizeBytes); err != nil {
+// startUpdate stores update from a goroutine. Like an append, it outlasts its connection.
+func (c *connection) startUpdate(announced *announcedUpload, update []byte) error {
+	if err := c.socket.Acquire(len(update)); err != nil {
 		return err
 	}
+	c.busy.awaitedCount.Add(1)
+	failure := c.config.Gate.AdmitEdit(len(update))
 	go func() {
-		defer c.socket.Release(sizeBytes)
-		c.sendResponse(id, operation())
+		defer c.socket.Release(len(update))
+		defer c.busy.awaitedCount.Add(-1)
+		if failure == nil {
+			defer c.config.Gate.ReleaseEdit(len(update))
+			_, failure = c.config.Yjs.StoreUpdate(context.Background(), announced.target, update)
+		}
+		c.sendResponse(announced.id, &protocol.Response{Error: failure})
 	}()
 	return nil
 }

@@ -3,6 +3,7 @@
 package problem
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"strconv"
@@ -25,6 +26,7 @@ var statusByCode = map[string]int{
 	protocol.CodeMethodNotAllowed:    http.StatusMethodNotAllowed,
 	protocol.CodeClientSeqGap:        http.StatusConflict,
 	protocol.CodeClientSeqReused:     http.StatusConflict,
+	protocol.CodeClientExpired:       http.StatusConflict,
 	protocol.CodeAlreadyApplied:      http.StatusConflict,
 	protocol.CodeExpectedSeqMismatch: http.StatusConflict,
 	protocol.CodeSnapshotBeyondEnd:   http.StatusConflict,
@@ -62,6 +64,7 @@ func FromWire(failure *wire.Error) *protocol.Error {
 	}
 	converted := protocol.NewError(code, "%s", failure.Message)
 	converted.Seq, converted.NextClientSeq = failure.Seq, failure.NextClientSeq
+	converted.RetryAfterMs = cmp.Or(failure.RetryAfterMs, converted.RetryAfterMs)
 	return converted
 }
 

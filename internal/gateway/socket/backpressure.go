@@ -3,17 +3,14 @@ package socket
 import (
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"golang.org/x/time/rate"
-
-	"github.com/bivane/fabric/internal/gateway/upload"
 )
 
 const (
 	// maxUnfinishedBytes bounds one connection's operations in progress. Each also counts
-	// operationBytes, which allows 65,536 small ones.
+	// capacity.OperationBytes, which allows 65,536 small ones.
 	maxUnfinishedBytes = 32 << 20
-	operationBytes     = 512
 
 	// bytesPerMessage is how many bytes count as one more message for the rate limit.
 	bytesPerMessage = 4 << 10
@@ -25,41 +22,19 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 )
 
-// Acquire waits until the connection may start an operation that holds size bytes. It fails only
-// if the connection closes.
-func (c *Conn) Acquire(size int) error {
-	own, shared := getWeights(size)
-	if err := c.acquireWeight(c.unfinished, own); err != nil || shared == 0 {
-		return err
-	}
-	return c.acquireWeight(c.hub.unfinished, shared)
-}
-
-// Release ends an operation for which Acquire(size) succeeded. It is required after Close too.
-func (c *Conn) Release(size int) {
-	own, shared := getWeights(size)
-	c.unfinished.Release(own)
-	if shared > 0 {
-		c.hub.unfinished.Release(shared)
-	}
-}
-
-// getWeights returns what an operation takes from its connection and from the node. Small ones take
-// nothing from the node, so typing never waits for another client's uploads.
-func getWeights(size int) (own, shared int64) {
-	own = int64(min(size+operationBytes, maxUnfinishedBytes))
-	if size > upload.ChunkBytes {
-		shared = own
-	}
-	return own, shared
-}
-
-func (c *Conn) acquireWeight(available *semaphore.Weighted, weight int64) (err error) {
-	if !available.TryAcquire(weight) {
-		c.waitWithHeartbeat(func() { err = available.Acquire(c.ctx, weight) })
+// Acquire waits until the connection may start an operation that holds size bytes, so that one client
+// cannot take the node's whole budget. It fails only if the connection closes.
+func (c *Conn) Acquire(size int) (err error) {
+	if weight := getWeight(size); !c.unfinished.TryAcquire(weight) {
+		c.waitWithHeartbeat(func() { err = c.unfinished.Acquire(c.ctx, weight) })
 	}
 	return err
 }
+
+// Release ends an operation for which Acquire(size) succeeded. It is required after Close too.
+func (c *Conn) Release(size int) { c.unfinished.Release(getWeight(size)) }
+
+func getWeight(size int) int64 { return int64(min(size+capacity.OperationBytes, maxUnfinishedBytes)) }
 
 // IsCongested reports whether Options.OnDrain is still to come.
 func (c *Conn) IsCongested() bool { return c.getDrainSignal() != nil }
@@ -123,8 +98,8 @@ func (c *Conn) waitWithHeartbeat(wait func()) {
 
 func (c *Conn) sendHeartbeats(finished <-chan struct{}) {
 	for {
-		c.Send(c.options.Heartbeat)
-		c.FlushUnlessBlocked()
+		c.Enqueue(c.options.Heartbeat)
+		c.FlushUnlessHung()
 		select {
 		case <-time.After(heartbeatInterval):
 		case <-finished:

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"golang.org/x/sync/semaphore"
@@ -48,8 +49,8 @@ type Conn struct {
 
 	unfinished   *semaphore.Weighted
 	sessionCount atomic.Int64
-	// reservedBytes is the upload budget that the last message holds.
-	reservedBytes atomic.Int64
+	// messageMemory is nil unless the last message was large.
+	messageMemory atomic.Pointer[capacity.Reservation]
 
 	// The reader owns these fields.
 	input         *bufio.Reader
@@ -62,8 +63,11 @@ type Conn struct {
 	queue *queue
 	// queuedBytes includes the queue that is being written.
 	queuedBytes int
-	// drained is not nil from a Send that returned false until the queue has drained.
+	// unsharedBytes is the part of queuedBytes that is not in shared buffers.
+	unsharedBytes int
+	// drained is not nil from a Send that returned false until the queue has shrunk to drainedBytes.
 	drained          chan struct{}
+	drainedBytes     int
 	writing, closing bool
 	// receipt is closed by the pong that WaitUntilReceived waits for.
 	receipt chan struct{}
@@ -118,6 +122,7 @@ func (c *Conn) closeSocket() {
 	c.terminateOnce.Do(func() {
 		c.mutex.Lock()
 		c.closing = true
+		c.startWriter() // It releases what is still queued.
 		c.mutex.Unlock()
 		c.cancel()
 		c.stream.Close()

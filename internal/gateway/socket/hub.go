@@ -15,18 +15,11 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/gateway/upload"
-)
-
-// Memory that all connections of a node share.
-const (
-	hubUploadBytes     = 256 << 20
-	hubUnfinishedBytes = 256 << 20
-	hubQueueBytes      = 1 << 30
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // Defaults of Limits.
@@ -65,10 +58,9 @@ type Options struct {
 
 // Hub holds the connections of one node.
 type Hub struct {
-	limits     Limits
-	turn       *Turn
-	uploads    *upload.Budget
-	unfinished *semaphore.Weighted
+	limits Limits
+	turn   *Turn
+	gate   *capacity.Gate
 
 	queuedBytes       atomic.Int64
 	slowConsumerCount atomic.Uint64
@@ -87,15 +79,14 @@ type Statistics struct {
 }
 
 // NewHub returns a Hub whose writes wait for the end of turn, which may be nil.
-func NewHub(limits Limits, turn *Turn) *Hub {
+func NewHub(limits Limits, gate *capacity.Gate, turn *Turn) *Hub {
 	limits.MaxConnections = cmp.Or(limits.MaxConnections, DefaultMaxConnections)
 	limits.MessagesPerSecond = cmp.Or(limits.MessagesPerSecond, DefaultMessagesPerSecond)
 	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, defaultWriteTimeout)
 	return &Hub{
 		limits:      limits,
 		turn:        cmp.Or(turn, &Turn{}),
-		uploads:     upload.NewBudget(hubUploadBytes),
-		unfinished:  semaphore.NewWeighted(hubUnfinishedBytes),
+		gate:        gate,
 		connections: map[*Conn]struct{}{},
 	}
 }
@@ -104,7 +95,11 @@ func NewHub(limits Limits, turn *Turn) *Hub {
 // already written the response.
 // The caller reads until an error and then calls Close. It may do so after its handler has returned.
 func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (*Conn, error) {
-	if failure := h.checkUpgrade(r); failure != nil {
+	failure := h.checkUpgrade(r)
+	if failure == nil {
+		failure = h.gate.WaitForAdmission(r.Context(), admission.Read, 0)
+	}
+	if failure != nil {
 		problem.Write(w, failure)
 		return nil, failure
 	}

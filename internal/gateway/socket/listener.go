@@ -1,145 +1,66 @@
 package socket
 
 import (
-	"crypto/tls"
-	"errors"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
-// maxBacklogBytes is reached only if a client requests TLS key updates and does not read the replies.
-const maxBacklogBytes = 4 * writeChunkBytes
+// minConnections are accepted even above the memory budget, so that clients learn why they are refused.
+const minConnections = 1024
 
-var errBacklogFull = errors.New("the write backlog exceeds maxBacklogBytes")
-
-// Stream is a connection that can also be written without blocking.
-type Stream interface {
-	net.Conn
-	// TryWrite writes the prefix of data that the connection accepts at once.
-	TryWrite(data []byte) (int, error)
-	CloseWrite() error
+// ListenerConfig describes which connections a listener accepts.
+type ListenerConfig struct {
+	MaxConnections int
+	// Gate schedules new connections in the class Read. It is nil for a port that must answer under overload.
+	Gate *capacity.Gate
+	// OnRefusal runs when a new connection is closed, because MaxConnections are open or the memory budget
+	// is exceeded. Leaving it in the accept queue would delay its failover.
+	OnRefusal func()
 }
 
-// WrapStream returns stream as a connection that a Hub can upgrade, with or without TLS above it.
-func WrapStream(stream Stream) net.Conn { return &backlogConn{Stream: stream, onClose: func() {}} }
-
-// NewListener applies WrapStream to the connections of a TCP listener. While maxConnections are open, it
-// closes each new one and calls onRefusal. Leaving them in the accept queue would delay their failover.
-func NewListener(tcp net.Listener, maxConnections int, onRefusal func()) net.Listener {
-	return &listener{nonblocking.Listener{Listener: tcp}, semaphore.NewWeighted(int64(maxConnections)), onRefusal}
+// NewListener applies WrapStream to the connections of a TCP listener.
+func NewListener(tcp net.Listener, config ListenerConfig) net.Listener {
+	return &listener{Listener: nonblocking.Listener{Listener: tcp}, config: config}
 }
 
+// listener requires that one goroutine at a time calls Accept.
 type listener struct {
 	net.Listener
-	available *semaphore.Weighted
-	onRefusal func()
+	config        ListenerConfig
+	openCount     atomic.Int64
+	acceptedCount int
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	for {
+	for gate := l.config.Gate; ; {
+		if l.acceptedCount++; gate != nil {
+			time.Sleep(gate.GetAcceptPause(l.acceptedCount))
+		}
 		conn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if l.available.TryAcquire(1) {
-			return &backlogConn{Stream: conn.(Stream), onClose: sync.OnceFunc(func() { l.available.Release(1) })}, nil
+		if !l.hasRoom() {
+			conn.Close()
+			l.config.OnRefusal()
+			continue
 		}
-		conn.Close()
-		l.onRefusal()
-	}
-}
-
-// backlogConn is a connection whose Write does not block after the upgrade. What the socket does not
-// accept stays in a backlog. That is below TLS, which cannot resume a partial write.
-type backlogConn struct {
-	Stream
-	onClose    func()
-	isUpgraded atomic.Bool
-
-	mutex   sync.Mutex
-	backlog []byte
-}
-
-// getBacklogConn returns the result of WrapStream that conn is or contains.
-func getBacklogConn(conn net.Conn) *backlogConn {
-	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
-		conn = encrypted.NetConn()
-	}
-	return conn.(*backlogConn)
-}
-
-func (c *backlogConn) Close() error {
-	defer c.onClose()
-	return c.Stream.Close()
-}
-
-func (c *backlogConn) Write(data []byte) (written int, err error) {
-	if !c.isUpgraded.Load() {
-		return c.writeUnlessStalled(data, defaultWriteTimeout)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.backlog) > maxBacklogBytes {
-		return 0, errBacklogFull
-	}
-	if len(c.backlog) == 0 {
-		if written, err = c.TryWrite(data); err != nil {
-			return written, err
+		l.openCount.Add(1)
+		accepted := &backlogConn{Stream: conn.(Stream), onClose: sync.OnceFunc(func() { l.openCount.Add(-1) })}
+		if gate != nil {
+			accepted.handshake = gate.NewWorker(admission.Read)
 		}
+		return accepted, nil
 	}
-	c.backlog = append(c.backlog, data[written:]...)
-	return len(data), nil
 }
 
-func (c *backlogConn) hasBacklog() bool { return c.consumeBacklog(0) != nil }
-
-// consumeBacklog removes byteCount bytes and returns the rest, or nil.
-func (c *backlogConn) consumeBacklog(byteCount int) []byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.backlog = c.backlog[byteCount:]
-	if len(c.backlog) == 0 {
-		c.backlog = nil
-	}
-	return c.backlog
-}
-
-// drainBacklog blocks until the backlog is written. One goroutine at a time calls it.
-func (c *backlogConn) drainBacklog(timeout time.Duration) error {
-	for backlog := c.consumeBacklog(0); backlog != nil; backlog = c.consumeBacklog(len(backlog)) {
-		if _, err := c.writeUnlessStalled(backlog, timeout); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// writeUnlessStalled blocks until data is written, or the socket has accepted no byte for timeout.
-//
-// The kernel wakes a writer only when a third of the send buffer is free, which can take a slow link
-// longer than timeout. So a deadline that passes is followed by an attempt that needs no wake-up.
-func (c *backlogConn) writeUnlessStalled(data []byte, timeout time.Duration) (int, error) {
-	written, err := c.TryWrite(data)
-	for err == nil && written < len(data) {
-		var count int
-		_ = c.SetWriteDeadline(time.Now().Add(timeout)) // After a failure the write fails too.
-		count, err = c.Stream.Write(data[written:])
-		_ = c.SetWriteDeadline(time.Time{})
-		written += count
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			lateCount, lateErr := c.TryWrite(data[written:])
-			written += lateCount
-			if count+lateCount > 0 {
-				err = lateErr
-			}
-		}
-	}
-	return written, err
+func (l *listener) hasRoom() bool {
+	openCount, gate := int(l.openCount.Load()), l.config.Gate
+	return openCount < l.config.MaxConnections && (gate == nil || openCount < minConnections || gate.GetFreeBytes(admission.Control) > 0)
 }

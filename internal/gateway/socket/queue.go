@@ -11,6 +11,8 @@ import (
 const (
 	// MaxCopiedBytes is the largest part that Send copies.
 	MaxCopiedBytes = 1 << 10
+	// minSharedBytes is the size from which a part counts once toward the memory budget, however many queues hold it.
+	minSharedBytes = 8 << 10
 	// segmentOverheadBytes is the memory of a segment apart from its data.
 	segmentOverheadBytes = 32
 	// maxCoalescedBytes bounds a WebSocket message with several Sends, of which a client sees none before its end.
@@ -27,6 +29,9 @@ type queue struct {
 	arena []byte
 	// size is the memory that the queue keeps alive.
 	size int
+	// shared holds the parts of at least minSharedBytes, which have sharedBytes together.
+	shared      [][]byte
+	sharedBytes int
 	// header is scratch space for writeFrames.
 	header [ws.MaxHeaderSize]byte
 }
@@ -38,19 +43,19 @@ type segment struct {
 	opCode ws.OpCode
 }
 
-// addMessage adds the concatenation of parts, at least one, and returns the growth of q.size.
-func (q *queue) addMessage(opCode ws.OpCode, parts [][]byte) (size int) {
+// addMessage adds the concatenation of parts, at least one.
+func (q *queue) addMessage(opCode ws.OpCode, parts [][]byte) {
 	for _, part := range parts {
 		if len(part) <= MaxCopiedBytes {
 			q.arena = append(q.arena, part...)
 			part = q.arena[len(q.arena)-len(part):]
+		} else if len(part) >= minSharedBytes {
+			q.shared, q.sharedBytes = append(q.shared, part), q.sharedBytes+len(part)
 		}
 		q.segments = append(q.segments, segment{data: part})
-		size += len(part) + segmentOverheadBytes
+		q.size += len(part) + segmentOverheadBytes
 	}
 	q.segments[len(q.segments)-1].opCode = opCode
-	q.size += size
-	return size
 }
 
 func (q *queue) writeFrames(output *bufio.Writer, options *Options) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/upload"
 )
 
@@ -100,15 +101,15 @@ func (c *Conn) ReadPart(scratch []byte, size int64, limit int) (data []byte, err
 
 func (c *Conn) readUnbuffered(size int64, limit int) (data []byte, err error) {
 	c.waitWithHeartbeat(func() {
-		var reserved int64
+		var memory *capacity.Reservation
 		source := upload.Source{Reader: &c.message, Size: size, SetReadDeadline: c.stream.SetReadDeadline}
-		data, reserved, err = c.hub.uploads.ReadAll(c.ctx, source, limit)
-		c.reservedBytes.Store(reserved)
+		data, memory, err = upload.ReadAll(c.ctx, c.hub.gate, source, limit)
+		c.messageMemory.Store(memory)
 	})
 	return data, err
 }
 
-// DiscardPart skips the next size bytes of the current message without using the upload budget.
+// DiscardPart skips the next size bytes of the current message without using the memory budget.
 func (c *Conn) DiscardPart(size int64) (err error) {
 	for ; size > 0 && err == nil; size -= upload.ChunkBytes {
 		_, err = c.ReadPart(nil, min(size, upload.ChunkBytes), upload.ChunkBytes)
@@ -116,7 +117,7 @@ func (c *Conn) DiscardPart(size int64) (err error) {
 	return err
 }
 
-// DiscardMessage skips the rest of the current message without using the upload budget.
+// DiscardMessage skips the rest of the current message without using the memory budget.
 func (c *Conn) DiscardMessage() (err error) {
 	for !c.message.ended && err == nil {
 		err = c.DiscardPart(upload.ChunkBytes)
@@ -127,7 +128,7 @@ func (c *Conn) DiscardMessage() (err error) {
 	return err
 }
 
-func (c *Conn) releaseMessage() { c.hub.uploads.Release(c.reservedBytes.Swap(0)) }
+func (c *Conn) releaseMessage() { c.messageMemory.Swap(nil).Release() }
 
 // readDataHeader handles control frames up to the start of the next message.
 func (c *Conn) readDataHeader() (header ws.Header, err error) {

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/stretchr/testify/require"
 )
 
@@ -22,7 +23,7 @@ func TestSilentClientTimesOutOnlyAfterItsDownload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytesPerSecond, secondCount = 1000, 600
 		server, client := net.Pipe()
-		conn := newConn(NewHub(Limits{}, nil), WrapStream(pipeStream{server}), bufio.NewReader(server), Options{})
+		conn := newConn(NewHub(Limits{}, capacitytest.NewLoop().Gate, nil), WrapStream(pipeStream{server}), bufio.NewReader(server), Options{})
 		defer conn.closeSocket()
 		conn.Send(make([]byte, bytesPerSecond*secondCount))
 		go func() {

@@ -5,15 +5,6 @@ import (
 	"time"
 )
 
-// A turn is blocked when it exceeds both minBlockedDuration and blockedFactor times the longest
-// recent turn. A hung disk stops a fast loop abruptly, whereas an overloaded loop slows down first.
-const (
-	minBlockedDuration  = 300 * time.Millisecond
-	maxBlockedDuration  = 5 * time.Second
-	blockedFactor       = 10
-	longestTurnHalfLife = 5 * time.Second
-)
-
 // maxInlineDeliveries is the most connections whose deliveries the event loop writes itself in one turn.
 const maxInlineDeliveries = 32
 
@@ -26,9 +17,6 @@ type Turn struct {
 	startedAt time.Time
 	scheduled [priorityCount][]*Conn
 	flusher   flusher
-	// longest is the duration of the longest recent turn, which started at longestAt.
-	longest   time.Duration
-	longestAt time.Time
 }
 
 // Begin marks the start of a turn.
@@ -41,9 +29,6 @@ func (t *Turn) Begin() {
 // End marks the end of a turn and does its writes. It runs on the goroutine that calls Begin.
 func (t *Turn) End() {
 	t.mutex.Lock()
-	if duration := time.Since(t.startedAt); duration > t.getLongest() {
-		t.longest, t.longestAt = min(duration, maxBlockedDuration/blockedFactor), t.startedAt
-	}
 	replies, deliveries := t.scheduled[priorityReply], t.scheduled[priorityDelivery]
 	t.startedAt, t.scheduled = time.Time{}, [priorityCount][]*Conn{replies[:0], deliveries[:0]}
 	t.mutex.Unlock()
@@ -69,17 +54,6 @@ func (t *Turn) Duration() time.Duration {
 		return 0
 	}
 	return time.Since(t.startedAt)
-}
-
-// IsBlocked reports whether the current turn has run so long that the event loop seems to hang.
-func (t *Turn) IsBlocked() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return !t.startedAt.IsZero() && time.Since(t.startedAt) > max(minBlockedDuration, blockedFactor*t.getLongest())
-}
-
-func (t *Turn) getLongest() time.Duration {
-	return t.longest >> (t.startedAt.Sub(t.longestAt) / longestTurnHalfLife)
 }
 
 // scheduleFlush makes End or the flusher flush conn. It returns false for a reply outside a turn.

@@ -8,25 +8,18 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/gobwas/ws"
-
-	"github.com/bivane/fabric/client/protocol"
 )
 
 const (
-	// congestedBytes is the queue size above which Send returns false.
-	congestedBytes = 2 << 20
-	// maxQueuedBytes bounds what senders add to a congested queue: one page for each session, and
-	// what cannot be paused. A connection that exceeds it is closed.
-	maxQueuedBytes  = 512 << 20
-	writeChunkBytes = 64 << 10
+	// maxInlineBytes is the largest queue that is written without a writer, and that needs no loan of CPU time.
+	maxInlineBytes = 64 << 10
+	// writeBufferBytes is small, because the writer of each slow client holds a buffer.
+	writeBufferBytes = 16 << 10
 )
 
-// LargeOutputBytes exceeds every page without a snapshot. Each reader of a larger one may hold its own
-// copy, so those count toward a limit for the node.
-const LargeOutputBytes = 2 * protocol.MaxMessageBytes
-
-var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeChunkBytes) }}
+var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 
 // priority says when a message is written.
 type priority int
@@ -56,13 +49,17 @@ func (c *Conn) sendMessage(priority priority, parts [][]byte) bool {
 	if !c.enqueueFrame(ws.OpBinary, parts) {
 		return false
 	}
+	c.scheduleFlush(priority)
+	return c.drained == nil
+}
+
+func (c *Conn) scheduleFlush(priority priority) {
 	if !c.isScheduled[priority] {
 		c.isScheduled[priority] = c.hub.turn.scheduleFlush(c, priority)
 		if !c.isScheduled[priority] {
 			c.startWriter()
 		}
 	}
-	return c.drained == nil
 }
 
 // flushScheduled writes a short queue on the calling goroutine, and leaves any other to the writer.
@@ -71,18 +68,17 @@ func (c *Conn) flushScheduled(priority priority) {
 	defer c.mutex.Unlock()
 	c.isScheduled[priority] = false
 	pending := c.queue
-	if c.writing || pending == nil || pending.size > writeChunkBytes {
+	if c.writing || pending == nil || pending.size > maxInlineBytes {
 		c.startWriter()
 		return
 	}
 	c.queue, c.writing = nil, true
 	c.mutex.Unlock()
-	writtenBytes := pending.size
 	if err := c.writeQueue(pending, c.stream); err != nil {
 		go c.closeSocket()
 	}
 	c.mutex.Lock()
-	c.releaseQueuedBytes(writtenBytes)
+	c.releaseQueue(pending)
 	// Other goroutines may have queued messages during the write.
 	hasUnscheduled := c.queue != nil && (c.closing || c.isScheduled == [priorityCount]bool{})
 	c.writing = hasUnscheduled || c.output.hasBacklog()
@@ -91,13 +87,24 @@ func (c *Conn) flushScheduled(priority priority) {
 	}
 }
 
-// FlushUnlessBlocked writes at once a message that tells the client that the node works. While the event
+// Enqueue is Send for a message that waits for the next one, or for FlushUnlessHung.
+func (c *Conn) Enqueue(message []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.enqueueFrame(ws.OpBinary, [][]byte{message})
+}
+
+// FlushUnlessHung writes at once a message that tells the client that the node works. While the event
 // loop hangs, the silence makes a client look for another node, and stay if it finds none. Closing the
 // connection instead would make the clients of overloaded nodes reconnect repeatedly.
-func (c *Conn) FlushUnlessBlocked() {
-	if !c.hub.turn.IsBlocked() {
+func (c *Conn) FlushUnlessHung() {
+	if !c.hub.gate.IsHung() {
 		c.flushScheduled(priorityReply)
+		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.scheduleFlush(priorityReply)
 }
 
 func (c *Conn) sendControlFrame(opCode ws.OpCode, payload []byte) {
@@ -107,50 +114,6 @@ func (c *Conn) sendControlFrame(opCode ws.OpCode, payload []byte) {
 		c.closing = opCode == ws.OpClose
 		c.startWriter()
 	}
-}
-
-// enqueueFrame returns false if the connection is closing. The caller holds c.mutex.
-func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
-	if c.closing {
-		return false
-	}
-	if c.queuedBytes > maxQueuedBytes {
-		// The queue is written first, or a client with many large documents would never receive one.
-		c.addToQueue(ws.OpClose, [][]byte{ws.NewCloseFrameBody(CloseTryAgainLater, protocol.CodeOverloaded)})
-		c.closing = true
-		c.startWriter()
-		c.cancel()
-		return false
-	}
-	if c.exceedsHubLimit(parts) {
-		c.closing = true
-		c.hub.slowConsumerCount.Add(1)
-		go c.closeSocket()
-		return false
-	}
-	c.addToQueue(opCode, parts)
-	return true
-}
-
-func (c *Conn) addToQueue(opCode ws.OpCode, parts [][]byte) {
-	if c.queue == nil {
-		c.queue = queuePool.Get().(*queue)
-	}
-	c.addQueuedBytes(c.queue.addMessage(opCode, parts))
-	if c.queuedBytes > congestedBytes && c.drained == nil {
-		c.drained = make(chan struct{})
-	}
-}
-
-// exceedsHubLimit always admits an ordinary message to a connection that is not congested.
-func (c *Conn) exceedsHubLimit(parts [][]byte) bool {
-	isLarge := slices.ContainsFunc(parts, func(part []byte) bool { return len(part) > LargeOutputBytes })
-	return (isLarge || c.drained != nil) && c.hub.queuedBytes.Load() > hubQueueBytes
-}
-
-func (c *Conn) addQueuedBytes(size int) {
-	c.queuedBytes += size
-	c.hub.queuedBytes.Add(int64(size))
 }
 
 func (c *Conn) startWriter() {
@@ -164,15 +127,14 @@ func (c *Conn) startWriter() {
 // the queue.
 func (c *Conn) runWriter() {
 	c.terminateOnError(c.output.drainBacklog(c.hub.limits.WriteTimeout))
-	for pending := c.takeQueue(0); pending != nil; {
-		writtenBytes := pending.size
+	for pending := c.takeQueue(nil); pending != nil; {
 		isLast := pending.segments[len(pending.segments)-1].opCode == ws.OpClose
-		err := c.writeQueue(pending, (*blockingWriter)(c))
+		err := c.writeBlocking(pending)
 		c.terminateOnError(err)
 		if err == nil && isLast {
 			c.lingerAndClose()
 		}
-		pending = c.takeQueue(writtenBytes)
+		pending = c.takeQueue(pending)
 	}
 }
 
@@ -185,43 +147,42 @@ func (c *Conn) terminateOnError(err error) {
 	}
 }
 
-// writeQueue writes pending to destination and recycles it.
 func (c *Conn) writeQueue(pending *queue, destination io.Writer) error {
 	output := writerPool.Get().(*bufio.Writer)
 	output.Reset(destination)
 	err := pending.writeFrames(output, &c.options)
 	output.Reset(nil)
 	writerPool.Put(output)
-	pending.recycle()
 	return err
 }
 
-// takeQueue returns the next queue to write. After nil the writer must exit.
-func (c *Conn) takeQueue(writtenBytes int) *queue {
+// takeQueue returns the queue to write after written, which may be nil. After nil the writer must exit.
+func (c *Conn) takeQueue(written *queue) *queue {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.releaseQueuedBytes(writtenBytes)
+	if written != nil {
+		c.releaseQueue(written)
+	}
 	pending := c.queue
 	c.queue, c.writing = nil, pending != nil
 	return pending
 }
 
-func (c *Conn) releaseQueuedBytes(writtenBytes int) {
-	c.addQueuedBytes(-writtenBytes)
-	if c.drained != nil && c.queuedBytes <= congestedBytes/2 {
-		close(c.drained)
-		c.drained = nil
-		if c.options.OnDrain != nil && !c.closing {
-			go c.options.OnDrain()
-		}
+func (c *Conn) writeBlocking(pending *queue) error {
+	if pending.size <= maxInlineBytes {
+		return c.writeQueue(pending, (*blockingWriter)(c))
 	}
+	return c.writeQueue(pending, c.hub.gate.NewWorker(admission.Read).WrapWriter((*blockingWriter)(c)))
 }
 
-// blockingWriter keeps the backlog to one chunk.
+// blockingWriter keeps the backlog to one TLS record.
 type blockingWriter Conn
 
 func (w *blockingWriter) Write(data []byte) (total int, err error) {
-	for chunk := range slices.Chunk(data, writeChunkBytes) {
+	if w.stream == w.output {
+		return w.output.writeUnlessStalled(data, w.hub.limits.WriteTimeout)
+	}
+	for chunk := range slices.Chunk(data, writeBufferBytes) {
 		if _, err := w.stream.Write(chunk); err != nil {
 			return total, err
 		}

@@ -2,7 +2,6 @@ package socket
 
 import (
 	"bytes"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,7 @@ func connectClients(t *testing.T, hub *Hub, count int) (conns []*Conn, clients [
 		conn, _ := hub.Upgrade(w, r, Options{}) // The dial reports a failure.
 		upgraded <- conn
 	}))
-	server.Listener = NewListener(server.Listener, DefaultMaxConnections, func() {})
+	server.Listener = NewListener(server.Listener, ListenerConfig{MaxConnections: DefaultMaxConnections, Gate: hub.gate})
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	dialer := ws.Dialer{TLSConfig: server.Client().Transport.(*http.Transport).TLSClientConfig}
@@ -63,7 +64,7 @@ func fillSocket(conn *Conn) (count int) {
 }
 
 func TestFullSocketNeitherBlocksTurnNorLosesBytes(t *testing.T) {
-	hub := NewHub(Limits{WriteTimeout: testTimeout}, nil)
+	hub := NewHub(Limits{WriteTimeout: testTimeout}, capacitytest.NewLoop().Gate, nil)
 	conns, clients := connectClients(t, hub, 1)
 	count := fillSocket(conns[0])
 	conns[0].SendDelivery(newPayload(count))
@@ -72,7 +73,7 @@ func TestFullSocketNeitherBlocksTurnNorLosesBytes(t *testing.T) {
 }
 
 func TestUnreadBacklogClosesConnection(t *testing.T) {
-	hub := NewHub(Limits{}, nil)
+	hub := NewHub(Limits{}, capacitytest.NewLoop().Gate, nil)
 	conns, _ := connectClients(t, hub, 1)
 	hub.limits.WriteTimeout = 200 * time.Millisecond
 	fillSocket(conns[0])
@@ -82,7 +83,7 @@ func TestUnreadBacklogClosesConnection(t *testing.T) {
 
 func TestManySubscribersReceiveRepliesAndDeliveriesInOrder(t *testing.T) {
 	const turnCount = 100
-	hub := NewHub(Limits{}, nil)
+	hub := NewHub(Limits{}, capacitytest.NewLoop().Gate, nil)
 	conns, clients := connectClients(t, hub, 2*maxInlineDeliveries)
 	for turnIndex := range turnCount {
 		hub.turn.Begin()
@@ -101,7 +102,7 @@ func TestManySubscribersReceiveRepliesAndDeliveriesInOrder(t *testing.T) {
 }
 
 func TestReplyDoesNotWaitForFlusher(t *testing.T) {
-	hub := NewHub(Limits{}, nil)
+	hub := NewHub(Limits{}, capacitytest.NewLoop().Gate, nil)
 	conns, clients := connectClients(t, hub, 1)
 	hub.turn.flusher.workerCount = 1 // No worker starts.
 	conns[0].SendDelivery(newPayload(0))
@@ -112,23 +113,33 @@ func TestReplyDoesNotWaitForFlusher(t *testing.T) {
 	requirePayloads(t, clients[0], 2)
 }
 
-func TestLargeMessagesShareTheLimitOfTheHub(t *testing.T) {
-	const admittedCount = 8
-	conns, clients := connectClients(t, NewHub(Limits{WriteTimeout: time.Hour}, nil), admittedCount+2)
-	snapshot := make([]byte, hubQueueBytes/admittedCount)
-	for _, conn := range conns[:admittedCount+1] {
+func TestUnreadOutputCountsTowardTheMemoryBudget(t *testing.T) {
+	const snapshotBytes = 64 << 20
+	gate := capacitytest.NewLoop().Gate
+	gate.SetMemory(4*snapshotBytes, 0)
+	conns, clients := connectClients(t, NewHub(Limits{WriteTimeout: time.Hour}, gate, nil), 4)
+	snapshot := make([]byte, snapshotBytes)
+	for _, conn := range conns[:3] {
 		conn.Send(snapshot)
 	}
-	require.NoError(t, conns[admittedCount-1].Context().Err())
-	_, err := ws.ReadHeader(clients[admittedCount])
-	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, snapshotBytes, gate.GetReservedBytes(admission.Read), "a shared buffer counts once")
 
-	require.True(t, conns[admittedCount+1].Send(newPayload(0)))
-	requirePayloads(t, clients[admittedCount+1], 1)
+	conns[0].Send(make([]byte, snapshotBytes))
+	<-conns[0].Context().Done()
+	require.NoError(t, conns[1].Context().Err())
+	require.True(t, conns[3].Send(newPayload(0)))
+	requirePayloads(t, clients[3], 1)
+
+	gate.SetMemory(snapshotBytes, snapshotBytes)
+	require.False(t, conns[3].Send(make([]byte, reservationBytes)), "without room, a short queue pauses its senders")
+	for _, conn := range conns {
+		conn.closeSocket()
+	}
+	require.Eventually(t, func() bool { return gate.GetReservedBytes(admission.Read) == 0 }, testTimeout, time.Millisecond)
 }
 
 func TestFullQueueIsWrittenBeforeTheConnectionCloses(t *testing.T) {
-	conns, clients := connectClients(t, NewHub(Limits{}, nil), 1)
+	conns, clients := connectClients(t, NewHub(Limits{}, capacitytest.NewLoop().Gate, nil), 1)
 	conn, page := conns[0], make([]byte, 1<<20)
 	conn.hub.turn.Begin()
 	conn.Send(newPayload(0))

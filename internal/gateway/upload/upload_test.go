@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/upload"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -28,7 +30,7 @@ func startSender(chunkCount, chunkBytes int, interval time.Duration) upload.Sour
 
 func TestNoRateIsTooSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		data, _, err := upload.NewBudget(1<<20).ReadAll(t.Context(), startSender(1000, 100, service.RequestTimeout-time.Second), 1<<20)
+		data, _, err := upload.ReadAll(t.Context(), capacitytest.NewLoop().Gate, startSender(1000, 100, service.RequestTimeout-time.Second), 1<<20)
 		require.NoError(t, err)
 		require.Equal(t, 100_000, len(data))
 	})
@@ -36,11 +38,13 @@ func TestNoRateIsTooSlow(t *testing.T) {
 
 func TestSlowInputLeavesTheBudgetToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const capacity = 32 << 20
-		budget := upload.NewBudget(capacity)
+		const limit, headroomBytes = 32 << 20, 128 << 20
+		gate := capacitytest.NewLoop().Gate
+		gate.SetMemory(1<<30, 0)
+		gate.Reserve(admission.Edit, gate.GetFreeBytes(admission.Edit)-limit-headroomBytes)
 		readInput := func(chunkCount int, interval time.Duration) {
-			data, reserved, err := budget.ReadAll(t.Context(), startSender(chunkCount, 1<<20, interval), capacity)
-			budget.Release(reserved)
+			data, memory, err := upload.ReadAll(t.Context(), gate, startSender(chunkCount, 1<<20, interval), limit)
+			memory.Release()
 			assert.NoError(t, err)
 			assert.Equal(t, chunkCount<<20, len(data))
 		}

@@ -60,17 +60,23 @@ func newAppender(c *connection, flags uint32) *appender {
 
 func (c *connection) getAuthorKey() authorKey { return authorKey{c.room.documentID, c.subject} }
 
-// enqueueEdit waits while the connection has too many unacknowledged bytes. It discards data only
-// if the connection is closed.
+// enqueueEdit waits while the connection has too many unacknowledged bytes, or the node admits no edits.
+// The protocol has no refusal, and the room's keepalives continue. It discards data only if the connection
+// is closed.
 func (a *appender) enqueueEdit(data []byte) {
-	if a.connection.socket.Acquire(len(data)) != nil {
+	c := a.connection
+	if c.socket.Acquire(len(data)) != nil {
+		return
+	}
+	if c.handler.config.Gate.WaitToAdmitEdit(c.socket.Context(), len(data)) != nil {
+		c.socket.Release(len(data))
 		return
 	}
 	a.start.Do(func() { a.worker.Go(a.runWorker) })
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.hasFailed {
-		a.connection.socket.Release(len(data))
+		a.releaseUpdate(len(data))
 		return
 	}
 	a.queue = append(a.queue, data)
@@ -182,10 +188,17 @@ func (a *appender) handleResult(failure *protocol.Error) *protocol.Error {
 	if failure.Code == protocol.CodeSiteIsolated {
 		a.connection.closeWithError(failure)
 	}
-	if !failure.Retryable || time.Since(a.failingSince) > retryTimeout || !a.resendEdits() {
+	if !failure.Retryable || time.Since(a.failingSince) > retryTimeout || !a.resendEdits(getRetryDelay(failure)) {
 		return failure
 	}
 	return nil
+}
+
+func getRetryDelay(failure *protocol.Error) time.Duration {
+	if failure.Code == protocol.CodeOverloaded {
+		return time.Duration(failure.RetryAfterMs) * time.Millisecond
+	}
+	return retryDelay
 }
 
 func (a *appender) acknowledgeEdits(count int) {
@@ -199,7 +212,7 @@ func (a *appender) acknowledgeEdits(count int) {
 }
 
 // resendEdits waits for the results of the later edits, and then sends all that may not be stored again.
-func (a *appender) resendEdits() bool {
+func (a *appender) resendEdits(delay time.Duration) bool {
 	storedCount := 0
 	for index := 1; index < len(a.sent); index++ {
 		select {
@@ -212,7 +225,7 @@ func (a *appender) resendEdits() bool {
 		}
 	}
 	a.acknowledgeEdits(storedCount)
-	time.Sleep(retryDelay)
+	time.Sleep(delay)
 	for index := range a.sent {
 		a.sendEdit(index)
 	}
@@ -221,8 +234,13 @@ func (a *appender) resendEdits() bool {
 
 func (a *appender) releaseEdit(edit *pendingEdit) {
 	for _, size := range edit.acquiredSizes {
-		a.connection.socket.Release(size)
+		a.releaseUpdate(size)
 	}
+}
+
+func (a *appender) releaseUpdate(sizeBytes int) {
+	a.connection.socket.Release(sizeBytes)
+	a.connection.handler.config.Gate.ReleaseEdit(sizeBytes)
 }
 
 // takeAllEdits removes the sent and the queued edits, which lets the connection's reader continue.
@@ -234,7 +252,7 @@ func (a *appender) takeAllEdits() (edits [][]byte, isFinishing bool) {
 		edits = append(edits, edit.data)
 	}
 	for _, data := range a.queue {
-		a.connection.socket.Release(len(data))
+		a.releaseUpdate(len(data))
 	}
 	edits = append(edits, a.queue...)
 	a.sent, a.queue = nil, nil

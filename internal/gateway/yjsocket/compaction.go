@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // maxCompactionAttempts bounds the reads of one compaction that races with other snapshots.
@@ -30,18 +31,8 @@ type compaction struct {
 
 // CompactDocument implements httpapi.Yjs.
 func (h *Handler) CompactDocument(ctx context.Context, target httpapi.Target) (httpapi.Compaction, *protocol.Error) {
-	result, failure := h.admitCompaction(ctx, target, compactIfChanged)
+	result, failure := h.compactDocument(ctx, target, compactIfChanged)
 	return result.Compaction, failure
-}
-
-// admitCompaction runs a compaction that a client waits for.
-func (h *Handler) admitCompaction(ctx context.Context, target httpapi.Target, policy compactionPolicy) (compaction, *protocol.Error) {
-	release, failure := h.admitHistoryRead()
-	if failure != nil {
-		return compaction{}, failure
-	}
-	defer release()
-	return h.compactDocument(ctx, target, policy)
 }
 
 // compactDocument needs no coordination. It builds the snapshot from what it reads, never from a room,
@@ -60,8 +51,10 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 	var invalidEntries []*wire.Edit
 	// A repeated insertion may hold content that the merged document has only as a tombstone.
 	hasRepetition := false
+	memory := h.config.Gate.NewReservation(admission.Background)
+	defer memory.Release()
 	loaded, failure := h.loadHistory(ctx, historyRead{
-		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{KeepDeleted: target.KeepsDeleted},
+		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{KeepDeleted: target.KeepsDeleted}, memory: memory,
 		visit: func(entry *wire.Edit, update, added *yjs.Update) {
 			if update == nil {
 				invalidEntries = append(invalidEntries, entry)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/upload"
@@ -114,8 +115,8 @@ func (c *connection) readMessages() {
 	}
 	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
 		c.closeWithCode(terminalCloseBase+http.StatusBadRequest, newViolation(err))
-	} else if errors.Is(err, upload.ErrOverloaded) {
-		c.closeWithError(protocol.NewError(protocol.CodeOverloaded, "%v", err))
+	} else if errors.Is(err, capacity.ErrNoMemory) {
+		c.closeWithError(capacity.ErrNoMemory)
 	} else {
 		c.closeWithError(nil)
 	}
@@ -143,7 +144,7 @@ func (c *connection) readMessage() error {
 func (c *connection) getMessageLimit() int {
 	switch {
 	case c.isRefused.Load():
-		return upload.ChunkBytes - 1 // A refused client cannot use the upload budget.
+		return upload.ChunkBytes - 1 // A refused client cannot use the memory budget.
 	case c.appender == nil:
 		return maxViewerMessageBytes
 	default:

@@ -103,7 +103,7 @@ func hasDeletions(edit *wire.Edit) bool {
 func (e *eraser) eraseDeletedContent(version documentVersion) *wire.Error {
 	result, _, _ := e.compactions.Do(fmt.Sprint(version), func() (any, error) {
 		target := httpapi.Target{DocumentID: version.documentID}
-		compaction, failure := e.handler.admitCompaction(e.handler.ctx, target, compactIfDeletedContent)
+		compaction, failure := e.handler.compactDocument(e.handler.ctx, target, compactIfDeletedContent)
 		if failure == nil && !compaction.Compacted && compaction.source == version {
 			e.cleanVersions.Add(version, struct{}{})
 		}

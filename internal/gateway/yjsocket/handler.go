@@ -24,6 +24,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -32,11 +33,9 @@ import (
 
 const (
 	// largeInputBytes is the size above which decoding an input takes one of maxLargeInputs slots.
-	// The decoded form can be 30 times as large as the input.
+	// The decoded form can be 30 times as large as the input, and its size is known only afterwards.
 	largeInputBytes = 64 << 10
 	maxLargeInputs  = 2
-	// maxHistoryReads bounds the documents that HTTP requests hold in memory at once.
-	maxHistoryReads = 4
 	maxIdleAuthors  = 1 << 16
 )
 
@@ -44,6 +43,7 @@ const (
 type Config struct {
 	Service     service.Service
 	Verifier    *auth.Verifier
+	Gate        *capacity.Gate
 	Hub         *socket.Hub
 	CheckHealth func() *protocol.Error
 	CountError  func(*protocol.Error)
@@ -54,10 +54,8 @@ type Config struct {
 	MaxConnections int
 }
 
-// Limits bounds the Yjs state of a gateway. A zero field takes its default.
+// Limits holds the timeouts of Yjs clients. A zero field takes its default.
 type Limits struct {
-	// MemoryBytes is the budget of all open documents together. The default is 1 GiB.
-	MemoryBytes int64
 	// KeepaliveInterval must be below the client's timeout of 30 s. The default is 10 s.
 	KeepaliveInterval time.Duration
 	// AwarenessTimeout is how long a state lasts without a renewal. The default is that of Yjs, 30 s.
@@ -71,14 +69,14 @@ type Handler struct {
 	config  Config
 	metrics metrics
 	// ctx ends with Shutdown.
-	ctx          context.Context
-	cancel       context.CancelFunc
-	largeInputs  chan struct{}
-	historyReads chan struct{}
-	memoryBytes  atomic.Int64
-	compactor    *compactor
-	eraser       *eraser
-	refusals     *refusals
+	ctx         context.Context
+	cancel      context.CancelFunc
+	largeInputs chan struct{}
+	// roomBytes is the memory of all rooms.
+	roomBytes atomic.Int64
+	compactor *compactor
+	eraser    *eraser
+	refusals  *refusals
 
 	mutex       sync.Mutex
 	rooms       map[string]*room
@@ -97,13 +95,12 @@ type author struct {
 
 // New returns a Handler.
 func New(config Config) *Handler {
-	config.Limits.MemoryBytes = cmp.Or(config.Limits.MemoryBytes, 1<<30)
 	config.Limits.KeepaliveInterval = cmp.Or(config.Limits.KeepaliveInterval, 10*time.Second)
 	config.Limits.AwarenessTimeout = cmp.Or(config.Limits.AwarenessTimeout, 30*time.Second)
 	config.Limits.RefusalDelay = cmp.Or(config.Limits.RefusalDelay, 10*time.Second)
 	h := &Handler{
 		config: config, rooms: map[string]*room{}, refusals: newRefusals(),
-		largeInputs: make(chan struct{}, maxLargeInputs), historyReads: make(chan struct{}, maxHistoryReads),
+		largeInputs: make(chan struct{}, maxLargeInputs),
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -187,15 +184,6 @@ func (h *Handler) admitInput(byteCount int) (release func()) {
 	}
 	h.largeInputs <- struct{}{}
 	return func() { <-h.largeInputs }
-}
-
-// reserveMemory adds byteCount to h.memoryBytes, unless that would exceed the budget.
-func (h *Handler) reserveMemory(byteCount int) *protocol.Error {
-	if limit := h.config.Limits.MemoryBytes; h.memoryBytes.Add(int64(byteCount)) > limit {
-		h.memoryBytes.Add(-int64(byteCount))
-		return newMemoryError(limit)
-	}
-	return nil
 }
 
 func (h *Handler) submitRequest(ctx context.Context, documentID string, request *wire.Request) (*wire.Response, *protocol.Error) {

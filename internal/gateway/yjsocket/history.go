@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
-	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/pagememo"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // editOverheadBytes approximates what a split stores for an edit beside its data.
@@ -55,8 +56,8 @@ func listEntries(page *wire.Page) iter.Seq[*wire.Edit] {
 	}
 }
 
-// applyPage merges the next page and visits each entry that is not empty.
-func (h *history) applyPage(page *wire.Page, visit entryVisitor) {
+// applyPage merges the next page and visits each entry that is not empty. worker may be nil.
+func (h *history) applyPage(page *wire.Page, worker *capacity.Worker, visit entryVisitor) {
 	if page.Snapshot != nil {
 		h.storedBytes, h.format = 0, formatUnknown
 	} else if len(page.Edits) > 0 && page.Edits[0].Seq != h.seq+1 {
@@ -64,6 +65,7 @@ func (h *history) applyPage(page *wire.Page, visit entryVisitor) {
 	}
 	h.applyFlags(page.Flags)
 	for entry := range listEntries(page) {
+		worker.Yield()
 		h.seq = entry.Seq
 		h.storedBytes += len(entry.Data) + editOverheadBytes
 		if len(entry.Data) > 0 {
@@ -113,8 +115,10 @@ type historyRead struct {
 	// historyID is 0 or the history that the document must have.
 	historyID uint64
 	first     *wire.Read
-	// admit, unless it is nil, runs when the first page has arrived, and may end the read.
-	admit func() *protocol.Error
+	// memory grows by the size of the history. The caller releases it.
+	memory *capacity.Reservation
+	// prepare, unless it is nil, runs when the first page has arrived, and may end the read.
+	prepare func() *protocol.Error
 	// visit may be nil.
 	visit entryVisitor
 }
@@ -125,12 +129,13 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 		options.visit = func(*wire.Edit, *yjs.Update, *yjs.Update) {}
 	}
 	loaded := &storedHistory{historyID: options.historyID}
+	worker := h.config.Gate.NewWorker(admission.Background)
 	var lastSeq uint64
 	for read := options.first; ; read = (&wire.Read{After: loaded.seq}) {
 		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read}}
 		response, failure := h.submitRequest(ctx, options.documentID, request)
-		if failure == nil && read == options.first && options.admit != nil {
-			failure = options.admit()
+		if failure == nil && read == options.first && options.prepare != nil {
+			failure = options.prepare()
 		}
 		if failure != nil {
 			return nil, failure
@@ -142,25 +147,20 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 		if page.Snapshot != nil {
 			loaded.snapshotSeq, loaded.source.SnapshotIndex = page.Snapshot.Seq, page.SnapshotIndex
 		}
-		loaded.applyPage(page, options.visit)
+		otherBytes := options.memory.GetSizeBytes() - loaded.document.MemoryBytes()
+		if pagememo.IsLarge(page) {
+			loaded.applyPage(page, worker, options.visit)
+		} else {
+			loaded.applyPage(page, nil, options.visit)
+		}
 		if read.SkipOpaque && loaded.seq == 0 && lastSeq > 0 {
 			loaded.format = formatOpaque
 		}
-		if limit := h.config.Limits.MemoryBytes; h.memoryBytes.Load()+int64(loaded.document.MemoryBytes()) > limit {
-			return nil, newMemoryError(limit)
+		if failure := options.memory.WaitToResize(ctx, otherBytes+loaded.document.MemoryBytes()); failure != nil {
+			return nil, failure
 		}
 		if loaded.seq >= lastSeq || loaded.format == formatOpaque {
 			return loaded, nil
 		}
-	}
-}
-
-// admitHistoryRead takes a slot of Handler.historyReads.
-func (h *Handler) admitHistoryRead() (release func(), failure *protocol.Error) {
-	select {
-	case h.historyReads <- struct{}{}:
-		return func() { <-h.historyReads }, nil
-	case <-time.After(service.RequestTimeout):
-		return func() {}, protocol.NewError(protocol.CodeOverloaded, "the node is already processing %d whole Yjs documents", maxHistoryReads)
 	}
 }

@@ -66,6 +66,7 @@ func (r *room) removeMember(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.members, c)
+	delete(r.joining, c)
 	for client := range c.member.announcements {
 		c.member.withdrawAnnouncement(client)
 	}
@@ -94,6 +95,7 @@ func (r *room) synchronizeMember(c *connection) {
 	case isNew:
 		m.isCurrent = true
 		close(m.becameCurrent)
+		delete(r.joining, c)
 	}
 	// Step 1 comes first, so that a client has sent its offline edits before it reports "synced".
 	if isNew && c.appender != nil {

@@ -20,7 +20,7 @@ func registerMetrics(h *Handler) metrics {
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bivane_yjs_memory_bytes", Help: "Estimated memory of the documents that y-websocket clients have open.",
-	}, func() float64 { return float64(h.memoryBytes.Load()) })
+	}, func() float64 { return float64(h.roomBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bivane_yjs_pending_compactions", Help: "Documents whose last writer has left and whose deleted content may still be stored.",
 	}, func() float64 { return float64(h.compactor.countPending()) })

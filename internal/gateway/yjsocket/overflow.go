@@ -6,7 +6,9 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // overflowAttemptCount attempts are spread over Limits.RefusalDelay.
@@ -21,15 +23,15 @@ type overflow struct {
 	appender *appender
 	updates  []*yjs.Update
 	// deletions are the updates without insertions that have not been sent by themselves.
-	deletions    [][]byte
-	chargedBytes int64
+	deletions [][]byte
+	memory    *capacity.Reservation
 }
 
 // storeOverflow takes over the edits after document_too_large. It returns nil once they are stored.
 func (a *appender) storeOverflow() (failure *protocol.Error) {
 	h := a.connection.handler
-	o := &overflow{appender: a}
-	defer func() { h.memoryBytes.Add(-o.chargedBytes) }()
+	o := &overflow{appender: a, memory: h.config.Gate.NewReservation(admission.Edit)}
+	defer o.memory.Release()
 	a.renewAuthor()
 	for range overflowAttemptCount {
 		edits, isFinishing := a.takeAllEdits()
@@ -51,17 +53,15 @@ func (a *appender) storeOverflow() (failure *protocol.Error) {
 }
 
 func (o *overflow) addEdits(edits [][]byte) *protocol.Error {
-	h := o.appender.connection.handler
 	for _, data := range edits {
 		update := yjs.ParseValidUpdate(data)
 		o.updates = append(o.updates, update)
 		if !update.HasInsertions() {
 			o.deletions = append(o.deletions, data)
 		}
-		if failure := h.reserveMemory(update.MemoryBytes()); failure != nil {
+		if failure := o.memory.TryResize(o.memory.GetSizeBytes() + update.MemoryBytes()); failure != nil {
 			return failure
 		}
-		o.chargedBytes += int64(update.MemoryBytes())
 	}
 	return nil
 }

@@ -13,8 +13,10 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -61,8 +63,11 @@ func TestChangeAboveTheEditLimitIsOneEditAndIsStoredOnce(t *testing.T) {
 }
 
 func TestMemoryBudgetRefusesALargeDocument(t *testing.T) {
-	f := startFixture(t, gateway.Config{YjsLimits: yjsocket.Limits{MemoryBytes: 100_000}})
+	gate := capacitytest.NewLoop().Gate
+	f := startFixture(t, gateway.Config{Gate: gate})
 	f.postEdits(encodeInsertion(1, 0, strings.Repeat("x", 90_000)))
+	gate.SetMemory(1<<30, 0)
+	gate.Reserve(admission.Read, gate.GetFreeBytes(admission.Read)-100_000)
 	f.dialClient().expectClose(1013, "overloaded")
 	f.waitForRelease()
 }

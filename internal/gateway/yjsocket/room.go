@@ -9,13 +9,15 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// smallRoomShare is the inverse of the share of the memory budget up to which a room is small. The
-// last quarter of the budget is for small rooms, so that a few huge documents cannot exclude them.
-const smallRoomShare = 256
+// maxSmallRoomBytes is the memory up to which a loaded room may grow although the budget has no room.
+// Typing then continues on a node that refuses opens.
+const maxSmallRoomBytes = 4 << 20
 
 // largeBatchBytes exceeds an ordinary page, so opening a document does not wait for large inputs.
 const largeBatchBytes = 2 << 20
@@ -35,7 +37,7 @@ type room struct {
 	// The goroutine of runSubscription owns these fields. subscription is nil while the document does not exist.
 	subscription service.Session
 	isCreated    bool
-	chargedBytes int64
+	memory       *capacity.Reservation
 
 	mutex   sync.Mutex
 	history history
@@ -43,6 +45,8 @@ type room struct {
 	head      *wire.Page
 	awareness awarenessTable
 	members   map[*connection]struct{}
+	// joining holds the members that have their head and are not current yet.
+	joining map[*connection]struct{}
 	// transfers is indexed by the address of the update.
 	transfers    map[*byte]*transfer
 	isRenewalDue bool
@@ -58,6 +62,7 @@ func newRoom(h *Handler, documentID string) *room {
 		released: make(chan struct{}), compactionSignal: make(chan struct{}, 1),
 		awareness: newAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
 		transfers: map[*byte]*transfer{}, bytesUntilCheck: minSavingBytes,
+		joining: map[*connection]struct{}{}, memory: h.config.Gate.NewReservation(admission.Read),
 	}
 }
 
@@ -68,7 +73,8 @@ func (r *room) runSubscription() {
 	r.processUntilReleased()
 	r.closeSubscription()
 	compactor.Wait()
-	r.handler.memoryBytes.Add(-r.chargedBytes)
+	r.handler.roomBytes.Add(-int64(r.memory.GetSizeBytes()))
+	r.memory.Release()
 }
 
 func (r *room) processUntilReleased() {
@@ -115,30 +121,37 @@ func (r *room) processEvents(batch events) {
 	if batch.pageBytes > largeBatchBytes {
 		defer r.handler.admitInput(batch.pageBytes)()
 	}
+	var worker *capacity.Worker
+	if batch.pageBytes > largeInputBytes {
+		worker = r.handler.config.Gate.NewWorker(admission.Read)
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	wasLoaded := r.head != nil && r.history.seq >= r.head.Seq
 	for _, page := range batch.pages {
-		r.applyPage(page)
+		r.applyPage(page, worker)
 	}
 	r.head = cmp.Or(batch.head, r.head)
 	for opened, head := range batch.memberHeads {
-		opened.member.head = head
+		if _, isMember := r.members[opened]; isMember {
+			opened.member.head, r.joining[opened] = head, struct{}{}
+		}
 	}
 	r.applyPresence(batch.presence)
 	if failure := problem.FromWire(batch.failure); failure != nil {
 		r.closeMembers(failure)
-	} else if failure := r.chargeMemory(); failure != nil {
+	} else if failure := r.chargeMemory(wasLoaded); failure != nil {
 		r.closeMembers(failure)
 	}
-	for c := range r.members {
+	for c := range r.joining {
 		r.synchronizeMember(c)
 	}
 }
 
-func (r *room) applyPage(page *wire.Page) {
+func (r *room) applyPage(page *wire.Page, worker *capacity.Worker) {
 	previousCount := r.history.invalidCount
-	r.history.applyPage(page, func(entry *wire.Edit, _, added *yjs.Update) {
+	r.history.applyPage(page, worker, func(entry *wire.Edit, _, added *yjs.Update) {
 		if added == nil || added.IsEmpty() {
 			return
 		}
@@ -164,21 +177,15 @@ func (r *room) isOutdated(head *wire.Page) bool {
 }
 
 // chargeMemory updates the room's share of the budget, and fails if it has grown beyond the budget.
-func (r *room) chargeMemory() *protocol.Error {
-	growth := int64(r.history.document.MemoryBytes()) - r.chargedBytes
-	r.chargedBytes += growth
-	total, limit := r.handler.memoryBytes.Add(growth), r.handler.config.Limits.MemoryBytes
-	if r.chargedBytes > limit/smallRoomShare {
-		limit -= limit / 4
+func (r *room) chargeMemory(wasLoaded bool) (failure *protocol.Error) {
+	previousBytes, sizeBytes := r.memory.GetSizeBytes(), r.history.document.MemoryBytes()
+	if wasLoaded && sizeBytes <= maxSmallRoomBytes {
+		r.memory.Resize(sizeBytes)
+	} else {
+		failure = r.memory.TryResize(sizeBytes)
 	}
-	if growth > 0 && total > limit {
-		return newMemoryError(limit)
-	}
-	return nil
-}
-
-func newMemoryError(limit int64) *protocol.Error {
-	return protocol.NewError(protocol.CodeOverloaded, "the node's open Yjs documents exceed %d bytes of memory", limit)
+	r.handler.roomBytes.Add(int64(r.memory.GetSizeBytes() - previousBytes))
+	return failure
 }
 
 func (r *room) closeMembers(failure *protocol.Error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // PrepareSnapshot implements httpapi.Yjs. It refuses an application's snapshot that lacks part of a
@@ -21,19 +22,18 @@ func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, sn
 		err        error
 		missingSeq uint64
 	)
-	release := func() {}
-	defer func() { release() }()
+	memory := h.config.Gate.NewReservation(admission.Background)
+	defer memory.Release()
 	loaded, failure := h.loadHistory(ctx, historyRead{
 		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{Limit: new(uint32(1)), SkipOpaque: true},
-		// The first page settles most opaque documents, which so hold no slot during a round trip.
-		admit: func() (failure *protocol.Error) {
-			if release, failure = h.admitHistoryRead(); failure != nil {
-				return failure
-			}
+		memory: memory,
+		// The first page settles most opaque documents, which so hold no memory during a round trip.
+		prepare: func() *protocol.Error {
+			defer h.admitInput(len(snapshot.Data))()
 			if update, err = yjs.ParseUpdate(snapshot.Data); err == nil {
 				candidate.Apply(update)
 			}
-			return nil
+			return memory.TryResize(max(0, candidate.MemoryBytes()-len(snapshot.Data)))
 		},
 		visit: func(entry *wire.Edit, stored, _ *yjs.Update) {
 			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !candidate.Subtract(stored).IsEmpty() {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
@@ -27,10 +29,23 @@ type transfer struct {
 	// room.mutex guards memberCount.
 	memberCount int
 
-	divide       sync.Once
-	pieces       yjs.Pieces
-	failure      *protocol.Error
-	chargedBytes int
+	divide  sync.Once
+	pieces  yjs.Pieces
+	failure *protocol.Error
+
+	mutex  sync.Mutex
+	memory *capacity.Reservation
+	// parts holds the first ones that were cut, because members on fast links all need the same.
+	parts     map[partID]cutPart
+	partBytes int
+}
+
+// partID identifies the part of at most maxBytes that starts remainingBytes before the end of an update.
+type partID struct{ remainingBytes, maxBytes int }
+
+type cutPart struct {
+	data      []byte
+	remainder yjs.Pieces
 }
 
 // sendUpdate requires that the member has every update of the room after this one. The last message
@@ -42,7 +57,7 @@ func (r *room) sendUpdate(c *connection, messageType yjs.MessageType, update []b
 	}
 	shared := r.transfers[&update[0]]
 	if shared == nil {
-		shared = &transfer{}
+		shared = &transfer{memory: r.handler.config.Gate.NewReservation(admission.Read), parts: map[partID]cutPart{}}
 		r.transfers[&update[0]] = shared
 	}
 	shared.memberCount++
@@ -52,7 +67,7 @@ func (r *room) sendUpdate(c *connection, messageType yjs.MessageType, update []b
 		if shared.failure != nil {
 			c.closeWithError(shared.failure)
 		} else {
-			c.sendPieces(messageType, shared.pieces)
+			c.sendPieces(messageType, shared)
 		}
 		r.finishTransfer(c, &update[0])
 	}()
@@ -62,17 +77,37 @@ func (t *transfer) divideUpdate(h *Handler, update []byte) {
 	if len(update) > largeBatchBytes {
 		defer h.admitInput(len(update))()
 	}
+	h.config.Gate.NewWorker(admission.Read).Yield()
 	pieces := yjs.ParseValidUpdate(update).Divide()
-	if t.failure = h.reserveMemory(pieces.MemoryBytes()); t.failure == nil {
-		t.pieces, t.chargedBytes = pieces, pieces.MemoryBytes()
+	if t.failure = t.memory.TryResize(pieces.MemoryBytes()); t.failure == nil {
+		t.pieces = pieces
 	}
 }
 
+func (t *transfer) cutPart(pieces yjs.Pieces, maxBytes int) (data []byte, remainder yjs.Pieces) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	id := partID{pieces.SizeBytes(), min(maxBytes, pieces.SizeBytes())}
+	part, found := t.parts[id]
+	if !found {
+		part.data, part.remainder = pieces.CutPart(maxBytes)
+		if t.partBytes+len(part.data) <= min(2*t.pieces.SizeBytes(), maxPartBytes) {
+			t.parts[id] = part
+			t.partBytes += len(part.data)
+			t.memory.Resize(t.memory.GetSizeBytes() + len(part.data))
+		}
+	}
+	return part.data, part.remainder
+}
+
 // sendPieces returns when the client has received them all, or has left.
-func (c *connection) sendPieces(lastType yjs.MessageType, pieces yjs.Pieces) {
-	for partBytes := firstPartBytes; !pieces.IsEmpty(); {
+func (c *connection) sendPieces(lastType yjs.MessageType, shared *transfer) {
+	gate := c.handler.config.Gate
+	worker := gate.NewWorker(admission.Read)
+	for pieces, partBytes := shared.pieces, firstPartBytes; !pieces.IsEmpty(); {
+		worker.Yield()
 		var part []byte
-		part, pieces = pieces.CutPart(partBytes)
+		part, pieces = shared.cutPart(pieces, min(partBytes, max(firstPartBytes, gate.GetFreeBytes(admission.Background))))
 		messageType := yjs.MessageUpdate
 		if pieces.IsEmpty() {
 			messageType = lastType
@@ -104,7 +139,7 @@ func (r *room) finishTransfer(c *connection, key *byte) {
 	shared.memberCount--
 	if shared.memberCount == 0 {
 		delete(r.transfers, key)
-		r.handler.memoryBytes.Add(-int64(shared.chargedBytes))
+		shared.memory.Release()
 	}
 	if c.socket.Context().Err() != nil {
 		return

@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -20,21 +21,24 @@ func getAppendFlags(keepsDeleted bool) uint32 {
 
 // StoreUpdate implements httpapi.Yjs.
 func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
-	release, failure := h.admitHistoryRead()
-	if failure != nil {
-		return 0, failure
-	}
-	defer release()
+	release := h.admitInput(len(data))
 	update, err := yjs.ParseClientUpdate(data)
+	release()
 	if err != nil {
 		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
+	}
+	memory := h.config.Gate.NewReservation(admission.Background)
+	defer memory.Release()
+	// The request has reserved data itself.
+	if failure := memory.TryResize(max(0, update.MemoryBytes()-len(data))); failure != nil {
+		return 0, failure
 	}
 	if update.HasDeletions() {
 		h.compactor.addWriter(target.DocumentID)
 		defer h.compactor.removeWriter(target.DocumentID)
 	}
 	loaded, failure := h.loadHistory(ctx, historyRead{
-		documentID: target.DocumentID, historyID: target.HistoryID,
+		documentID: target.DocumentID, historyID: target.HistoryID, memory: memory,
 		first: &wire.Read{Create: target.HistoryID == 0, KeepDeleted: target.KeepsDeleted},
 	})
 	if failure != nil {

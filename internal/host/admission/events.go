@@ -17,6 +17,8 @@ const (
 type event struct {
 	run      func()
 	postedAt time.Duration
+	// lentCost is 0 unless the event is a loan.
+	lentCost time.Duration
 }
 
 // Post queues an event for the loop, and never blocks. Events of one class run in order. The caller
@@ -34,7 +36,7 @@ func (c *Controller) postEvent(class Class, run func(), mayBlock bool) {
 	}
 	wasIdle := c.isIdle
 	if !c.isClosed {
-		c.events.Push(class, event{run, now})
+		c.events.Push(class, event{run: run, postedAt: now})
 		if wasIdle {
 			c.isIdle, c.progressedAt = false, now
 		}
@@ -80,7 +82,7 @@ func (c *Controller) runEvents() {
 		if !found || clock.Now()-startedAt+c.loans.turnCost >= max(class.getTurnDuration(), batchDuration) {
 			break
 		}
-		next := c.events.Pop(class)
+		next := c.popEvent(class)
 		hasCapacity := c.events.Len(class) == MaxBlockingEvents/2
 		c.mutex.Unlock()
 		if hasCapacity {

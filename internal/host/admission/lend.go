@@ -29,18 +29,22 @@ func (c *Controller) Lend(class Class, cost time.Duration, start func()) bool {
 		// The loan takes the age of the event that it passes, which it would otherwise hide from getWait.
 		postedAt = c.events.Get(class, index).postedAt
 	}
-	c.events.Insert(class, index, event{postedAt: postedAt, run: func() {
-		c.mutex.Lock()
-		c.loans.waitingCounts[class]--
-		c.loans.turnCost += cost
-		c.events.Charge(class, int64(cost))
-		c.mutex.Unlock()
-		start()
-	}})
+	c.events.Insert(class, index, event{run: start, postedAt: postedAt, lentCost: max(cost, 1)})
 	c.loans.waitingCounts[class]++
 	if c.isIdle {
 		c.isIdle, c.progressedAt = false, now
 		c.config.Wake()
 	}
 	return true
+}
+
+// popEvent accounts for a loan while the mutex is still held, because Lend counts the queued ones.
+func (c *Controller) popEvent(class Class) event {
+	next := c.events.Pop(class)
+	if next.lentCost > 0 {
+		c.loans.waitingCounts[class]--
+		c.loans.turnCost += next.lentCost
+		c.events.Charge(class, int64(next.lentCost))
+	}
+	return next
 }

@@ -39,11 +39,12 @@ func (c *Controller) SetMemory(capacityBytes, liveBytes int) {
 	c.memory.capacityBytes, c.memory.unreservedBytes = capacityBytes, max(0, liveBytes-c.memory.reservedBytes)
 }
 
-// TryReserve is Admit for more bytes of work that has already been admitted, so it ignores the delay.
-func (c *Controller) TryReserve(class Class, sizeBytes int) bool {
+// TryReserve is Admit for more bytes of work that has already been admitted, so it ignores the delay. It
+// requires room for headroomBytes more, which it does not take.
+func (c *Controller) TryReserve(class Class, sizeBytes, headroomBytes int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	canHold := c.memory.canHold(class, sizeBytes)
+	canHold := c.memory.canHold(class, sizeBytes+headroomBytes)
 	if canHold {
 		c.memory.addBytes(class, sizeBytes)
 	}

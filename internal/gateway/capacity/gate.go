@@ -1,0 +1,104 @@
+// Package capacity applies the node's admission model (I10) to the gateway's goroutines, which use CPU
+// time and memory outside the event loop.
+package capacity
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+const (
+	// OperationBytes is the memory of an operation in progress, apart from its data.
+	OperationBytes = 512
+	// MaxSmallInputBytes is the size up to which an input is read before it is admitted.
+	MaxSmallInputBytes = 64 << 10
+
+	// MaxAdmissionWait is how long a client that cannot be told to send less waits for its refusal. One that
+	// retries at once then costs little, and the rest of service.RequestTimeout suffices for its request.
+	MaxAdmissionWait = 2 * time.Second
+
+	// The event loop hangs when it has stalled for minHangDuration, plus hangFactor times its delay before
+	// the stall. A hung disk stops a fast loop abruptly, whereas an overloaded loop slows down first.
+	minHangDuration = 300 * time.Millisecond
+	maxHangDuration = 5 * time.Second
+	hangFactor      = 10
+)
+
+// Gate is the gateway's view of the node's admission.Controller. It is safe for concurrent use.
+type Gate struct {
+	*admission.Controller
+
+	mutex sync.Mutex
+	// holderCounts has the number of holders of each shared buffer.
+	holderCounts map[bufferID]int
+}
+
+// NewGate returns the Gate of controller.
+func NewGate(controller *admission.Controller) *Gate {
+	return &Gate{Controller: controller, holderCounts: map[bufferID]int{}}
+}
+
+// AdmitRequest is Admit with the refusal as a client's error.
+func (g *Gate) AdmitRequest(class admission.Class, sizeBytes int) *protocol.Error {
+	if retryAfter, isAdmitted := g.Admit(class, sizeBytes); !isAdmitted {
+		return newRefusal("the node is short of CPU time or memory", retryAfter)
+	}
+	return nil
+}
+
+// AdmitEdit is AdmitRequest for an edit of sizeBytes that has been read. A large one was admitted before
+// its upload, which a refusal would waste. Unless it is refused, the caller must call ReleaseEdit.
+func (g *Gate) AdmitEdit(sizeBytes int) *protocol.Error {
+	if sizeBytes <= MaxSmallInputBytes {
+		return g.AdmitRequest(admission.Edit, sizeBytes+OperationBytes)
+	}
+	g.Reserve(admission.Edit, sizeBytes+OperationBytes)
+	return nil
+}
+
+// WaitToAdmitEdit repeats AdmitEdit until it succeeds or ctx ends.
+func (g *Gate) WaitToAdmitEdit(ctx context.Context, sizeBytes int) *protocol.Error {
+	return retryRefusals(ctx, math.MaxInt64, func() *protocol.Error { return g.AdmitEdit(sizeBytes) })
+}
+
+// ReleaseEdit ends an edit that was admitted.
+func (g *Gate) ReleaseEdit(sizeBytes int) { g.Release(admission.Edit, sizeBytes+OperationBytes) }
+
+// WaitForAdmission repeats AdmitRequest until it succeeds, ctx ends or MaxAdmissionWait has passed.
+func (g *Gate) WaitForAdmission(ctx context.Context, class admission.Class, sizeBytes int) *protocol.Error {
+	return retryRefusals(ctx, MaxAdmissionWait, func() *protocol.Error { return g.AdmitRequest(class, sizeBytes) })
+}
+
+// IsHung reports whether the event loop seems to have stopped, and not only to be slow.
+func (g *Gate) IsHung() bool {
+	stall := g.GetStallDuration()
+	return stall > minHangDuration && stall > min(minHangDuration+hangFactor*(g.GetDelay(admission.Read)-stall), maxHangDuration)
+}
+
+func newRefusal(message string, retryAfter time.Duration) *protocol.Error {
+	return &protocol.Error{Code: protocol.CodeOverloaded, Message: message, Retryable: true, RetryAfterMs: uint32(retryAfter.Milliseconds())}
+}
+
+func retryRefusals(ctx context.Context, timeout time.Duration, attempt func() *protocol.Error) *protocol.Error {
+	refusal := attempt()
+	if refusal == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for refusal != nil {
+		select {
+		case <-time.After(rand.N(time.Duration(refusal.RetryAfterMs) * time.Millisecond)):
+			refusal = attempt()
+		case <-ctx.Done():
+			return refusal
+		}
+	}
+	return nil
+}

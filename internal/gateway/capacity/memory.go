@@ -1,0 +1,120 @@
+package capacity
+
+import (
+	"context"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// Whoever holds bytes must leave headroomFactor times as many free, up to maxHeadroomBytes. Slow transfers
+// of snapshots therefore never exclude a paste, and slow pastes never exclude typing or an open.
+const (
+	headroomFactor   = 16
+	maxHeadroomBytes = 128 << 20
+)
+
+// ErrNoMemory refuses more memory to work that has been admitted.
+var ErrNoMemory = newRefusal("the node's memory budget (memory_mb) is in use", admission.MaxDelay/2)
+
+func getHeadroom(sizeBytes int) int { return min(headroomFactor*sizeBytes, maxHeadroomBytes) }
+
+// Reservation is one holder's part of the memory budget. It is not safe for concurrent use.
+type Reservation struct {
+	gate      *Gate
+	class     admission.Class
+	sizeBytes int
+}
+
+// NewReservation returns an empty reservation.
+func (g *Gate) NewReservation(class admission.Class) *Reservation {
+	return &Reservation{gate: g, class: class}
+}
+
+// GetSizeBytes returns the current size.
+func (r *Reservation) GetSizeBytes() int { return r.sizeBytes }
+
+// TryResize sets the size, or returns ErrNoMemory and keeps it.
+func (r *Reservation) TryResize(sizeBytes int) *protocol.Error {
+	if sizeBytes <= r.sizeBytes {
+		r.Resize(sizeBytes)
+		return nil
+	}
+	// The whole size is requested again, so that the only holder of a class has that class's minimum.
+	previousBytes := r.sizeBytes
+	r.Release()
+	if !r.gate.TryReserve(r.class, sizeBytes, getHeadroom(sizeBytes)) {
+		r.Resize(previousBytes)
+		return ErrNoMemory
+	}
+	r.sizeBytes = sizeBytes
+	return nil
+}
+
+// WaitToResize repeats TryResize until it succeeds, ctx ends or service.RequestTimeout has passed.
+func (r *Reservation) WaitToResize(ctx context.Context, sizeBytes int) *protocol.Error {
+	return retryRefusals(ctx, service.RequestTimeout, func() *protocol.Error { return r.TryResize(sizeBytes) })
+}
+
+// Resize sets the size whether or not the budget has room.
+func (r *Reservation) Resize(sizeBytes int) {
+	if sizeBytes != r.sizeBytes {
+		r.gate.Reserve(r.class, sizeBytes-r.sizeBytes)
+		r.sizeBytes = sizeBytes
+	}
+}
+
+// Release empties the reservation, which may be nil.
+func (r *Reservation) Release() {
+	if r != nil {
+		r.Resize(0)
+	}
+}
+
+// bufferID identifies an immutable buffer.
+type bufferID struct {
+	first     *byte
+	sizeBytes int
+}
+
+// HoldBuffers counts output that many clients may share once, until each holder has called ReleaseBuffers.
+// That is required also if it returns false, which means that the budget had no room.
+func (g *Gate) HoldBuffers(buffers ...[]byte) (hadRoom bool) {
+	addedBytes := g.countHolder(buffers, 1)
+	return addedBytes == 0 || g.ReserveOutput(addedBytes)
+}
+
+// ReleaseBuffers ends a HoldBuffers.
+func (g *Gate) ReleaseBuffers(buffers ...[]byte) { g.ReleaseOutput(g.countHolder(buffers, -1)) }
+
+// countHolder returns the size of the buffers that have gained their first holder, or lost their last.
+func (g *Gate) countHolder(buffers [][]byte, delta int) (sizeBytes int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, buffer := range buffers {
+		if len(buffer) == 0 {
+			continue
+		}
+		id := bufferID{&buffer[0], len(buffer)}
+		previousCount := g.holderCounts[id]
+		if g.holderCounts[id] += delta; previousCount+delta == 0 {
+			delete(g.holderCounts, id)
+		}
+		if previousCount == 0 || previousCount+delta == 0 {
+			sizeBytes += len(buffer)
+		}
+	}
+	return sizeBytes
+}
+
+// ReserveOutput counts output that exists already, and reports whether the budget had room for it.
+func (g *Gate) ReserveOutput(sizeBytes int) (hadRoom bool) {
+	if hadRoom = g.TryReserve(admission.Read, sizeBytes, getHeadroom(sizeBytes)); !hadRoom {
+		g.Reserve(admission.Read, sizeBytes)
+	}
+	return hadRoom
+}
+
+// ReleaseOutput ends a ReserveOutput.
+func (g *Gate) ReleaseOutput(sizeBytes int) { g.Release(admission.Read, sizeBytes) }

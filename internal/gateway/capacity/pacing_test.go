@@ -1,0 +1,29 @@
+package capacity_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/stretchr/testify/require"
+)
+
+// The client here has the rules of the first release's libraries, which ignore Busy.
+func TestDelayedPongsSlowAClientsPingsAndNeverTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const networkRTT = 20 * time.Millisecond
+		var pongs capacity.PongPacer
+		startedAt := time.Now()
+		rtt, queueingDelay, pingCount := networkRTT, time.Duration(0), 0
+		for ; time.Since(startedAt) < time.Minute; pingCount++ {
+			time.Sleep(max(100*time.Millisecond, 3*queueingDelay))
+			sample := networkRTT + pongs.ChooseDelay(time.Since(startedAt), true)
+			require.Less(t, sample, rtt+max(200*time.Millisecond, 3*queueingDelay))
+			time.Sleep(sample)
+			queueingDelay, rtt = max(queueingDelay, (sample-rtt).Abs()), min(sample, rtt+(sample-rtt)/8)
+		}
+		require.Less(t, pingCount, 100, "500 without the delays")
+		require.Zero(t, pongs.ChooseDelay(time.Since(startedAt), false))
+	})
+}

@@ -1,0 +1,106 @@
+package native
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway/capacity"
+)
+
+const (
+	// noticeFlushDelay lets a first notice share the write of an answer. A client pings after 100 ms.
+	noticeFlushDelay = 50 * time.Millisecond
+	// A notice is repeated after minNoticeInterval, or after noticeSpacing for each connection that gets
+	// notices. That keeps their writes to about a tenth of a core.
+	minNoticeInterval = 400 * time.Millisecond
+	noticeSpacing     = 200 * time.Microsecond
+	// noticeMargin is how late the next notice may be.
+	noticeMargin = 300 * time.Millisecond
+	// The connections that get notices may have busyRequestCount Opens and Requests together.
+	busyRequestCount = 4096
+
+	// The clients of a site that stays busy return to it after a random time between these.
+	minAvoidDuration, maxAvoidDuration = time.Minute, 10 * time.Minute
+)
+
+// busyState is what a connection has told its client of the node's load. None of it uses the event loop.
+type busyState struct {
+	// awaitedCount counts the Opens, Appends and Requests without an answer.
+	awaitedCount atomic.Int64
+
+	mutex sync.Mutex
+	// isNotifying is set while a timer for repeatNotice is pending.
+	isNotifying bool
+	// noticeDueAt is when the last notice needs a successor.
+	noticeDueAt time.Time
+
+	// The reader owns the remaining fields.
+	pongs       capacity.PongPacer
+	spillTicket uint64
+	isSpilled   bool
+}
+
+// reportLoad runs on the reader after each frame, so an idle node needs no timer. A client whose request
+// arrived before the node became busy soon sends a Ping.
+func (c *connection) reportLoad() {
+	if isSpilled := c.config.IsSpilled; isSpilled != nil && !c.busy.isSpilled && isSpilled(c.busy.spillTicket) {
+		c.busy.isSpilled = true
+		duration := minAvoidDuration + rand.N(maxAvoidDuration-minAvoidDuration)
+		c.sendMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_AvoidSiteMs{AvoidSiteMs: uint32(duration.Milliseconds())}})
+	}
+	if !c.config.Gate.IsBusy() {
+		return
+	}
+	c.busy.mutex.Lock()
+	defer c.busy.mutex.Unlock()
+	if !c.busy.isNotifying {
+		c.busy.isNotifying = true
+		c.notifiedCount.Add(1)
+		c.enqueueNotice()
+		time.AfterFunc(noticeFlushDelay, c.repeatNotice)
+	}
+}
+
+// enqueueNotice requires busyState.mutex.
+func (c *connection) enqueueNotice() {
+	notifiedCount := c.notifiedCount.Load()
+	interval := max(minNoticeInterval, time.Duration(notifiedCount)*noticeSpacing)
+	c.busy.noticeDueAt = time.Now().Add(interval)
+	c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Busy{Busy: &protocol.Busy{
+		DurationMs: uint32((interval + noticeMargin).Milliseconds()), MaxRequests: uint32(max(1, busyRequestCount/notifiedCount)),
+	}}})
+}
+
+func (c *connection) repeatNotice() {
+	defer c.socket.FlushUnlessHung()
+	c.busy.mutex.Lock()
+	defer c.busy.mutex.Unlock()
+	if time.Until(c.busy.noticeDueAt) <= 0 {
+		if c.busy.awaitedCount.Load() == 0 || !c.config.Gate.IsBusy() || c.socket.Context().Err() != nil {
+			c.busy.isNotifying = false
+			c.notifiedCount.Add(-1)
+			return
+		}
+		c.enqueueNotice()
+	}
+	time.AfterFunc(time.Until(c.busy.noticeDueAt), c.repeatNotice)
+}
+
+func (c *connection) handlePing(nonce uint32) {
+	if c.closeIfUnhealthy() {
+		return
+	}
+	sendPong := func() {
+		c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: nonce}}})
+		c.socket.FlushUnlessHung()
+	}
+	isWaiting := c.busy.awaitedCount.Load() > 0 && c.config.Gate.IsBusy()
+	if delay := c.busy.pongs.ChooseDelay(time.Since(c.startedAt), isWaiting); delay > 0 {
+		time.AfterFunc(delay, sendPong)
+	} else {
+		sendPong()
+	}
+}

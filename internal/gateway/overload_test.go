@@ -1,0 +1,109 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+func startGatedGateway(t *testing.T) (*fixture, *capacitytest.Loop) {
+	t.Parallel()
+	loop := capacitytest.NewLoop()
+	t.Cleanup(func() {
+		for class := range admission.ClassCount {
+			require.Eventually(t, func() bool { return loop.GetReservedBytes(class) == 0 }, testTimeout, time.Millisecond, "class %s", class)
+		}
+	})
+	return startGateway(t, gateway.Config{Gate: loop.Gate}), loop
+}
+
+func TestBusyNodeRepeatsItsNoticeWhileAnAnswerIsAwaited(t *testing.T) {
+	f, loop := startGatedGateway(t)
+	s := f.dialSocket()
+	s.sendMessages(openEditor, formatAppend(1, 1))
+	for message := s.readMessage(); message.GetAppendResult() == nil; message = s.readMessage() {
+		require.Nil(t, message.GetBusy())
+	}
+
+	var answer func()
+	f.service.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		answer = func() { done(execute()) }
+	})
+	defer loop.Stall(admission.BusyDelay)()
+	s.sendMessages(formatAppend(2, 1))
+	for range 2 {
+		notice := readUntil(s, (*protocol.ServerMessage).GetBusy)
+		require.EqualValues(t, 700, notice.DurationMs)
+		require.Positive(t, notice.MaxRequests)
+	}
+	f.service.Run(func() { answer() })
+	require.Nil(t, s.readResult().Error)
+}
+
+func TestBacklogOfReadsRefusesOpensAndReadsButNotEdits(t *testing.T) {
+	f, loop := startGatedGateway(t)
+	s := f.dialSocket()
+	s.sendMessages(openEditor)
+	readUntil(s, (*protocol.ServerMessage).GetOpened)
+
+	defer loop.Stall(admission.MaxDelay)()
+	s.sendMessages(`id: 2 open {document_id: "notes" client_id: "d"}`, `id: 3 request {document_id: "notes" read {}}`, formatAppend(1, 1))
+	for _, refusal := range []*protocol.Error{readUntil(s, (*protocol.ServerMessage).GetClosed), readUntil(s, (*protocol.ServerMessage).GetResponse).Error} {
+		require.Equal(t, protocol.CodeOverloaded, refusal.Code)
+		require.True(t, refusal.Retryable)
+		require.EqualValues(t, 1000, refusal.RetryAfterMs)
+	}
+	require.Nil(t, s.readResult().Error)
+}
+
+func TestFullMemoryRefusesEditsUntilTheirClientStartsAgain(t *testing.T) {
+	const capacityBytes = 1 << 30
+	f, loop := startGatedGateway(t)
+	s := f.dialSocket()
+	s.sendMessages(openEditor)
+	readUntil(s, (*protocol.ServerMessage).GetOpened)
+
+	loop.SetMemory(capacityBytes, 0)
+	loop.Reserve(admission.Edit, capacityBytes)
+	s.sendMessages(formatAppend(1, 1))
+	require.Equal(t, protocol.CodeOverloaded, s.readResult().Error.Code)
+	require.Equal(t, "1", f.requireOutcome("429 overloaded", "POST /v1/docs/notes/edits", "x", "Content-Length: 1").Get("Retry-After"))
+
+	loop.Release(admission.Edit, capacityBytes)
+	s.sendMessages(formatAppend(2, 1), formatAppend(1, 1), formatAppend(2, 1))
+	for _, expectedCode := range []string{protocol.CodeOverloaded, "", ""} {
+		require.Equal(t, expectedCode, s.readResult().Error.GetCode())
+	}
+	require.EqualValues(t, 2, f.service.ReadAll("notes").Seq)
+}
+
+func TestHTTPRequestWaitsForMemoryThatIsSoonFree(t *testing.T) {
+	const capacityBytes = 1 << 30
+	f, loop := startGatedGateway(t)
+	loop.SetMemory(capacityBytes, 0)
+	loop.Reserve(admission.Edit, capacityBytes)
+	time.AfterFunc(100*time.Millisecond, func() { loop.Release(admission.Edit, capacityBytes) })
+	f.requireOutcome("200 ", "POST /v1/docs/notes/edits", strings.Repeat("x", 1<<20), fmt.Sprint("Content-Length: ", 1<<20))
+}
+
+func TestSpilledClientIsAskedOnceToUseAnotherSite(t *testing.T) {
+	s := startGateway(t, gateway.Config{IsSpilled: func(uint64) bool { return true }}).dialSocket()
+	var durations []uint32
+	for range 3 {
+		s.sendMessages(`ping {nonce: 1}`)
+		for message := s.readMessage(); message.GetPong() == nil; message = s.readMessage() {
+			durations = append(durations, message.GetAvoidSiteMs())
+		}
+	}
+	require.Len(t, durations, 1)
+	require.GreaterOrEqual(t, durations[0], uint32(60_000))
+}

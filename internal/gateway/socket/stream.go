@@ -1,0 +1,128 @@
+package socket
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bivane/fabric/internal/gateway/capacity"
+)
+
+// maxBacklogBytes is reached only if a client requests TLS key updates and does not read the replies.
+const maxBacklogBytes = 4 * maxInlineBytes
+
+var errBacklogFull = errors.New("the write backlog exceeds maxBacklogBytes")
+
+// Stream is a connection that can also be written without blocking.
+type Stream interface {
+	net.Conn
+	// TryWrite writes the prefix of data that the connection accepts at once.
+	TryWrite(data []byte) (int, error)
+	CloseWrite() error
+}
+
+// WrapStream returns stream as a connection that a Hub can upgrade, with or without TLS above it.
+func WrapStream(stream Stream) net.Conn { return &backlogConn{Stream: stream, onClose: func() {}} }
+
+// backlogConn is a connection whose Write does not block after the upgrade. What the socket does not
+// accept stays in a backlog. That is below TLS, which cannot resume a partial write.
+type backlogConn struct {
+	Stream
+	onClose    func()
+	isUpgraded atomic.Bool
+	// handshake, unless it is nil, schedules the work that follows the first Read.
+	handshake *capacity.Worker
+
+	mutex   sync.Mutex
+	backlog []byte
+}
+
+// getBacklogConn returns the result of WrapStream that conn is or contains.
+func getBacklogConn(conn net.Conn) *backlogConn {
+	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
+		conn = encrypted.NetConn()
+	}
+	return conn.(*backlogConn)
+}
+
+func (c *backlogConn) Close() error {
+	defer c.onClose()
+	return c.Stream.Close()
+}
+
+func (c *backlogConn) Read(buffer []byte) (int, error) {
+	count, err := c.Stream.Read(buffer)
+	if count > 0 && c.handshake != nil {
+		c.handshake.Yield()
+		c.handshake = nil
+	}
+	return count, err
+}
+
+func (c *backlogConn) Write(data []byte) (written int, err error) {
+	if !c.isUpgraded.Load() {
+		return c.writeUnlessStalled(data, defaultWriteTimeout)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.backlog) > maxBacklogBytes {
+		return 0, errBacklogFull
+	}
+	if len(c.backlog) == 0 {
+		if written, err = c.TryWrite(data); err != nil {
+			return written, err
+		}
+	}
+	c.backlog = append(c.backlog, data[written:]...)
+	return len(data), nil
+}
+
+func (c *backlogConn) hasBacklog() bool { return c.consumeBacklog(0) != nil }
+
+// consumeBacklog removes byteCount bytes and returns the rest, or nil.
+func (c *backlogConn) consumeBacklog(byteCount int) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.backlog = c.backlog[byteCount:]
+	if len(c.backlog) == 0 {
+		c.backlog = nil
+	}
+	return c.backlog
+}
+
+// drainBacklog blocks until the backlog is written. One goroutine at a time calls it.
+func (c *backlogConn) drainBacklog(timeout time.Duration) error {
+	for backlog := c.consumeBacklog(0); backlog != nil; backlog = c.consumeBacklog(len(backlog)) {
+		if _, err := c.writeUnlessStalled(backlog, timeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeUnlessStalled blocks until data is written, or the socket has accepted no byte for timeout.
+//
+// The kernel wakes a writer only when a third of the send buffer is free, which can take a slow link
+// longer than timeout. So a deadline that passes is followed by an attempt that needs no wake-up.
+func (c *backlogConn) writeUnlessStalled(data []byte, timeout time.Duration) (int, error) {
+	written, err := c.TryWrite(data)
+	for err == nil && written < len(data) {
+		var count int
+		_ = c.SetWriteDeadline(time.Now().Add(timeout)) // After a failure the write fails too.
+		count, err = c.Stream.Write(data[written:])
+		_ = c.SetWriteDeadline(time.Time{})
+		written += count
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			lateCount, lateErr := c.TryWrite(data[written:])
+			written += lateCount
+			if count+lateCount > 0 {
+				err = lateErr
+			}
+		}
+	}
+	return written, err
+}

@@ -1,0 +1,67 @@
+// Package mailbox passes the gateway's calls to the event loop.
+//
+// Each call is posted in its class. The calls of one session wait together, so one that is behind costs
+// no further event, and the session can merge its edits. Work that has waited too long, or whose session has
+// closed meanwhile, is refused and not started (I10).
+package mailbox
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// maxWait is the age at which a request is no longer started. It would probably time out after it has
+// used the node's CPU.
+const maxWait = service.RequestTimeout - 2*admission.MaxDelay
+
+// Service makes a service.Service safe for any goroutine. No method blocks, so a caller may hold a lock
+// that its callbacks take.
+type Service struct {
+	// Fabric belongs to the event loop that runs the events of Admission.
+	Fabric    service.Service
+	Admission *admission.Controller
+	Now       func() time.Duration
+	// ObserveAck receives the seconds from the receipt of an append to its ack.
+	ObserveAck func(seconds float64)
+}
+
+// Submit implements service.Service.
+func (s *Service) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	call := pendingCall{receivedAt: s.Now() - time.Duration(request.ElapsedMs)*time.Millisecond, done: done}
+	class := admission.Read
+	if request.GetAppend() != nil || request.GetSnapshot() != nil {
+		class, done = admission.Edit, func(response *wire.Response) { s.finishCall(call, response) }
+	}
+	s.Admission.Post(class, func() {
+		wait := s.Now() - call.receivedAt
+		if wait >= maxWait {
+			done(&wire.Response{Error: newExpiry()})
+			return
+		}
+		request.ElapsedMs = uint32(wait.Milliseconds())
+		s.Fabric.Submit(documentID, request, done)
+	})
+}
+
+// pendingCall is a request without its response.
+type pendingCall struct {
+	receivedAt time.Duration
+	done       func(*wire.Response)
+}
+
+func (s *Service) finishCall(call pendingCall, response *wire.Response) {
+	if len(response.Acks) > 0 {
+		s.ObserveAck((s.Now() - call.receivedAt).Seconds())
+	}
+	call.done(response)
+}
+
+func newExpiry() *wire.Error {
+	return &wire.Error{
+		Code: wire.ErrorCode_ERROR_CODE_OVERLOADED, Message: "the node was too busy to start the request in time",
+		RetryAfterMs: uint32(admission.MaxDelay.Milliseconds()),
+	}
+}

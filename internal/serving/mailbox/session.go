@@ -1,0 +1,178 @@
+package mailbox
+
+import (
+	"sync"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// session collects the calls to one of the fabric's sessions. It has at most one event in each class, and
+// whichever runs first delivers all the calls. So the classes cannot reorder them, and an edit does not
+// wait for the queue of opens.
+type session struct {
+	service *Service
+	// runEditEvent is allocated once for all edits.
+	runEditEvent func()
+
+	// The event loop owns these fields. Exactly one of opening and opened is nil.
+	opening      *opening
+	opened       service.Session
+	spareAppends []pendingAppend
+
+	mutex    sync.Mutex
+	calls    calls
+	isPosted [admission.Read + 1]bool
+	// isStarted is set by the first event.
+	isStarted bool
+}
+
+// opening holds the arguments of an Open.
+type opening struct {
+	options    service.OpenOptions
+	listener   service.Listener
+	receivedAt time.Duration
+	hasExpired bool
+}
+
+// calls is what a session has received since its last event. Of each setter only the last call matters.
+type calls struct {
+	appends []pendingAppend
+	// abandonedCount of the appends preceded Close.
+	abandonedCount int
+	presence       []byte
+	clientName     string
+
+	hasPresence, hasHidden, isHidden, hasResume, hasClose bool
+}
+
+type pendingAppend struct {
+	pendingCall
+	edits *wire.Append
+}
+
+// Open implements service.Service.
+func (s *Service) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	opened := &session{service: s, opening: &opening{options: options, listener: listener, receivedAt: s.Now()}}
+	opened.runEditEvent = func() { opened.runEvent(admission.Edit) }
+	opened.addCall(admission.Read, func(*calls) {})
+	return opened
+}
+
+func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
+	added := pendingAppend{pendingCall{s.service.Now(), done}, edits}
+	s.addCall(admission.Edit, func(c *calls) { c.appends = append(c.appends, added) })
+}
+
+func (s *session) SetPresence(data []byte) {
+	s.addCall(admission.Edit, func(c *calls) { c.presence, c.hasPresence = data, true })
+}
+
+func (s *session) SetHidden(isHidden bool) {
+	s.addCall(admission.Edit, func(c *calls) { c.isHidden, c.hasHidden = isHidden, true })
+}
+
+func (s *session) SetClientName(name string) {
+	s.addCall(admission.Edit, func(c *calls) { c.clientName = name })
+}
+
+func (s *session) Resume() { s.addCall(admission.Read, func(c *calls) { c.hasResume = true }) }
+
+func (s *session) Close() {
+	s.addCall(admission.Edit, func(c *calls) { c.hasClose, c.abandonedCount = true, len(c.appends) })
+}
+
+func (s *session) addCall(class admission.Class, record func(*calls)) {
+	s.mutex.Lock()
+	record(&s.calls)
+	if !s.isStarted && len(s.calls.appends) == 0 {
+		class = admission.Read // Only an edit takes its open along.
+	}
+	wasPosted := s.isPosted[class]
+	s.isPosted[class] = true
+	s.mutex.Unlock()
+	switch {
+	case wasPosted:
+	case class == admission.Edit:
+		s.service.Admission.Post(class, s.runEditEvent)
+	default:
+		s.service.Admission.Post(class, func() { s.runEvent(admission.Read) })
+	}
+}
+
+func (s *session) runEvent(class admission.Class) {
+	s.mutex.Lock()
+	taken := s.calls
+	if s.opened == nil && len(taken.appends) == 0 && (taken.hasClose || s.isOpenExpired()) {
+		s.isPosted[class] = false
+		s.mutex.Unlock()
+		if !taken.hasClose {
+			s.reportExpiredOpen()
+		}
+		return
+	}
+	s.calls, s.isPosted[class], s.isStarted = calls{appends: s.spareAppends}, false, true
+	s.mutex.Unlock()
+
+	s.deliverCalls(&taken)
+	// An idle session keeps no array that a backlog has grown.
+	clear(taken.appends)
+	if s.spareAppends = nil; cap(taken.appends) == 1 {
+		s.spareAppends = taken.appends[:0]
+	}
+}
+
+func (s *session) isOpenExpired() bool {
+	return !s.opening.hasExpired && s.service.Now()-s.opening.receivedAt >= maxWait
+}
+
+// reportExpiredOpen lets the listener close the session. Otherwise the open waits once more, and then runs.
+func (s *session) reportExpiredOpen() {
+	s.opening.listener.HandleError(newExpiry())
+	s.opening.receivedAt, s.opening.hasExpired = s.service.Now(), true
+	s.addCall(admission.Read, func(*calls) {})
+}
+
+func (s *session) deliverCalls(taken *calls) {
+	if opening := s.opening; opening != nil {
+		opening.options.Elapsed = min(s.service.Now()-opening.receivedAt, maxWait)
+		s.opening, s.opened = nil, s.service.Fabric.Open(opening.options, opening.listener)
+	}
+	if taken.clientName != "" {
+		s.opened.SetClientName(taken.clientName)
+	}
+	if taken.hasHidden {
+		s.opened.SetHidden(taken.isHidden)
+	}
+	s.deliverAppends(taken.appends, taken.abandonedCount)
+	if taken.hasPresence {
+		s.opened.SetPresence(taken.presence)
+	}
+	if taken.hasResume {
+		s.opened.Resume()
+	}
+	if taken.hasClose {
+		s.opened.Close()
+	}
+}
+
+// deliverAppends runs on the event loop. The first abandonedCount appends preceded the session's Close.
+func (s *session) deliverAppends(appends []pendingAppend, abandonedCount int) {
+	var dropped *wire.Append
+	for index, next := range appends {
+		wait := s.service.Now() - next.receivedAt
+		// A client may close directly after its last edit, so only a busy node drops that.
+		isAbandoned := index < abandonedCount && wait >= admission.BusyDelay
+		// The edits that continue dropped ones could only find a gap at the owner.
+		isAfterGap := dropped != nil && next.edits.FirstClientSeq == dropped.FirstClientSeq+uint64(len(dropped.Edits))
+		if wait >= maxWait || isAbandoned || isAfterGap {
+			dropped = next.edits
+			next.done(&wire.Response{Error: newExpiry()})
+			continue
+		}
+		next.edits.ElapsedMs = uint32(wait.Milliseconds())
+		s.opened.Append(next.edits, func(response *wire.Response) { s.service.finishCall(next.pendingCall, response) })
+	}
+}
