@@ -39,28 +39,57 @@ type pageMessage struct {
 	edits        [1]protocol.Edit
 }
 
-// decodePageMessage returns nil unless fields is a page without a snapshot, in ascending field order.
+// decodePageMessage returns nil unless fields is a page or the response to a read, in ascending field order.
 func decodePageMessage(fields fieldReader) *protocol.ServerMessage {
-	id, pageFields := fields.readVarint(1), fields.readBytes(5)
+	id, pageFields, responseFields := fields.readVarint(1), fields.readBytes(5), fields.readBytes(11)
+	var response *protocol.Response
+	if responseFields != nil {
+		if pageFields != nil {
+			return nil
+		}
+		response, pageFields = decodeReadResponse(responseFields)
+	}
 	if pageFields == nil || len(fields) > 0 {
 		return nil
 	}
 	m := &pageMessage{}
-	m.message.Id = uint32(id)
-	m.message.Body = &m.body
-	m.body.Page = &m.page
+	if !m.decodePage(bytes.Clone(pageFields)) {
+		return nil
+	}
+	m.message.Id, m.message.Body, m.body.Page = uint32(id), &m.body, &m.page
+	if response != nil {
+		m.message.Body, response.Page = &protocol.ServerMessage_Response{Response: response}, &m.page
+	}
+	return &m.message
+}
+
+// decodeReadResponse returns the response without its page, and the page's fields, or nil for those.
+func decodeReadResponse(fields fieldReader) (*protocol.Response, fieldReader) {
+	rest, response := fields, &protocol.Response{}
+	rest.readBytes(2)
+	routeField := fields[:len(fields)-len(rest)]
+	if pageFields := rest.readBytes(3); len(rest) == 0 && response.UnmarshalVT(routeField) == nil {
+		return response, pageFields
+	}
+	return nil, nil
+}
+
+// decodePage reports whether it could decode pageFields, which the page then refers to.
+func (m *pageMessage) decodePage(pageFields fieldReader) bool {
 	m.page.Seq, m.page.Epoch, m.page.Owner = pageFields.readVarint(1), pageFields.readVarint(2), string(pageFields.readBytes(3))
+	if snapshotFields := pageFields.readBytes(4); snapshotFields != nil {
+		m.page.Snapshot = &protocol.Snapshot{Seq: snapshotFields.readVarint(1), Data: snapshotFields.readBytes(2)}
+		if len(snapshotFields) > 0 {
+			return false
+		}
+	}
 	editCount, rest := 0, pageFields
 	for rest.readBytes(5) != nil {
 		editCount++
 	}
-	m.page.HistoryId = rest.readVarint(6)
-	if len(rest) > 0 {
-		return nil
-	}
 	edits := slices.Grow(m.edits[:0], editCount)[:editCount]
 	var clientID, subject string
-	m.page.Edits, pageFields = slices.Grow(m.editPointers[:0], editCount), bytes.Clone(pageFields)
+	m.page.Edits = slices.Grow(m.editPointers[:0], editCount)
 	for index := range edits {
 		edit, editFields := &edits[index], pageFields.readBytes(5)
 		edit.Seq = editFields.readVarint(1)
@@ -73,11 +102,12 @@ func decodePageMessage(fields fieldReader) *protocol.ServerMessage {
 		}
 		edit.Subject = subject
 		if len(editFields) > 0 {
-			return nil
+			return false
 		}
 		m.page.Edits = append(m.page.Edits, edit)
 	}
-	return &m.message
+	m.page.HistoryId = rest.readVarint(6)
+	return len(rest) == 0 || m.page.UnmarshalVT(rest) == nil
 }
 
 // fieldReader is the unread part of a message. Its methods consume the next field if that is well-formed

@@ -16,6 +16,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	for _, text := range []string{
 		`id: 300 page {seq: 9 epoch: 2 owner: "paris" edits {seq: 9 client_id: "a" client_seq: 4 data: "x" subject: "s"} history_id: 7}`,
 		`id: 1 page {edits {client_id: "a"} edits {client_id: "a" data: "y"} edits {} edits {client_id: "b"}}`,
+		`id: 2 response {route {} page {seq: 2 snapshot {seq: 1} edits {seq: 2 data: "z"}}}`, `id: 3 response {created: true}`,
 		`id: 1 page {snapshot {seq: 1 data: "s"} edits {seq: 2}}`, `page {}`, `pong {nonce: 1}`, ``,
 	} {
 		var message protocol.ServerMessage

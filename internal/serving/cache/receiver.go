@@ -9,8 +9,8 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
-	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // probeInterval is the silence after which the sender of a stream is probed. No call waits for it, so
@@ -101,8 +101,8 @@ func (t *transfer) consumeChunk(chunk *wire.ContentChunk) error {
 func (t *transfer) checkProgress() {
 	c, r := t.document.cache, &t.receiver
 	silence := c.env.Clock.Now() - max(r.startedAt, c.getChannel(r.sender).receivedAt)
-	if silence >= service.RequestTimeout {
-		t.finish(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has sent no content for %v", r.sender.Node().Name, service.RequestTimeout))
+	if silence >= timeouts.Request {
+		t.finish(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has sent no content for %v", r.sender.Node().Name, timeouts.Request))
 		return
 	}
 	if silence >= probeInterval {

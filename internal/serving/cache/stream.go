@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -62,8 +63,8 @@ func (c *channel) scheduleSend() {
 }
 
 func (c *channel) sendChunk() {
-	if c.peer.IsSaturated(chunkBytes) {
-		c.peer.AwaitCapacity(chunkBytes, c.sendChunk)
+	if queue := c.peer.GetQueue(admission.Read); queue.IsFull(chunkBytes) {
+		queue.AwaitCapacity(chunkBytes, c.sendChunk)
 		return
 	}
 	next := c.streams[0]
