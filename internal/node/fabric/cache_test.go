@@ -203,6 +203,29 @@ func TestLargeSnapshotIsReadThroughARelay(t *testing.T) {
 	c.checkSnapshotAndEdits(snapshot, "b")
 }
 
+func TestLongReadDoesNotQueueAgainForEachChunk(t *testing.T) {
+	const backlogCount = 200
+	c := newCluster(t)
+	c.fillDocument(2000, 2000)
+	owner := c.listHolders()[0]
+	owner.SetCPUSlowdown(1)
+	t.Cleanup(c.Close)
+	var postOtherRead func()
+	postOtherRead = func() {
+		owner.Environment().Admission.Post(admission.Read, func() {
+			owner.ChargeCPU(time.Millisecond)
+			postOtherRead()
+		})
+	}
+	for range backlogCount {
+		owner.Do(postOtherRead)
+	}
+	c.RunFor(time.Second)
+	startedAt := c.Now()
+	c.waitForPage(startRead(c.getSiteNodes(3)[0], &wire.Read{}))
+	require.Less(t, c.Now()-startedAt, 15*backlogCount*time.Millisecond)
+}
+
 func TestDeletionEmptiesCaches(t *testing.T) {
 	c := newCluster(t)
 	c.fillDocument(100, 1000)

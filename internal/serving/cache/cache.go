@@ -16,7 +16,6 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -100,5 +99,3 @@ func (c *Cache) allocateID() uint64 {
 	c.lastID++
 	return c.lastID
 }
-
-func (c *Cache) postEvent(event func()) { c.env.Admission.Post(admission.Read, event) }

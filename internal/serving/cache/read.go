@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -175,7 +176,7 @@ func (l *load) addEdits(s *segment, edits []*wire.Edit) (editCount int) {
 func (l *load) resumeReaders() {
 	if l.isFinished {
 		for _, resume := range l.readers {
-			l.document.cache.postEvent(resume)
+			l.document.cache.env.Admission.Post(admission.Read, resume)
 		}
 		l.readers = nil
 	}

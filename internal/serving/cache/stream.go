@@ -38,37 +38,42 @@ type stream struct {
 
 // channel is the flow of chunks between this node and one peer.
 type channel struct {
-	cache *Cache
-	peer  *link.Peer
+	peer *link.Peer
 	// streams are those that have something to send.
-	streams         []*stream
-	unansweredBytes int
-	isScheduled     bool
+	streams            []*stream
+	unansweredBytes    int
+	sender             task
+	isAwaitingCapacity bool
 	// receivedAt is the time of the last chunk from peer.
 	receivedAt time.Duration
 }
 
 func (c *Cache) getChannel(peer *link.Peer) *channel {
-	if c.channels[peer] == nil {
-		c.channels[peer] = &channel{cache: c, peer: peer}
+	found := c.channels[peer]
+	if found == nil {
+		found = &channel{peer: peer}
+		found.sender, c.channels[peer] = task{controller: c.env.Admission, step: found.sendChunk}, found
 	}
-	return c.channels[peer]
+	return found
 }
 
 func (c *channel) scheduleSend() {
-	if !c.isScheduled && len(c.streams) > 0 && c.unansweredBytes < windowBytes {
-		c.isScheduled = true
-		c.cache.postEvent(c.sendChunk)
+	if !c.isAwaitingCapacity && len(c.streams) > 0 && c.unansweredBytes < windowBytes {
+		c.sender.schedule()
 	}
 }
 
 func (c *channel) sendChunk() {
 	if queue := c.peer.GetQueue(admission.Read); queue.IsFull(chunkBytes) {
-		queue.AwaitCapacity(chunkBytes, c.sendChunk)
+		c.isAwaitingCapacity = true
+		queue.AwaitCapacity(chunkBytes, func() {
+			c.isAwaitingCapacity = false
+			c.sendChunk()
+		})
 		return
 	}
 	next := c.streams[0]
-	c.streams, c.isScheduled = slices.Delete(c.streams, 0, 1), false
+	c.streams = slices.Delete(c.streams, 0, 1)
 	if !next.isFinished {
 		next.sendChunk(c)
 	}

@@ -33,6 +33,7 @@ type transfer struct {
 	// pins holds the incomplete segment.
 	pins       pins
 	waiters    []func(*wire.Error)
+	reader     task
 	receiver   receiver
 	isFinished bool
 }
@@ -44,7 +45,8 @@ func (d *document) awaitContent(needed span, tier wire.Tier, resume func(*wire.E
 	if t == nil {
 		t = &transfer{document: d, tier: tier, remaining: missing, emptyResult: errMissing}
 		t.register()
-		d.cache.postEvent(t.readReplica)
+		t.reader = task{controller: d.cache.env.Admission, step: t.readReplica}
+		t.reader.schedule()
 	}
 	t.waiters = append(t.waiters, resume)
 }
@@ -86,7 +88,7 @@ func (t *transfer) readReplica() {
 		if t.storeContent(page, fragment); t.storedBytes >= readAheadBytes && t.remaining.Offset == 0 {
 			t.finish(nil)
 		} else if !t.isFinished {
-			d.cache.postEvent(t.readReplica)
+			t.reader.schedule()
 		}
 	case t.tier == wire.Tier_TIER_OWNER:
 		t.finish(t.emptyResult)
