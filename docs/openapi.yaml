@@ -32,7 +32,7 @@ paths:
           schema: { $ref: "#/components/schemas/Number" }
       responses:
         "200":
-          description: A page of about 1 MiB or 4,096 edits at most.
+          description: A page of about 4 MiB or 65,536 edits at most.
           content: { application/json: { schema: { $ref: "#/components/schemas/Page" } } }
         default: { $ref: "#/components/responses/Problem" }
     delete:
