@@ -6,14 +6,13 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-const backlogPollInterval = 10 * time.Millisecond
-
 func (t *route) sendRequest(pending *pendingRequest) {
-	now := t.router.env.Clock.Now()
-	if now >= pending.deadline || t.holdRequest(pending) {
+	class, now := ClassifyRequest(pending.request), t.router.env.Clock.Now()
+	if now >= pending.deadline || t.holdRequest(class, pending.sizeBytes) {
 		return
 	}
 	target, request := t.target, stampRequest(pending.request, t.record, pending.effect == effectPending)
@@ -22,26 +21,33 @@ func (t *route) sendRequest(pending *pendingRequest) {
 	t.watchDial()
 	if request.GetRead().GetSubscribe().GetEditorCount() > 0 {
 		t.router.handler.HandleEditorOpen(t.key, target)
-		t.dialSuccessor()
+		t.router.links.DialSuccessor(t.record)
 	}
 	pending.target, pending.attemptNumber = target, t.attemptNumber
-	pending.call = target.Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
+	pending.call = target.GetQueue(class).Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
 		pending.call = nil
 		t.handleResponse(pending, reply.GetResponse())
 	})
 }
 
-// holdRequest reports whether pending waits for capacity, at the target or on the link to it. Appends stay in order.
-func (t *route) holdRequest(pending *pendingRequest) bool {
-	class, now := ClassifyRequest(pending.request), t.router.env.Clock.Now()
+// holdRequest reports whether a request waits for capacity, at the target or on the link to it. The later
+// requests of its class wait too, so appends stay in order.
+func (t *route) holdRequest(class admission.Class, sizeBytes int) bool {
+	queue, now := t.target.GetQueue(class), t.router.env.Clock.Now()
 	switch {
+	case t.target.IsSuspected():
+		return false // The call fails at once, and ends the attempt.
 	case now < t.heldUntil[class]:
 		t.retryTimer.RunWithin(t.heldUntil[class] - now)
-	case t.target.IsBacklogged(pending.sizeBytes) && !t.target.IsSuspected():
-		if class == admission.Edit {
-			t.heldUntil[class] = now + backlogPollInterval
-		}
-		t.retryTimer.RunWithin(backlogPollInterval)
+	case queue.IsFull(sizeBytes):
+		t.heldUntil[class] = now + MaxTimeout
+		attemptNumber := t.attemptNumber
+		queue.AwaitCapacity(sizeBytes, func() {
+			if t.attemptNumber == attemptNumber {
+				t.heldUntil[class] = 0
+				t.sendRequests()
+			}
+		})
 	default:
 		return false
 	}
@@ -96,7 +102,7 @@ func (t *route) handleFailure(pending *pendingRequest, response *wire.Response) 
 		t.failures.avoided = nil
 		if response.GetIsCutOff() {
 			t.failures.avoided = pending.target
-			t.reportSilence(pending.target, suspicionSilence)
+			t.reportSilence(pending.target, timeouts.ClientSilence)
 		}
 		t.failAttempt()
 	} else {

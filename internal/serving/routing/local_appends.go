@@ -3,6 +3,7 @@ package routing
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
@@ -44,7 +45,7 @@ func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 	}
 	replica, active := router.engine.Find(key), router.routes[key]
 	if replica == nil || !replica.IsOwner() || !replica.IsInService() || active != nil && active.target != router.links.Self() ||
-		len(router.partitionChecks) > 0 && router.isQuorumOverdue(replica) {
+		len(router.blockingVoters) > 0 && router.isQuorumOverdue(replica) {
 		return false
 	}
 	added := &localAppend{pendingRequest: *pending, key: key}
@@ -77,6 +78,11 @@ func (l *localAppends) routeBlockedAppends() {
 		moved.abandonAttempt()
 		l.router.routeRequest(moved.key, &moved.pendingRequest)
 	}
+}
+
+func (r *Router) isQuorumOverdue(replica *replication.Replica) bool {
+	_, neededCount := r.links.ListOverdueVoters(replica.Record())
+	return neededCount > 0
 }
 
 func (l *localAppends) removeAppend(ended *localAppend) {

@@ -8,9 +8,9 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
-	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (
@@ -18,7 +18,8 @@ const (
 	// nearSearchCount sites are asked when the hint holders and the home shard have failed. If that
 	// fails too, all the nearest sites are, and every site with an open link.
 	nearSearchCount = 12
-	// These bound a node's searches, which would otherwise multiply the load that made a lookup fail.
+	// These bound a node's searches, which would otherwise multiply the load that made a lookup fail. The
+	// node's delay adds to the cost, so a busy node searches rarely, but still finds its documents in the end.
 	searchCostPerSite = 5 * time.Millisecond
 	searchBurst       = 5 * time.Second
 )
@@ -45,7 +46,7 @@ func (t *route) startLookup() {
 		return
 	}
 	// Hints save time, not packets.
-	if t.router.links.QueueingDelay() == 0 || t.suspectedSite != "" || t.lookup.homeFailureCount > 0 {
+	if !t.router.links.IsBusy() || t.suspectedSite != "" || t.lookup.homeFailureCount > 0 {
 		t.askSites(t.router.overlay.HintHolders(location.Position(t.key)))
 	}
 	if !t.askHomeShard() || t.lookup.homeFailureCount > 0 {
@@ -64,14 +65,15 @@ func (t *route) askSites(sites []*overlay.Site) {
 
 func (t *route) askPeer(peer *link.Peer, done func(*wire.LookupResult)) {
 	t.lookup.outstandingCount++
-	peer.Call(wire.NewLookupMessage(t.key, false), t.router.getLookupTimeout(), func(reply *wire.Message, _ error) {
+	// The link ends the call if the peer fails, so the timeout need not tell a slow peer from a failed one.
+	peer.Call(wire.NewLookupMessage(t.key, false), MaxTimeout, func(reply *wire.Message, _ error) {
 		if result := reply.GetLookupResult(); t.handleLookupResult(result) {
 			done(result)
 		}
 	})
 }
 
-func (r *Router) getLookupTimeout() time.Duration { return lookupTimeout + 8*r.links.QueueingDelay() }
+func (r *Router) getLookupTimeout() time.Duration { return lookupTimeout + 8*r.links.GetDelay() }
 
 // handleLookupResult learns from result, which may be nil, and reports whether requests still wait.
 func (t *route) handleLookupResult(result *wire.LookupResult) bool {
@@ -84,7 +86,7 @@ func (t *route) handleLookupResult(result *wire.LookupResult) bool {
 // listHomeShardVoters returns the known voters of the home shard that are not suspected.
 func (t *route) listHomeShardVoters() (peers []*link.Peer) {
 	record := t.router.findRecord(location.HomeShardKey(t.key))
-	t.router.probeSuspected(record)
+	t.router.links.ProbeSuspected(record)
 	for _, member := range record.GetConfiguration().GetMembers() {
 		if peer := t.router.links.GetPeer(member.Node); location.IsVoter(member) && !peer.IsSuspected() {
 			peers = append(peers, peer)
@@ -149,8 +151,7 @@ func (t *route) handleHomeResult(result *wire.LookupResult) {
 func (t *route) searchWidely() {
 	router, now := t.router, t.router.env.Clock.Now()
 	t.lookup.homeFailureCount++
-	if t.record != nil && !t.failures.hasReached(stageSearch, now) || max(t.lookup.searchResumesAt, router.nextSearchAt) > now ||
-		router.links.QueueingDelay() > 0 {
+	if t.record != nil && !t.failures.hasReached(stageSearch, now) || max(t.lookup.searchResumesAt, router.nextSearchAt) > now {
 		return
 	}
 	sites := router.overlay.NearestSites()
@@ -158,13 +159,13 @@ func (t *route) searchWidely() {
 	if t.lookup.searchCount == 1 {
 		sites = sites[:min(len(sites), nearSearchCount)]
 	} else {
-		t.lookup.searchCount, t.lookup.searchResumesAt = 0, now+service.RequestTimeout
+		t.lookup.searchCount, t.lookup.searchResumesAt = 0, now+timeouts.Request
 		sites = slices.DeleteFunc(router.overlay.KnownSites(), func(site *overlay.Site) bool {
 			peer := router.overlay.RangePeer(site, location.Position(t.key))
 			return peer == nil || !peer.IsConnected() && !slices.Contains(sites, site)
 		})
 	}
-	router.nextSearchAt = max(router.nextSearchAt, now-searchBurst) + time.Duration(len(sites))*searchCostPerSite
+	router.nextSearchAt = max(router.nextSearchAt, now-searchBurst) + time.Duration(len(sites))*(searchCostPerSite+router.links.GetDelay())
 	t.askSites(sites)
 }
 
@@ -176,13 +177,25 @@ func (t *route) searchWhileWaiting() (timer *host.Timer) {
 		if t.isClosed() {
 			return
 		}
+		timer.Reset(interval)
+		if t.isHomeShardMerelySlow() {
+			return
+		}
 		for _, peer := range t.listHomeShardVoters() {
 			t.askPeer(peer, func(*wire.LookupResult) {})
 		}
 		t.searchWidely()
-		timer.Reset(interval)
 	})
 	return timer
+}
+
+// isHomeShardMerelySlow reports whether load, and no failure, explains the wait for the home shard.
+func (t *route) isHomeShardMerelySlow() bool {
+	home := t.router.routes[location.HomeShardKey(t.key)]
+	if home == nil {
+		return t.router.links.IsBusy()
+	}
+	return home.phase == routeSending && !home.failures.hasFailed() && (home.target.IsBusy() || t.router.links.IsBusy())
 }
 
 // consultHomeShard gets the authoritative record. It creates the document if a request asks for that.
@@ -195,7 +208,7 @@ func (t *route) consultHomeShard() {
 	done := func(record *wire.Record, isCreated bool, failure *wire.Error) {
 		searchTimer.Stop()
 		t.lookup.outstandingCount--
-		if failure != nil && !t.isClosed() {
+		if failure != nil && failure.Code != wire.ErrorCode_ERROR_CODE_OVERLOADED && !t.isClosed() {
 			t.searchWidely()
 		}
 		t.failures.cause = cmp.Or(failure, t.failures.cause)

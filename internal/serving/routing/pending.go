@@ -103,7 +103,7 @@ func (t *route) expireRequests() {
 			t.expiryTimer.RunWithin(pending.deadline - now)
 		}
 	}
-	failure := t.describeDelay()
+	failure := t.router.DescribeDelay(t.key)
 	if failure == nil {
 		failure = newTimeoutError()
 	}

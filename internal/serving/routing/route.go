@@ -97,7 +97,7 @@ func (t *route) enterWaiting(delay time.Duration) {
 }
 
 func (t *route) enterClosed() {
-	t.phase = routeClosed
+	t.phase, t.target = routeClosed, nil
 	t.retryTimer.Stop()
 	t.expiryTimer.Stop()
 	t.dialTimer.Stop()
@@ -128,8 +128,8 @@ func (t *route) startAttempt() {
 		}
 		return
 	}
-	t.router.probeSuspected(t.record)
-	t.checkPartition()
+	t.router.links.ProbeSuspected(t.record)
+	t.checkQuorum()
 	if t.isClosed() || !t.requestAdmission() {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -23,7 +24,7 @@ const (
 	// minBytesPerSecond is the rate below which a large request counts as making no progress.
 	minBytesPerSecond = 2 << 20
 	// MaxTimeout is longer than a router holds any request.
-	MaxTimeout = 3*service.RequestTimeout + service.MaxDocumentBytes/minBytesPerSecond*time.Second
+	MaxTimeout = 3*timeouts.Request + service.MaxDocumentBytes/minBytesPerSecond*time.Second
 )
 
 // Handler connects the router to the owner's and the directory's side of the node.
@@ -71,18 +72,18 @@ type Router struct {
 	routes map[string]*route
 	// nextSearchAt is when the wide searches so far have used up their budget.
 	nextSearchAt time.Duration
-	reports      suspicionReports
 	cold         coldWindow
-	// partitionChecks has entries only for overdue peers.
-	partitionChecks map[*link.Peer]*partitionCheck
-	statistics      Statistics
+	// blockingVoters names the overdue nodes that have left a route without a quorum. While it is empty, a
+	// new request needs no check of its own quorum.
+	blockingVoters map[string]bool
+	statistics     Statistics
 }
 
 // NewRouter returns a router with an empty cache.
 func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine, handler Handler) *Router {
 	r := &Router{
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
-		routes: map[string]*route{}, partitionChecks: map[*link.Peer]*partitionCheck{},
+		routes: map[string]*route{}, blockingVoters: map[string]bool{},
 	}
 	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)
 	return r
@@ -90,7 +91,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 
 // GetTimeout returns how long a router retries a request of sizeBytes.
 func GetTimeout(sizeBytes int) time.Duration {
-	return service.RequestTimeout + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
+	return timeouts.Request + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
 }
 
 // Submit takes the operation of request to the owner of key, retrying until request.ElapsedMs reaches
@@ -109,8 +110,8 @@ func (r *Router) routeRequest(key string, pending *pendingRequest) {
 	active := r.routes[key]
 	if active == nil {
 		active = r.openRoute(key, pending.request.RouteToken)
-		if len(r.partitionChecks) > 0 {
-			r.env.Clock.AfterFunc(0, active.checkPartition)
+		if len(r.blockingVoters) > 0 {
+			r.env.Clock.AfterFunc(0, active.checkQuorum)
 		}
 	}
 	if site := pending.request.GetRead().GetSubscribe().GetSuspectedSite(); site != "" {

@@ -7,11 +7,13 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
 	shardRecordPrefix    = "shard-record/"
 	prefetchInterval     = 50 * time.Millisecond
+	prefetchCost         = time.Millisecond
 	shardRecordSyncDelay = 500 * time.Millisecond
 )
 
@@ -60,7 +62,7 @@ func (s *shardRecords) coverKey(key string) {
 func (s *shardRecords) fetchNext() {
 	router, index := s.router, s.queue[0]
 	if s.queue = s.queue[1:]; len(s.queue) > 0 {
-		s.timer.Reset(prefetchInterval + router.env.Clock.BackgroundPause() + router.links.QueueingDelay())
+		s.timer.Reset(router.env.Admission.GetInterval(admission.Background, prefetchCost) + prefetchInterval + router.links.GetDelay())
 	}
 	shardKey := location.ShardKey(index)
 	if router.findRecord(shardKey) != nil {
