@@ -130,7 +130,6 @@ func (t *route) removeRequest(pending *pendingRequest) bool {
 	}
 	pending.call.Cancel()
 	t.requests = slices.Delete(t.requests, index, index+1)
-	t.releaseAdmission()
 	t.router.statistics.PendingRequests--
 	if len(t.requests) == 0 {
 		t.enterClosed()

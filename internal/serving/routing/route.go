@@ -47,7 +47,6 @@ type route struct {
 	failures         escalation
 	failuresExpireAt time.Duration
 	lookup           lookupState
-	admission        admissionState
 	// suspectedSite is a site that a client has left because it stopped answering.
 	suspectedSite string
 }
@@ -130,7 +129,7 @@ func (t *route) startAttempt() {
 	}
 	t.router.links.ProbeSuspected(t.record)
 	t.checkQuorum()
-	if t.isClosed() || !t.requestAdmission() {
+	if t.isClosed() {
 		return
 	}
 	target, now := t.chooseTarget(), t.router.env.Clock.Now()

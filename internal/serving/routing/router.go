@@ -72,7 +72,6 @@ type Router struct {
 	routes map[string]*route
 	// nextSearchAt is when the wide searches so far have used up their budget.
 	nextSearchAt time.Duration
-	cold         coldWindow
 	// blockingVoters names the overdue nodes that have left a route without a quorum. While it is empty, a
 	// new request needs no check of its own quorum.
 	blockingVoters map[string]bool
