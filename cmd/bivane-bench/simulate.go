@@ -9,6 +9,7 @@ import (
 	"maps"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,37 +24,64 @@ const (
 )
 
 func newSimulateCommand() *cobra.Command {
-	var firstSeed, runCount uint64
-	var showsTrace, showsCounters bool
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run the fabric under seeded faults in the deterministic simulator",
 		Long: "Each seed gives exactly one run: a cluster, clients and rounds of faults. The run checks the invariants\n" +
 			"throughout, and recovery after each round. The exit status is 1 if a seed has a violation.",
 		Example: "  bivane-bench simulate --seed 1 --runs 1000\n  bivane-bench simulate --seed 417 --trace",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if runCount == 0 || showsTrace && runCount > 1 {
-				return errors.New("--runs must be at least 1, and exactly 1 with --trace")
+	}
+	addSeedRunner(command, simulation.RunSeed)
+	command.AddCommand(newChurnCommand(), newSimulateOverloadCommand())
+	return command
+}
+
+func newSimulateOverloadCommand() *cobra.Command {
+	var config simulation.OverloadConfig
+	loads := strings.Join(simulation.ListLoads(), ", ")
+	command := &cobra.Command{
+		Use:     "overload",
+		Short:   "Simulate more load than a site can serve, and check that it slows down and recovers",
+		Example: "  bivane-bench simulate overload --runs 16\n  bivane-bench simulate overload --load edits --duration 1m",
+		PreRunE: func(*cobra.Command, []string) error {
+			if config.Duration <= 0 || config.CPUSlowdown != 0 && !(config.CPUSlowdown >= 1 && config.CPUSlowdown <= 100) ||
+				config.Load != "" && !slices.Contains(simulation.ListLoads(), config.Load) {
+				return fmt.Errorf("--duration must be positive, --slowdown from 1 to 100, and --load one of %s", loads)
 			}
-			debug.SetGCPercent(simulationGCPercent)
-			results := simulation.RunSeeds(command.Context(), firstSeed, runCount)
-			if showsTrace {
-				trace := bufio.NewWriter(command.OutOrStdout())
-				results = slices.Values([]simulation.Result{simulation.RunSeed(firstSeed, trace)})
-				if err := trace.Flush(); err != nil {
-					return err
-				}
-			}
-			return printSimulationResults(command, results, runCount, showsCounters)
+			return nil
 		},
+	}
+	addSeedRunner(command, func(seed uint64, trace io.Writer) simulation.Result { return config.RunSeed(seed, trace) })
+	command.Flags().StringVar(&config.Load, "load", "", "one of "+loads+" (default: each in turn)")
+	command.Flags().Float64Var(&config.CPUSlowdown, "slowdown", 0, "how many times slower than a server's core each node is (default: 20 to 40)")
+	command.Flags().DurationVar(&config.Duration, "duration", 15*time.Second, "simulated time of the overload")
+	return command
+}
+
+// addSeedRunner makes command call run for the seeds that its flags select.
+func addSeedRunner(command *cobra.Command, run func(seed uint64, trace io.Writer) simulation.Result) {
+	var firstSeed, runCount uint64
+	var showsTrace, showsCounters bool
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if runCount == 0 || showsTrace && runCount > 1 {
+			return errors.New("--runs must be at least 1, and exactly 1 with --trace")
+		}
+		debug.SetGCPercent(simulationGCPercent)
+		results := simulation.RunSeeds(command.Context(), firstSeed, runCount, run)
+		if showsTrace {
+			trace := bufio.NewWriter(command.OutOrStdout())
+			results = slices.Values([]simulation.Result{run(firstSeed, trace)})
+			if err := trace.Flush(); err != nil {
+				return err
+			}
+		}
+		return printSimulationResults(command, results, runCount, showsCounters)
 	}
 	command.Flags().Uint64Var(&firstSeed, "seed", 1, "first seed")
 	command.Flags().Uint64Var(&runCount, "runs", 1, "number of consecutive seeds")
 	command.Flags().BoolVar(&showsTrace, "trace", false, "print every message, fault and response of the seed")
 	command.Flags().BoolVar(&showsCounters, "counters", false, "print how often each protocol step, fault and client outcome occurred")
-	command.AddCommand(newChurnCommand())
-	return command
 }
 
 func printSimulationResults(command *cobra.Command, results iter.Seq[simulation.Result], runCount uint64, showsCounters bool) error {
@@ -64,6 +92,9 @@ func printSimulationResults(command *cobra.Command, results iter.Seq[simulation.
 		simulated += result.SimulatedDuration
 		for name, count := range result.Counters {
 			counters[name] += count
+		}
+		if result.Load != nil {
+			fmt.Fprintf(output, "seed %d: %v\n", result.Seed, result.Load)
 		}
 		if result.Violation != nil {
 			violationCount++

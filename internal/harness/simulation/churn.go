@@ -114,14 +114,6 @@ func (r *churn) runWorkload(ctx context.Context, config ChurnConfig) {
 	r.waitForConvergence()
 }
 
-// repeatAction runs action at exponentially distributed intervals until the run ends.
-func (r *churn) repeatAction(meanInterval time.Duration, action func()) {
-	r.scheduleFault(time.Duration(r.Random.ExpFloat64()*float64(meanInterval)), func() {
-		action()
-		r.repeatAction(meanInterval, action)
-	})
-}
-
 func (r *churn) recordLatency(latency time.Duration) {
 	r.result.EditCount++
 	r.result.MaxAckLatency = max(r.result.MaxAckLatency, latency)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,15 +39,36 @@ type client struct {
 }
 
 func (d *document) addClient(kind clientKind, chooseNode func() *world.Node) *client {
+	c := d.newClient(kind)
+	c.ChooseNode = chooseNode
+	c.Connect()
+	return c
+}
+
+// addReleasedClient adds an editor or a viewer that uses the gateways, as a client of the first release does.
+func (d *document) addReleasedClient(kind clientKind, nodes []*world.Node) *client {
+	c := d.newClient(kind)
+	c.Nodes = nodes
+	c.Connect()
+	return c
+}
+
+// listNearestNodes returns home, and then the nodes of the other sites.
+func (c *cluster) listNearestNodes(home *world.Node) []*world.Node {
+	others := c.listNodes(func(node *world.Node) bool { return node.Self.Site != home.Self.Site })
+	slices.SortStableFunc(others, func(a, b *world.Node) int { return cmp.Compare(c.GetRTT(home, a), c.GetRTT(home, b)) })
+	return append([]*world.Node{home}, others...)
+}
+
+func (d *document) newClient(kind clientKind) *client {
 	d.counters["client.added"]++
 	c := &client{document: d, kind: kind, name: fmt.Sprint("client", d.counters["client.added"]), expectedSeqs: map[uint64][]uint64{}}
 	c.reader = d.history.BeginRead(c.name, 0)
 	c.Client = d.NewClient(testbed.ClientConfig{
 		Options:    service.OpenOptions{DocumentID: d.id, ClientID: c.name, Editor: kind == editorClient},
-		HasSession: kind == editorClient || kind == viewerClient, History: d.history, ChooseNode: chooseNode,
+		HasSession: kind == editorClient || kind == viewerClient, History: d.history,
 		OnConnect: c.handleConnect, OnAppend: c.observeAppend, OnOpened: c.handleOpened, OnPage: c.handlePage, OnError: c.handleError,
 	})
-	c.Connect()
 	return c
 }
 
@@ -75,6 +97,10 @@ func (c *client) observeAppend(request *wire.Append) func(*wire.Response) {
 		request.ExpectedSeq = new(c.group.Seq())
 		c.expectedSeqs[clientSeq] = append(c.expectedSeqs[clientSeq], c.group.Seq())
 		allowed = append(allowed, wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH)
+	}
+	// A client that keeps its connection after an error also sees the refusals of the appends behind it.
+	if c.Nodes != nil && clientSeq > c.AckedCount()+1 {
+		allowed = append(allowed, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP)
 	}
 	firstEdit, through := &wire.Append{ClientId: c.name, FirstClientSeq: clientSeq, Edits: [][]byte{request.Edits[0]}}, c.Connection()
 	return c.wrapCallback(through.Node, false, func(response *wire.Response) {

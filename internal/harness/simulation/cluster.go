@@ -37,6 +37,7 @@ type cluster struct {
 	*testbed.Cluster
 	config    clusterConfig
 	monitor   *invariant.Monitor
+	checker   *checker.Checker
 	documents []*document
 	machines  []*machine // by node index
 	// convergedNodeCount is the number of nodes that existed when the cluster was last fully joined.
@@ -46,6 +47,9 @@ type cluster struct {
 	// isBeyondFaultBound ends the run without a verdict on what follows. Only a run with random faults may end so.
 	isBeyondFaultBound, mayExceedFaultBound bool
 	counters                                Counters
+	// owners holds the last node to become the owner of each key.
+	owners     map[string]*world.Node
+	onFailover func(previousSite string)
 	// onStep sees each protocol step as it is sent, and drops its frame by returning false.
 	onStep func(step string, from, to *world.Node, message *wire.Message) bool
 }
@@ -61,7 +65,7 @@ type machine struct {
 }
 
 func newCluster(config clusterConfig) *cluster {
-	c := &cluster{counters: Counters{}}
+	c := &cluster{counters: Counters{}, owners: map[string]*world.Node{}, onFailover: func(string) {}}
 	config.world.Log = config.trace
 	for siteIndex := range min(3, len(config.sites.Sites)) {
 		config.fabric.Overlay.Seeds = append(config.fabric.Overlay.Seeds, config.sites.Sites[siteIndex].Name+"1")
@@ -71,12 +75,11 @@ func newCluster(config clusterConfig) *cluster {
 	})
 	c.config, c.monitor = config, invariant.NewMonitor(c.reportViolation)
 	c.OnSend, c.OnReceive, c.OnDuplicate = c.handleSend, c.handleReceive, c.handleDuplicate
-	history := &checker.Checker{FailureDomains: c.FailureDomains, Report: func(violation checker.Violation) {
+	c.checker = &checker.Checker{FailureDomains: c.FailureDomains, Report: func(violation checker.Violation) {
 		c.reportf(string(violation.Kind), "%s: %s", violation.Document, violation.Detail)
 	}}
 	for _, id := range config.documentIDs {
-		d := newDocument(c, id, history.NewDocument(id))
-		c.documents = append(c.documents, d)
+		d := c.trackDocument(id)
 		if shardIndex := location.HomeShardIndex(d.key); !slices.Contains(c.config.fabric.InitialShards, shardIndex) {
 			c.config.fabric.InitialShards = append(c.config.fabric.InitialShards, shardIndex)
 		}
@@ -99,6 +102,9 @@ func (c *cluster) newProgram(node *world.Node, env *host.Environment) world.Prog
 	config.Observer = c.monitor.ObserveBoot(node, env)
 	config.Observer.OnOwnership = func(key string, record *wire.Record, cause, previousSite string) {
 		c.counters["ownership."+cause]++
+		if c.owners[key] = node; cause == fabric.CauseFailover {
+			c.onFailover(previousSite)
+		}
 		c.tracef("%s owns %s (%s from %s): %v", env.Self.Name, key, cause, previousSite, summary{record})
 	}
 	return fabric.New(env, config)

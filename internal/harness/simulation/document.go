@@ -32,9 +32,12 @@ type document struct {
 	lastAppend *wire.Append
 }
 
-func newDocument(c *cluster, id string, history *checker.Document) *document {
+func (c *cluster) trackDocument(id string) *document {
 	key := location.DocumentKey(id)
-	d := &document{cluster: c, id: id, key: key, history: history, group: c.monitor.GetGroup(key), openRequestCounts: map[invariant.Effect]int{}}
+	d := &document{
+		cluster: c, id: id, key: key, history: c.checker.NewDocument(id), group: c.monitor.GetGroup(key), openRequestCounts: map[invariant.Effect]int{},
+	}
+	c.documents = append(c.documents, d)
 	d.group.OnEffect = d.checkEffect
 	return d
 }

@@ -19,6 +19,7 @@ type fault struct {
 
 var (
 	crashFault            = fault{"crash", onEachNode((*world.Node).Crash, (*world.Node).Start)}
+	powerLossFault        = fault{"power_loss", onEachNode((*world.Node).CutPower, (*world.Node).Start)}
 	pauseFault            = fault{"pause", onEachNode((*world.Node).Pause, (*world.Node).Resume)}
 	isolationFault        = fault{"isolate", (*injector).isolateNodes}
 	cutLinkFault          = fault{"cut_link", (*injector).cutLink}
@@ -34,7 +35,7 @@ var (
 // outages holds the faults that take a node away, and return it with its disk.
 var outages = []weighted[fault]{
 	{4, crashFault},
-	{4, fault{"power_loss", onEachNode((*world.Node).CutPower, (*world.Node).Start)}},
+	{4, powerLossFault},
 	{3, pauseFault},
 	{3, isolationFault},
 	{5, fault{"planned_restart", (*injector).stopCleanly}},

@@ -51,6 +51,9 @@ func (c *cluster) drawLogUniform(minimum, maximum time.Duration) time.Duration {
 func (n *injector) enableRandomFaults() {
 	n.outages, n.disturbances = drawSubset(n.cluster, outages), drawSubset(n.cluster, disturbances)
 	n.nodeRemovals, n.diskLosses = drawSubset(n.cluster, nodeRemovals), drawSubset(n.cluster, diskLosses)
+	if n.DrawBool(0.4) {
+		n.disturbances = append(drawSubset(n.cluster, overloads), n.disturbances...)
+	}
 	n.IsUnusedAddressSilent = n.DrawBool(0.5)
 	n.mayExceedFaultBound, n.monitor.OnBoundChange = true, n.checkFaultBound
 	n.repeatEvery(pollInterval, n.monitor.NoteRepairs)
@@ -91,6 +94,14 @@ func (n *injector) scheduleFault(delay time.Duration, action func()) {
 		if n.healCount == healCount {
 			action()
 		}
+	})
+}
+
+// repeatAction runs action at exponentially distributed intervals until the round ends.
+func (n *injector) repeatAction(meanInterval time.Duration, action func()) {
+	n.scheduleFault(time.Duration(n.Random.ExpFloat64()*float64(meanInterval)), func() {
+		action()
+		n.repeatAction(meanInterval, action)
 	})
 }
 

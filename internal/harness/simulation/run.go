@@ -25,6 +25,8 @@ type Result struct {
 	// Fingerprint is a hash of every frame and its time.
 	Fingerprint       uint64
 	SimulatedDuration time.Duration
+	// Load is set by OverloadConfig.RunSeed.
+	Load *LoadReport
 }
 
 // RunSeed draws a cluster, a workload and rounds of faults from seed, and runs them. After each
@@ -34,9 +36,16 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	config := drawClusterConfig(seed)
 	config.trace = trace
 	c := newCluster(config)
-	c.catchPanic(c.runRounds)
+	return c.runToEnd(c.runRounds)
+}
+
+func (c *cluster) runToEnd(run func()) Result {
+	defer c.Close()
+	c.catchPanic(run)
 	c.traceNodes()
-	return Result{seed, c.violation, c.counters, c.Fingerprint(), c.Now()}
+	return Result{
+		Seed: c.config.world.Seed, Violation: c.violation, Counters: c.counters, Fingerprint: c.Fingerprint(), SimulatedDuration: c.Now(),
+	}
 }
 
 func (c *cluster) catchPanic(run func()) {
@@ -100,10 +109,20 @@ func (c *cluster) runRounds() {
 	c.checkWritable(c.documents...)
 	c.checkContents()
 	c.waitForConvergence()
-	c.waitUntil("leak", convergenceTimeout, c.checkEachNode("idle", func(f *fabric.Fabric) bool {
-		statistics := f.Statistics()
-		return statistics.Sessions+statistics.Routing.PendingRequests+statistics.Migration.ActiveMoves == 0
-	}))
+	c.waitUntil("leak", convergenceTimeout, c.checkIdle)
+}
+
+func (c *cluster) checkIdle() error {
+	for _, node := range c.listNodes((*world.Node).IsRunning) {
+		statistics := getFabric(node).Statistics()
+		if statistics.Sessions+statistics.Routing.PendingRequests+statistics.Migration.ActiveMoves > 0 {
+			return fmt.Errorf("node %s is not idle: %+v", node, statistics)
+		}
+		if sizeBytes := countReservedBytes(node); sizeBytes < 0 || sizeBytes > statistics.Cache.SizeBytes {
+			return fmt.Errorf("node %s has reserved %d bytes, and its cache holds %d", node, sizeBytes, statistics.Cache.SizeBytes)
+		}
+	}
+	return nil
 }
 
 func (c *cluster) runRound(clients *workload, injected *injector) {

@@ -15,7 +15,7 @@ const fixedSeedCount = 200
 
 func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 	total := Counters{}
-	for result := range RunSeeds(t.Context(), 1, fixedSeedCount) {
+	for result := range RunSeeds(t.Context(), 1, fixedSeedCount, RunSeed) {
 		require.Nil(t, result.Violation, "seed %d: %v", result.Seed, result.Violation)
 		for name, count := range result.Counters {
 			total[name] += count
@@ -28,7 +28,7 @@ func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 		"client.ERROR_CODE_DELETED", "client.ERROR_CODE_NOT_FOUND", "client.ERROR_CODE_SITE_ISOLATED", "fault.at_protocol_step",
 		"fault.clean_stop", "removal.site", "removal.drained", "removal.lost", "removal.forced",
 	}, triggerSteps...)
-	for _, entry := range slices.Concat(outages, disturbances, nodeRemovals, diskLosses) {
+	for _, entry := range slices.Concat(outages, disturbances, overloads, nodeRemovals, diskLosses) {
 		expected = append(expected, "fault."+entry.choice.name)
 	}
 	require.Less(t, total["run.beyond_fault_bound"]+total["run.beyond_liveness_bound"], fixedSeedCount/20, "too many runs ended early")
@@ -38,7 +38,7 @@ func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 }
 
 func TestSeedGivesExactlyOneRun(t *testing.T) {
-	for first := range RunSeeds(t.Context(), 1, 20) {
+	for first := range RunSeeds(t.Context(), 1, 20, RunSeed) {
 		require.Equal(t, first, RunSeed(first.Seed, nil))
 	}
 }

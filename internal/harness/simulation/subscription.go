@@ -93,8 +93,9 @@ func (w *workload) checkSubscribers(injected *injector) {
 		through := c.Connection()
 		switch {
 		case through == nil || !c.HasSession || !through.IsOpen():
-		// The gateway, which the simulator lacks, disconnects the clients of an isolated node.
-		case c.reader.Position() >= c.group.Seq() && !c.isDeleted(), c.isStalled, isLossy, through.Node.IsPaused(), getFabric(through.Node).Links().IsIsolated():
+		// A real gateway disconnects the clients of an isolated node, and is silent for a hung one.
+		case c.reader.Position() >= c.group.Seq() && !c.isDeleted(), c.isStalled, isLossy,
+			through.Node.IsPaused(), through.Node.IsLoopHung(), getFabric(through.Node).Links().IsIsolated():
 			c.informedAt = w.Now()
 		case w.Now()-max(c.informedAt, injected.changedAt) > maxSubscriberSilence:
 			w.reportf("silent subscriber", "%s at %s has %s up to seq %d of %d (deleted: %t), and no error",

@@ -2,13 +2,14 @@ package simulation
 
 import (
 	"context"
+	"io"
 	"iter"
 	"runtime"
 )
 
-// RunSeeds runs count seeds from firstSeed on, on every core, and yields the results in seed order.
+// RunSeeds calls run for count seeds from firstSeed on, on every core, and yields the results in seed order.
 // It starts no more seeds once ctx has ended.
-func RunSeeds(ctx context.Context, firstSeed, count uint64) iter.Seq[Result] {
+func RunSeeds(ctx context.Context, firstSeed, count uint64, run func(seed uint64, trace io.Writer) Result) iter.Seq[Result] {
 	return func(yield func(Result) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -25,7 +26,7 @@ func RunSeeds(ctx context.Context, firstSeed, count uint64) iter.Seq[Result] {
 				}
 				slots <- struct{}{}
 				go func() {
-					result <- RunSeed(firstSeed+offset, nil)
+					result <- run(firstSeed+offset, nil)
 					<-slots
 				}()
 			}

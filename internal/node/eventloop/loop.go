@@ -25,7 +25,7 @@ type Loop struct {
 	clock      *host.Clock
 	startedAt  time.Time
 	alarm      Alarm
-	probe      inputProbe
+	probe      *InputProbe
 	wakeup     chan struct{}
 	stopped    chan struct{}
 	admission  *admission.Controller
@@ -37,7 +37,7 @@ func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	now := time.Now()
 	l := &Loop{clock: host.NewClock(now), startedAt: now, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
 	l.alarm, l.admission = newAlarm(l.wake), admission.New(admission.Config{Clock: l.clock, Now: l.Now, Wake: l.wake})
-	l.probe.alarm = newAlarm(func() { l.probe.isOutstanding.Store(false) })
+	l.probe = NewInputProbe(newAlarm)
 	return l
 }
 
@@ -67,7 +67,7 @@ func (l *Loop) Run(beginTurn, endTurn func()) {
 	for {
 		isStopping := l.isStopping.Load()
 		beginTurn()
-		l.admission.SetInputDelay(l.probe.measureDelay(l.Now()))
+		l.admission.SetInputDelay(l.probe.MeasureDelay(l.Now()))
 		hasEvents := l.admission.RunTurn(endTurn)
 		deadline, hasDeadline := l.clock.NextDeadline()
 		if hasEvents {

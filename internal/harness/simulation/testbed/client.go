@@ -26,6 +26,9 @@ type ClientConfig struct {
 	History *checker.Document
 	// ChooseNode returns the node of the next connection.
 	ChooseNode func() *world.Node
+	// Nodes, if set, replaces ChooseNode and makes the client behave as one of the first release does: it
+	// dials the gateways of these nodes, nearest first, pings a slow one, and leaves a silent one.
+	Nodes []*world.Node
 
 	// OnConnect runs before each connection is used, and may change Options.
 	OnConnect func(Connection)
@@ -43,10 +46,13 @@ type ClientConfig struct {
 type Client struct {
 	ClientConfig
 
-	world    *world.World
+	cluster  *Cluster
 	writer   *checker.Writer
 	attempt  *attempt // nil between connections
+	race     *race    // nil unless the client is dialling
 	isClosed bool
+	// refusedOpenCount counts the refusals since the last successful open.
+	refusedOpenCount int
 	// pending holds the edits after the first ackedCount.
 	pending    []pendingEdit
 	ackedCount uint64
@@ -60,7 +66,7 @@ type pendingEdit struct {
 
 // NewClient returns a client that is not connected yet.
 func (c *Cluster) NewClient(config ClientConfig) *Client {
-	client := &Client{ClientConfig: config, world: c.World}
+	client := &Client{ClientConfig: config, cluster: c}
 	if config.History != nil {
 		client.writer = config.History.AddWriter(config.Options.ClientID)
 	}
@@ -89,15 +95,22 @@ func (c *Client) PendingDuration() time.Duration {
 	if len(c.pending) == 0 {
 		return 0
 	}
-	return c.world.Now() - c.pending[0].submittedAt
+	return c.cluster.Now() - c.pending[0].submittedAt
 }
 
 // Connect opens a connection, unless the client has one or is closed.
 func (c *Client) Connect() {
-	if c.isClosed || c.attempt != nil {
-		return
+	switch {
+	case c.isClosed || c.attempt != nil || c.race != nil:
+	case c.Nodes != nil:
+		c.startRace(nil)
+	default:
+		c.useConnection(ConnectTo(c.ChooseNode()))
 	}
-	a := &attempt{Connection: ConnectTo(c.ChooseNode()), client: c, hasSession: c.HasSession}
+}
+
+func (c *Client) useConnection(connection Connection) {
+	a := &attempt{Connection: connection, client: c, hasSession: c.HasSession}
 	c.attempt = a
 	if c.OnConnect != nil {
 		c.OnConnect(a.Connection)
@@ -124,8 +137,11 @@ func (c *Client) CloseSession() {
 // Disconnect ends the connection. The client waits for the next call of Connect.
 func (c *Client) Disconnect() {
 	ended := c.attempt
-	c.attempt = nil
+	c.attempt, c.race = nil, nil
 	ended.closeSession()
+	if ended != nil && ended.socket != nil {
+		ended.socket.isClosed = true
+	}
 }
 
 // AbandonConnection is Disconnect without telling the node, which keeps the session.
@@ -134,7 +150,7 @@ func (c *Client) AbandonConnection() { c.attempt = nil }
 // Reconnect ends the connection, and opens another after a short delay.
 func (c *Client) Reconnect() {
 	c.Disconnect()
-	c.world.AfterFunc(c.world.DrawDuration(0, 2*ReconnectDelay), c.Connect)
+	c.cluster.AfterFunc(c.cluster.DrawDuration(0, 2*ReconnectDelay), c.Connect)
 }
 
 // CheckConnection reconnects if the node has stopped.
@@ -156,14 +172,14 @@ func (c *Client) SubmitEdits(onAck func(*wire.Response), edits ...[]byte) {
 		if c.writer != nil {
 			c.writer.RecordSubmit(data)
 		}
-		c.pending = append(c.pending, pendingEdit{data, c.world.Now(), onAck})
+		c.pending = append(c.pending, pendingEdit{data, c.cluster.Now(), onAck})
 	}
 	c.sendPending()
 }
 
 func (c *Client) sendPending() {
 	a := c.attempt
-	if a == nil || !a.hasSession && a.sentCount > c.ackedCount {
+	if a == nil || a.failure != nil || !a.hasSession && a.sentCount > c.ackedCount {
 		return
 	}
 	a.sentCount = max(a.sentCount, c.ackedCount)

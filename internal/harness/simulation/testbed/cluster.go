@@ -39,7 +39,9 @@ type Cluster struct {
 	*world.World
 	// FailureDomains holds the true failure domain of each site, by its name.
 	FailureDomains map[string]string
+	Traffic        Traffic
 
+	gateways    map[*world.Node]*gateway
 	config      Config
 	siteIndexes map[string]int
 }
@@ -57,7 +59,7 @@ func FormatSiteName(index int) string { return fmt.Sprint("site", index) }
 
 // New returns a cluster without nodes.
 func New(config Config) *Cluster {
-	c := &Cluster{config: config, FailureDomains: map[string]string{}, siteIndexes: map[string]int{}}
+	c := &Cluster{config: config, FailureDomains: map[string]string{}, siteIndexes: map[string]int{}, gateways: map[*world.Node]*gateway{}}
 	for index, site := range config.Sites {
 		c.AddSite(site.Name, index)
 	}

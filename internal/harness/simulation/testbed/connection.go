@@ -7,26 +7,31 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// Connection is a client's connection to one boot of a node. It has no delay.
+// Connection is a client's connection to one boot of a node.
 type Connection struct {
 	Node *world.Node
 	env  *host.Environment // nil if the node was stopped
+	// socket is nil unless the connection is from Cluster.Dial.
+	socket *socket
 }
 
-// ConnectTo returns a connection, which is not open if node is stopped.
+// ConnectTo returns a connection that bypasses the gateway and has no delay. It is not open if node is stopped.
 func ConnectTo(node *world.Node) Connection {
 	if !node.IsRunning() {
 		return Connection{Node: node}
 	}
-	return Connection{node, node.Environment()}
+	return Connection{Node: node, env: node.Environment()}
 }
 
 // IsOpen reports whether the boot still runs.
 func (c Connection) IsOpen() bool { return c.Node.IsRunning() && c.Node.Environment() == c.env }
 
-// CallService runs action on the node's event loop, unless the connection has ended.
+// CallService runs action at once on a dialled connection. Otherwise it runs it on the node's event loop,
+// unless the connection has ended.
 func (c Connection) CallService(action func(service.Service)) {
-	if c.IsOpen() {
+	if c.socket != nil {
+		action(c.socket)
+	} else if c.IsOpen() {
 		c.Node.Do(func() { action(GetFabric(c.Node).Service()) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/node/eventloop"
 )
 
 // boot is one process of a node, and its host.Network.
@@ -26,6 +27,9 @@ func newBoot(node *Node, clock *host.Clock) *boot {
 	b.processor = processor{boot: b, runCallback: b.processor.runSteps}
 	b.loop = eventLoop{Clock: clock, boot: b, goroutine: Goroutine{processor: &b.processor}}
 	b.loop.wakeCallback, b.loop.continueCallback = b.loop.handleWake, b.loop.continueTurn
+	b.loop.probe = eventloop.NewInputProbe(func(onExpiry func()) *probeAlarm {
+		return &probeAlarm{Goroutine{processor: &b.processor}, onExpiry}
+	})
 	return b
 }
 

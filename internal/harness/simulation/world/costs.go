@@ -17,8 +17,6 @@ const (
 	sentMessageCost = 3 * time.Microsecond
 	// WriteCost is that of one write to a socket.
 	WriteCost = 15 * time.Microsecond
-	// ByteCost is that of encoding and encrypting a byte, of the reverse, or of storing it.
-	ByteCost = time.Nanosecond
 	// HandshakeCost is what each end spends on a new TLS connection.
 	HandshakeCost  = 500 * time.Microsecond
 	keyCost        = 2 * time.Microsecond
@@ -26,7 +24,8 @@ const (
 	syncCost       = 25 * time.Microsecond
 )
 
-func getBytesCost(byteCount int) time.Duration { return time.Duration(byteCount) * ByteCost }
+// GetBytesCost returns the cost of encoding and encrypting bytes, of the reverse, or of storing them.
+func GetBytesCost(byteCount int) time.Duration { return time.Duration(byteCount) * time.Nanosecond }
 
 // meteredStore charges the event loop for its use of the store.
 type meteredStore struct {
@@ -36,20 +35,20 @@ type meteredStore struct {
 
 func (s meteredStore) Get(key []byte) ([]byte, bool) {
 	value, found := s.Store.Get(key)
-	s.loop.addCost(keyCost + getBytesCost(len(value)))
+	s.loop.addCost(keyCost + GetBytesCost(len(value)))
 	return value, found
 }
 
 func (s meteredStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	s.loop.addCost(keyCost)
 	s.Store.Scan(start, end, func(key, value []byte) bool {
-		s.loop.addCost(scannedKeyCost + getBytesCost(len(value)))
+		s.loop.addCost(scannedKeyCost + GetBytesCost(len(value)))
 		return visit(key, value)
 	})
 }
 
 func (s meteredStore) Set(key, value []byte) {
-	s.loop.addCost(keyCost + getBytesCost(len(value)))
+	s.loop.addCost(keyCost + GetBytesCost(len(value)))
 	s.Store.Set(key, value)
 }
 

@@ -39,7 +39,7 @@ func (p packet) getCost() time.Duration {
 	if p.kind == packetClientHello || p.kind == packetServerHello {
 		return HandshakeCost
 	}
-	return getBytesCost(len(p.data))
+	return GetBytesCost(len(p.data))
 }
 
 // endpoint is one end of a connection.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/node/eventloop"
 )
 
 // eventLoop calls the production scheduler, admission.Controller.RunTurn, and is its admission.Clock.
@@ -15,6 +16,7 @@ type eventLoop struct {
 	*host.Clock
 	boot      *boot
 	goroutine Goroutine
+	probe     *eventloop.InputProbe
 	isHung    bool
 	// hasTurn is set from the wake-up until the end of the turn.
 	hasTurn bool
@@ -29,9 +31,22 @@ type eventLoop struct {
 	wakeCallback, continueCallback func()
 }
 
+// probeAlarm is the eventloop.Alarm of the input probe, which always expires at once.
+type probeAlarm struct {
+	Goroutine
+	onExpiry func()
+}
+
+func (a *probeAlarm) Reset(time.Duration) { a.Run(0, a.onExpiry) }
+
 // wake is admission.Config.Wake.
 func (l *eventLoop) wake() {
 	w := l.boot.node.world
+	if p := &l.boot.processor; p.isInAction && l.boot.node.cpuSlowdown > 0 {
+		l.startTurn()
+		p.runNext(&l.goroutine)
+		return
+	}
 	l.scheduleTurn(w.now + w.DrawDuration(0, w.config.MaxTurnDelay))
 }
 
@@ -76,6 +91,10 @@ func (l *eventLoop) continueTurn() {
 
 func (l *eventLoop) runTurn() {
 	b := l.boot
+	if l.coroutine != nil {
+		b.environment.Admission.SetInputDelay(l.probe.MeasureDelay(b.getUptime()))
+		defer b.environment.Admission.SetInputDelay(0)
+	}
 	b.restartOnDamage(func() {
 		if hasEvents := b.environment.Admission.RunTurn(l.endTurn); hasEvents {
 			l.scheduleTurn(0)
@@ -135,3 +154,6 @@ func (n *Node) SetLoopHung(isHung bool) {
 		n.boot.loop.scheduleTurn(0)
 	}
 }
+
+// IsLoopHung reports whether SetLoopHung has stopped the node's event loop.
+func (n *Node) IsLoopHung() bool { return n.IsRunning() && n.boot.loop.isHung }

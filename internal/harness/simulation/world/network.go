@@ -45,7 +45,7 @@ func (b *boot) Send(connection host.ConnectionID, frame *wire.Frame) int {
 		return len(data)
 	}
 	b.node.SentBytes += len(data)
-	b.loop.addCost(WriteCost + time.Duration(len(frame.Messages))*sentMessageCost + getBytesCost(len(data)))
+	b.loop.addCost(WriteCost + time.Duration(len(frame.Messages))*sentMessageCost + GetBytesCost(len(data)))
 	w.fingerprint = w.fingerprint*31 + xxhash.Sum64(data) + uint64(w.now)
 	if w.OnSend != nil && !w.OnSend(b.node, sender.remote, frame) || !b.isAlive() {
 		return len(data)

@@ -30,8 +30,8 @@ type Node struct {
 	SentBytes int
 	// OverflowCount counts the connections that failed with ErrOverflow.
 	OverflowCount int
-	// CPUTime is the time for which all boots have used the processor.
-	CPUTime time.Duration
+	// CPUTime is the time for which all boots have used the processor, and LoopCPUTime their event loops' part of it.
+	CPUTime, LoopCPUTime time.Duration
 	// Uplink limits what the node sends to other sites. Nil is unlimited.
 	Uplink *Uplink
 

@@ -2,6 +2,7 @@ package world
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -18,6 +19,7 @@ type processor struct {
 	sliceUsed time.Duration
 	// isActive is set while runSteps is running or scheduled.
 	isActive    bool
+	isInAction  bool
 	runCallback func()
 }
 
@@ -39,6 +41,11 @@ func (n *Node) NewGoroutine() *Goroutine { return &Goroutine{processor: &n.boot.
 
 // SetCPUSlowdown makes the node's work take factor times as long as on one core of a server. With 0, it takes no time.
 func (n *Node) SetCPUSlowdown(factor float64) { n.cpuSlowdown = factor }
+
+// ScaleCost returns the time that work of cost takes on the node.
+func (n *Node) ScaleCost(cost time.Duration) time.Duration {
+	return time.Duration(math.Ceil(float64(cost) * n.cpuSlowdown))
+}
 
 // Run runs action after the goroutine's earlier steps and cost of CPU time. If CPU time is free and the process
 // is not paused, that is before it returns. Steps that queue up share the cost of one wake-up.
@@ -66,6 +73,14 @@ func (p *processor) activate() {
 	}
 }
 
+// runNext lets g follow the running goroutine, as Go does with a goroutine that another has woken.
+func (p *processor) runNext(g *Goroutine) {
+	if index := slices.Index(p.runnable, g); index > 1 {
+		copy(p.runnable[2:], p.runnable[1:index])
+		p.runnable[1] = g
+	}
+}
+
 // resume continues after a pause, at once if no turn is in progress.
 func (p *processor) resume() {
 	if p.isActive || p.boot.node.world.runningLoop != nil {
@@ -84,7 +99,9 @@ func (p *processor) runSteps() {
 		switch next := &g.steps[0]; {
 		case next.cost <= 0 || b.node.cpuSlowdown == 0:
 			// The step stays queued during its action, so that a step which it adds needs no wake-up.
+			p.isInAction = true
 			next.action()
+			p.isInAction = false
 			if g.steps[0], g.steps = (step{}), g.steps[1:]; len(g.steps) == 0 {
 				p.runnable, p.sliceUsed = p.runnable[1:], 0
 			}
@@ -92,10 +109,12 @@ func (p *processor) runSteps() {
 			p.runnable, p.sliceUsed = append(p.runnable[1:], g), 0
 		default:
 			cost := min(next.cost, 1+time.Duration(float64(timeSlice-p.sliceUsed)/b.node.cpuSlowdown))
-			duration := time.Duration(math.Ceil(float64(cost) * b.node.cpuSlowdown))
+			duration := b.node.ScaleCost(cost)
 			next.cost -= cost
 			p.sliceUsed += duration
-			b.node.CPUTime += duration
+			if b.node.CPUTime += duration; g == &b.loop.goroutine {
+				b.node.LoopCPUTime += duration
+			}
 			b.node.world.AfterFunc(duration, p.runCallback)
 			return
 		}

@@ -1,0 +1,127 @@
+package testbed
+
+import (
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// remoteSession carries a session over a socket. It is the client's service.Session, and the node's service.Listener.
+type remoteSession struct {
+	*socket
+	client service.Listener
+
+	// The remaining fields belong to the node. session is nil after a refusal or Close.
+	session service.Session
+	// answerOpen is nil once the open has its answer.
+	answerOpen func(sizeBytes int, receive func())
+	// refusal is that of the last append, which ended before refusedEnd.
+	refusal    *wire.Error
+	refusedEnd uint64
+}
+
+// Open implements service.Service.
+func (s *socket) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	r := &remoteSession{socket: s, client: listener}
+	s.sendRequest(0, func(answer func(int, func())) {
+		if refusal := s.admitRequest(); refusal != nil {
+			answer(0, func() { listener.HandleError(refusal) })
+			return
+		}
+		r.answerOpen = answer
+		r.session = s.mailbox.Open(options, r)
+	})
+	return r
+}
+
+func (r *remoteSession) finishOpen(receive func()) {
+	if answer := r.answerOpen; answer != nil {
+		r.answerOpen = nil
+		r.releaseRequest()
+		answer(0, receive)
+	}
+}
+
+func (r *remoteSession) callSession(call func(service.Session)) {
+	r.sendToNode(0, func() {
+		if r.session != nil {
+			call(r.session)
+		}
+	})
+}
+
+func (r *remoteSession) Append(edits *wire.Append, done func(*wire.Response)) {
+	sizeBytes := edits.SizeVT()
+	r.sendRequest(sizeBytes, func(answer func(int, func())) {
+		r.cluster.Traffic.EditCount += len(edits.Edits)
+		if r.session == nil {
+			answer(0, func() {})
+			return
+		}
+		if r.refusal == nil || edits.FirstClientSeq != r.refusedEnd {
+			r.refusal = r.convertRefusal(r.gate.AdmitEdit(sizeBytes))
+		}
+		r.refusedEnd = edits.FirstClientSeq + uint64(len(edits.Edits))
+		if refusal := r.refusal; refusal != nil {
+			answer(0, func() { done(&wire.Response{Error: refusal}) })
+			return
+		}
+		r.session.Append(edits, func(response *wire.Response) {
+			r.Node.ChargeCPU(world.MessageCost)
+			r.gate.ReleaseEdit(sizeBytes)
+			answer(0, func() { done(response) })
+		})
+	})
+}
+
+func (r *remoteSession) SetPresence(data []byte) {
+	r.callSession(func(session service.Session) { session.SetPresence(data) })
+}
+
+func (r *remoteSession) SetHidden(isHidden bool) {
+	r.callSession(func(session service.Session) { session.SetHidden(isHidden) })
+}
+
+func (r *remoteSession) SetClientName(name string) {
+	r.callSession(func(session service.Session) { session.SetClientName(name) })
+}
+
+func (r *remoteSession) Resume() { r.callSession(service.Session.Resume) }
+
+func (r *remoteSession) Close() { r.callSession(func(service.Session) { r.endSession(func() {}) }) }
+
+func (r *remoteSession) endSession(receive func()) {
+	r.finishOpen(receive)
+	r.session.Close()
+	r.session = nil
+}
+
+func (r *remoteSession) HandleOpened(head *wire.Page, route service.RouteStatistics) {
+	r.Node.ChargeCPU(world.MessageCost)
+	r.finishOpen(func() { r.client.HandleOpened(head, route) })
+}
+
+// HandlePage never pauses the subscription, because the client's own link is fast.
+func (r *remoteSession) HandlePage(page *wire.Page) bool {
+	if r.session != nil {
+		r.sendToClient(page.SizeVT(), func() { r.client.HandlePage(page) })
+	}
+	return true
+}
+
+func (r *remoteSession) HandleRouteToken(token []byte) {
+	r.sendToClient(0, func() { r.client.HandleRouteToken(token) })
+}
+
+func (r *remoteSession) HandlePresence(changes []*wire.Presence) {
+	r.sendToClient(0, func() { r.client.HandlePresence(changes) })
+}
+
+func (r *remoteSession) HandleError(failure *wire.Error) {
+	receive := func() { r.client.HandleError(failure) }
+	if r.answerOpen != nil && failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED {
+		r.endSession(receive)
+	} else {
+		r.sendToClient(0, receive)
+	}
+}
