@@ -67,15 +67,16 @@ func (p *pendingReply) addAck(seq uint64) {
 func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival arrivedAppend) (uint64, *wire.Error) {
 	request := arrival.request
 	nextClientSeq, state := author.getNextClientSeq(), s.pipeline.state
-	switch {
-	case clientSeq < nextClientSeq:
+	if clientSeq < nextClientSeq {
 		return findRetriedSeq(author, clientSeq, getLoggedData(data))
-	case clientSeq > nextClientSeq:
-		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
+	}
+	if failure := s.checkNewEdit(author, clientSeq, request); failure != nil {
+		return 0, failure
 	}
 	if failure := s.checkEdit(data, request); failure != nil {
 		return 0, failure
 	}
+	isExpirable := s.getKnownSeq(request) > 0
 	command := s.reserveBatch(min(len(data), service.MaxEditBytes) + editOverheadBytes)
 	state.Seq++
 	state.EditBytes += uint64(len(data))
@@ -85,6 +86,10 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	edit := &wire.Edit{Seq: state.Seq, ClientId: author.id, ClientSeq: clientSeq, Data: data, Subject: request.Subject}
 	command.Edits = append(command.Edits, edit)
 	s.pipeline.addFlags(command, getAddedFlags(request, state))
+	if isExpirable {
+		s.pipeline.getLastBatch().markExpirable()
+	}
+	s.proposeRetention(command)
 	if isLargeEdit(data) {
 		s.pipeline.getLastBatch().detachLargeEdit(arrival.partIndexes)
 		edit = command.Edits[0]
@@ -93,11 +98,20 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	return edit.Seq, nil
 }
 
+// checkNewEdit returns why clientSeq, which is beyond the window of author, cannot be its next edit.
+func (s *Split) checkNewEdit(author *client, clientSeq uint64, request *wire.Append) *wire.Error {
+	failure, nextClientSeq := s.checkKnownSeq(request), author.getNextClientSeq()
+	if failure == nil && clientSeq > nextClientSeq && !s.canResumeWindow(author, request) {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
+	}
+	return failure
+}
+
 func findRetriedSeq(author *client, clientSeq uint64, data []byte) (uint64, *wire.Error) {
 	first, found := author.findReceipt(clientSeq)
 	if !found {
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
-			"client_seq %d was applied before the client's last %d edits", clientSeq, service.ClientWindowSize)
+			"client_seq %d was applied before the client's last %d edits", clientSeq, len(author.receipts))
 	}
 	if !first.matchesData(data) {
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, "client_seq %d was applied with other bytes", clientSeq)

@@ -12,7 +12,8 @@ import (
 // that no other subject can use. The alias is deterministic, so retries are still applied once (I4).
 func (t *clientTable) findAuthor(request *wire.Append) (*client, *wire.Error) {
 	if !service.IsForeignAlias(request.ClientId, request.Subject) {
-		if author := t.findClient(request.ClientId); author.subject == "" || author.subject == request.Subject {
+		if author := t.findClient(request.ClientId); (author.subject == "" || author.subject == request.Subject) &&
+			(author.getNextClientSeq() > 1 || !t.hasAlias(request)) {
 			return author, nil
 		}
 	}
@@ -21,4 +22,9 @@ func (t *clientTable) findAuthor(request *wire.Append) (*client, *wire.Error) {
 	}
 	return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN,
 		"client_id %q does not belong to the token's subject %q", request.ClientId, request.Subject)
+}
+
+// hasAlias reports whether request continues an alias that has outlived the other subject's window.
+func (t *clientTable) hasAlias(request *wire.Append) bool {
+	return request.AllowsAlias && t.getExpiredSeq() > 0 && t.findClient(service.MakeAlias(request.ClientId, request.Subject)).getNextClientSeq() > 1
 }

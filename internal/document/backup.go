@@ -11,6 +11,7 @@ const maxWindowBytes = 1 << 20
 // addClientWindows adds the next client windows to the response to a backup's read.
 func (s *Split) addClientWindows(request *wire.Backup, response *wire.Response) {
 	response.Clients, response.MoreClients = s.clients.listHistories(request.AfterClientId)
+	response.ExpiredSeq = s.clients.getExpiredSeq()
 }
 
 // listHistories returns the stored windows after afterClientID. The first call also returns those in
@@ -19,6 +20,7 @@ func (t *clientTable) listHistories(afterClientID *string) (histories []*wire.Cl
 	addHistory := func(clientID string, window *wire.ClientWindow) {
 		histories = append(histories, &wire.ClientHistory{
 			ClientId: clientID, LastClientSeq: window.LastClientSeq, Seqs: window.Seqs, Hashes: window.Hashes, Subject: window.Subject,
+			IsExpirable: window.IsExpirable,
 		})
 	}
 	start := clientPrefix

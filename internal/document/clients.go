@@ -19,6 +19,10 @@ const maxUnindexedClients = 4
 // the last are in memory, and the others only in the store.
 type clientTable struct {
 	values replication.Values
+	// state is the split's applied state, whose ClientCounts points to counts.
+	state            *wire.DocumentState
+	counts           wire.ClientCounts
+	unsweptEditCount int
 	// absentMask is wire.DocumentState.AbsentClientMask. It saves most new clients a read of the store.
 	absentMask uint64
 	// active is in a deterministic order, and byID indexes all but its first maxUnindexedClients.
@@ -31,13 +35,15 @@ type client struct {
 	id string
 	// subject is that of the last accepted edit, and appliedSubject that of the last applied one.
 	subject, appliedSubject string
-	// appliedClientSeq is the client_seq of the last applied edit.
-	appliedClientSeq uint64
+	// The client_seqs of the last accepted edit and of the last applied one, or 0 without one.
+	acceptedClientSeq, appliedClientSeq uint64
 	// receipts holds the window, oldest first, and then the acceptedCount edits that the owner has
 	// numbered and not yet applied.
 	receipts      []receipt
 	acceptedCount int
 	isActive      bool
+	// isExpirable is wire.ClientWindow.IsExpirable.
+	isExpirable bool
 	// isStored is set while the store has the window of an active client.
 	isStored bool
 }
@@ -47,6 +53,12 @@ type receipt struct {
 }
 
 func (t *clientTable) findClient(clientID string) *client {
+	found := t.loadClient(clientID)
+	t.applyRetention(found)
+	return found
+}
+
+func (t *clientTable) loadClient(clientID string) *client {
 	for _, candidate := range t.active[:min(len(t.active), maxUnindexedClients)] {
 		if candidate.id == clientID {
 			return candidate
@@ -87,27 +99,37 @@ func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
 	t.activateClient(author)
 	author.receipts = append(author.receipts, receipt{edit.Seq, xxhash.Sum64(edit.Data)})
 	author.acceptedCount++
-	author.subject = edit.Subject
+	author.subject, author.acceptedClientSeq = edit.Subject, edit.ClientSeq
 }
 
-func (t *clientTable) recordApplied(edit *wire.Edit) {
+func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable bool) {
 	author := t.findClient(edit.ClientId)
-	if edit.ClientSeq != author.appliedClientSeq+1 {
+	isStart, previousBytes := author.appliedClientSeq == 0, author.getPermanentBytes()
+	if edit.ClientSeq != author.appliedClientSeq+1 && (!isStart || t.getExpiredSeq() == 0) {
 		panic(fmt.Sprintf("edit %d has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq))
 	}
 	if author.acceptedCount == 0 {
 		t.recordAccepted(author, edit)
 	}
 	author.acceptedCount--
-	author.appliedClientSeq++
-	author.appliedSubject = edit.Subject
-	author.receipts = author.receipts[max(0, len(author.getApplied())-service.ClientWindowSize):]
+	author.appliedClientSeq, author.appliedSubject = edit.ClientSeq, edit.Subject
+	author.isExpirable = isExpirable && (isStart || author.isExpirable)
+	switch appliedCount := len(author.getApplied()); {
+	case isStart:
+		t.counts.StartedCount++
+	case appliedCount > service.ClientWindowSize:
+		author.receipts = author.receipts[appliedCount-service.ClientWindowSize:]
+	case appliedCount > trimmedWindowSize:
+		t.counts.UntrimmedCount++
+	}
+	t.counts.PermanentBytes += max(author.getPermanentBytes(), previousBytes) - previousBytes
+	t.unsweptEditCount++
 }
 
 func (t *clientTable) discardAccepted() {
 	for _, author := range t.active {
 		author.receipts, author.acceptedCount = author.getApplied(), 0
-		author.subject = author.appliedSubject
+		author.subject, author.acceptedClientSeq = author.appliedSubject, author.appliedClientSeq
 	}
 }
 
@@ -119,11 +141,37 @@ func (t *clientTable) writeWindows() {
 	for _, author := range active {
 		author.isActive = false
 		if !author.isStored {
-			t.values.Set(clientPrefix+author.id, disk.Encode(author.buildWindow()))
-			t.absentMask &^= getClientBit(author.id)
+			t.applyRetention(author)
+			t.storeWindow(author)
 			t.activateClient(author)
 			author.isStored = author.acceptedCount == 0
 		}
+	}
+}
+
+func (t *clientTable) storeWindow(author *client) {
+	if author.appliedClientSeq == 0 {
+		t.values.Delete(clientPrefix + author.id)
+		return
+	}
+	t.values.Set(clientPrefix+author.id, disk.Encode(author.buildWindow()))
+	t.absentMask &^= getClientBit(author.id)
+}
+
+// getLastSeq returns the seq of the last applied edit, or 0 without one.
+func (c *client) getLastSeq() uint64 {
+	if applied := c.getApplied(); len(applied) > 0 {
+		return applied[len(applied)-1].seq
+	}
+	return 0
+}
+
+// clearWindow forgets the applied edits.
+func (c *client) clearWindow() {
+	c.receipts = c.receipts[len(c.getApplied()):]
+	c.appliedClientSeq, c.appliedSubject, c.isExpirable = 0, "", false
+	if c.acceptedCount == 0 {
+		c.acceptedClientSeq, c.subject = 0, ""
 	}
 }
 
@@ -132,7 +180,7 @@ func (c *client) getApplied() []receipt { return c.receipts[:len(c.receipts)-c.a
 func (c *client) buildWindow() *wire.ClientWindow {
 	applied := c.getApplied()
 	window := &wire.ClientWindow{
-		LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject,
+		LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable,
 		Seqs: make([]uint64, len(applied)), Hashes: make([]uint64, len(applied)),
 	}
 	for index, edit := range applied {
@@ -145,12 +193,13 @@ func (c *client) buildWindow() *wire.ClientWindow {
 func (c *client) setWindow(window *wire.ClientWindow) {
 	c.appliedClientSeq, c.receipts = window.LastClientSeq, slices.Grow(c.receipts[:0], len(window.Seqs))
 	c.subject, c.appliedSubject = window.Subject, window.Subject
+	c.acceptedClientSeq, c.isExpirable = window.LastClientSeq, window.IsExpirable
 	for index, seq := range window.Seqs {
 		c.receipts = append(c.receipts, receipt{seq, window.Hashes[index]})
 	}
 }
 
-func (c *client) getNextClientSeq() uint64 { return c.appliedClientSeq + uint64(c.acceptedCount) + 1 }
+func (c *client) getNextClientSeq() uint64 { return c.acceptedClientSeq + 1 }
 
 // findReceipt returns the receipt of an earlier edit, or false if it has left the window.
 func (c *client) findReceipt(clientSeq uint64) (receipt, bool) {

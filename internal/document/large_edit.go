@@ -40,7 +40,8 @@ func (s *Split) appendLargeEdit(arrival arrivedAppend) {
 		data: request.Edits[0], reply: arrival.reply,
 		isCurrent: func() bool {
 			author, refusal := s.clients.findAuthor(request)
-			return refusal == nil && request.FirstClientSeq == author.getNextClientSeq() && s.checkEdit(request.Edits[0], request) == nil
+			return refusal == nil && request.FirstClientSeq >= author.getNextClientSeq() &&
+				s.checkNewEdit(author, request.FirstClientSeq, request) == nil && s.checkEdit(request.Edits[0], request) == nil
 		},
 		finish: func(partIndexes []uint64) {
 			arrival.partIndexes = partIndexes

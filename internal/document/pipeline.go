@@ -49,6 +49,7 @@ type batch struct {
 	// Most batches have one edit and one waiter, which need no allocation of their own.
 	firstEdit   [1]*wire.Edit
 	firstWaiter [1]waiter
+	firstMask   [1]byte
 }
 
 // waiter learns whether a batch was applied before the ownership ended.
@@ -60,7 +61,7 @@ func (f waiterFunc) finish(isApplied bool) { f(isApplied) }
 
 func (p *pipeline) newBatch() *batch {
 	created := &batch{command: wire.DocumentCommand{PreviousSeq: p.state.Seq, PreviousBytes: p.state.EditBytes}}
-	created.command.Edits, created.waiters = created.firstEdit[:0], created.firstWaiter[:0]
+	created.command.Edits, created.command.ExpirableMask, created.waiters = created.firstEdit[:0], created.firstMask[:0], created.firstWaiter[:0]
 	return created
 }
 

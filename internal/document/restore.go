@@ -64,6 +64,10 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	command := s.reserveBatch(maxBatchBytes + part.SizeVT())
 	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
 	pipeline.addFlags(command, part.Flags)
+	if part.ExpiredSeq > 0 {
+		state.ClientRetention = &wire.ClientRetention{Expired: &wire.Watermark{Seq: part.ExpiredSeq, NextSeq: part.ExpiredSeq}}
+		command.ClientRetention = state.ClientRetention
+	}
 	if part.Snapshot != nil {
 		setSnapshot(command, part.Snapshot, partIndexes)
 	} else if hasLargeEdit(part) {
@@ -98,9 +102,12 @@ func continuesState(part *wire.DocumentPart, state *wire.DocumentState) bool {
 func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 	for _, history := range command.Restore.Part.GetClients() {
 		if author := s.clients.findClient(history.ClientId); history.LastClientSeq > author.appliedClientSeq {
+			s.clients.counts.PermanentBytes -= author.getPermanentBytes()
 			author.setWindow(&wire.ClientWindow{
 				LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes, Subject: history.Subject,
+				IsExpirable: history.IsExpirable,
 			})
+			s.clients.counts.PermanentBytes += author.getPermanentBytes()
 			s.clients.activateClient(author)
 		}
 	}
@@ -113,9 +120,22 @@ func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 	}
 }
 
-// isNextEdit reports whether edit continues its client's window.
-func (t *clientTable) isNextEdit(edit *wire.Edit) bool {
+// prepareRestoredEdit reports whether edit must be added to its client's window. An edit behind the
+// watermark needs none: the backup has every window that had not expired.
+func (t *clientTable) prepareRestoredEdit(edit *wire.Edit) bool {
+	if edit.Seq <= t.getExpiredSeq() {
+		return false
+	}
 	author := t.findClient(edit.ClientId)
 	t.activateClient(author) // Its later edits then need no read of the store.
-	return edit.ClientSeq == author.appliedClientSeq+1
+	if edit.Seq <= author.getLastSeq() {
+		return false
+	}
+	isNext := edit.ClientSeq == author.appliedClientSeq+1
+	if !isNext && t.getExpiredSeq() > 0 {
+		// The window expired and started again during the backup.
+		author.clearWindow()
+		return true
+	}
+	return isNext
 }

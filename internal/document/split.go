@@ -57,8 +57,9 @@ type Split struct {
 func New(log Log, clock *host.Clock, site string, publish func(*wire.Page)) *Split {
 	stored, hasCheckpoint := log.Values().Get(stateName)
 	s := &Split{log: log, clock: clock, site: site, publish: publish, clients: clientTable{values: log.Values()}}
+	s.state.ClientCounts = &s.clients.counts
 	disk.DecodeInto(&s.state, stored)
-	s.clients.absentMask = s.state.AbsentClientMask
+	s.clients.state, s.clients.absentMask = &s.state, s.state.AbsentClientMask
 	if !hasCheckpoint {
 		s.clients.absentMask = math.MaxUint64
 	}
@@ -68,8 +69,8 @@ func New(log Log, clock *host.Clock, site string, publish func(*wire.Page)) *Spl
 // Seq returns the seq of the last applied edit.
 func (s *Split) Seq() uint64 { return s.state.Seq }
 
-// ContentBytes returns the size of the snapshot and of the edits after it.
-func (s *Split) ContentBytes() uint64 { return getContentBytes(&s.state) }
+// ContentBytes returns the size of the snapshot and of the edits after it, and what the client windows add.
+func (s *Split) ContentBytes() uint64 { return getContentBytes(&s.state) + s.clients.getChargedBytes() }
 
 func getContentBytes(state *wire.DocumentState) uint64 {
 	return state.SnapshotBytes + state.EditBytes - state.CompactedBytes
@@ -115,12 +116,15 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if command.LargeEdit != nil {
 		s.state.LargeEdits = append(s.state.LargeEdits, command.LargeEdit.CloneVT())
 	}
-	for _, edit := range command.Edits {
+	if command.ClientRetention != nil {
+		s.clients.setRetention(command.ClientRetention.CloneVT())
+	}
+	for index, edit := range command.Edits {
 		s.state.Seq++
 		s.state.EditBytes += getEditBytes(command, edit)
 		// A restored window may already include the edit.
-		if command.Restore == nil || s.clients.isNextEdit(edit) {
-			s.clients.recordApplied(edit)
+		if command.Restore == nil || s.clients.prepareRestoredEdit(edit) {
+			s.clients.recordApplied(edit, isEditExpirable(command, index))
 		}
 	}
 	if command.Snapshot != nil {
@@ -135,6 +139,7 @@ func (s *Split) recordEpochStart(epoch uint64, ownerSite string) {
 // Checkpoint implements replication.StateMachine.
 func (s *Split) Checkpoint() {
 	s.clients.writeWindows()
+	s.clients.sweepWindows()
 	s.state.AbsentClientMask = s.clients.absentMask
 	s.log.Values().Set(stateName, disk.Encode(&s.state))
 }

@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ type pendingEdit struct {
 	data []byte
 	// acquiredSizes has the argument of socket.Conn.Acquire for each update in data.
 	acquiredSizes []int
+	// knownSeq is wire.Append.KnownSeq. It never changes once it is above 0.
+	knownSeq uint64
 	// response receives the result of the last attempt.
 	response chan *wire.Response
 }
@@ -158,7 +161,9 @@ func (a *appender) takeUpdates(freeCount int) (updates [][]byte, isFinishing boo
 
 func (a *appender) sendEdit(index int) {
 	edit := a.sent[index]
-	edit.response = a.sendAppend(&wire.Append{Edits: [][]byte{edit.data}}, a.firstClientSeq+uint64(index))
+	edit.knownSeq = cmp.Or(edit.knownSeq, a.connection.room.inbox.knownSeq.Load())
+	request := &wire.Append{Edits: [][]byte{edit.data}, KnownSeq: new(edit.knownSeq), IsFirstUnacknowledged: index == 0}
+	edit.response = a.sendAppend(request, a.firstClientSeq+uint64(index))
 }
 
 func (a *appender) sendAppend(request *wire.Append, clientSeq uint64) chan *wire.Response {

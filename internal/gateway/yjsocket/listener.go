@@ -2,6 +2,7 @@ package yjsocket
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -31,6 +32,9 @@ func (e *events) isPaused() bool {
 // inbox is the service.Listener of a room's subscription. It passes events from the event loop,
 // which must not wait for room.mutex, to the room's goroutine.
 type inbox struct {
+	// knownSeq is the document's last seq in the latest event, or 0 before the first.
+	knownSeq atomic.Uint64
+
 	signal  chan struct{}
 	mutex   sync.Mutex
 	pending events
@@ -51,6 +55,7 @@ func (i *inbox) takeEvents() (taken events) {
 }
 
 func (i *inbox) HandlePage(page *wire.Page) (acceptsMore bool) {
+	i.knownSeq.Store(page.Seq)
 	i.updateEvents(func(pending *events) {
 		pending.pages = append(pending.pages, page)
 		pending.pageBytes += page.SizeVT()
@@ -78,6 +83,7 @@ func (i *inbox) HandleError(failure *wire.Error) {
 }
 
 func (i *inbox) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
+	i.knownSeq.Store(head.Seq)
 	header := &wire.Page{HistoryId: head.HistoryId, SnapshotIndex: head.SnapshotIndex}
 	i.updateEvents(func(pending *events) { pending.head = header })
 }

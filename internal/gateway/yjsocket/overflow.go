@@ -89,6 +89,7 @@ func (o *overflow) storeDeletions() {
 
 // appendSynchronously requires that no other edit is in flight.
 func (a *appender) appendSynchronously(request *wire.Append) *protocol.Error {
+	request.KnownSeq, request.IsFirstUnacknowledged = new(a.connection.room.inbox.knownSeq.Load()), true
 	select {
 	case response := <-a.sendAppend(request, a.firstClientSeq):
 		a.firstClientSeq++

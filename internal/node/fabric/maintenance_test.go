@@ -61,10 +61,9 @@ func TestDocumentThatARestoreCreatesServesNoClientBeforeItsFirstPart(t *testing.
 	require.Equal(t, []string{"a", "b"}, c.readEdits(0, 0))
 }
 
-func TestRestoredSnapshotStaysOpaque(t *testing.T) {
-	c := newSizedCluster(t, 3, 3)
-	c.appendEdits(0, 1, "a")
-	c.startSnapshots(0, &wire.Snapshot{Seq: 1, Data: []byte("opaque"), IsOpaque: true})()
+// copyThroughBackup backs the document up, and restores it under the prefix "copy/".
+func (c *cluster) copyThroughBackup() {
+	t := c.t
 	var worldMutex sync.Mutex
 	callNode := func(_ context.Context, call *wire.MaintenanceCall) (result *wire.MaintenanceResult, _ error) {
 		worldMutex.Lock()
@@ -82,6 +81,13 @@ func TestRestoredSnapshotStaysOpaque(t *testing.T) {
 	require.NoError(t, commands.WriteBackup(t.Context(), archive.NewWriter(&file), partition))
 	require.NoError(t, commands.RestoreBackup(t.Context(), &file, backup.RestoreOptions{AddedPrefix: "copy/"}))
 	require.Empty(t, commands.ListFailures())
+}
+
+func TestRestoredSnapshotStaysOpaque(t *testing.T) {
+	c := newSizedCluster(t, 3, 3)
+	c.appendEdits(0, 1, "a")
+	c.startSnapshots(0, &wire.Snapshot{Seq: 1, Data: []byte("opaque"), IsOpaque: true})()
+	c.copyThroughBackup()
 
 	for _, skipsOpaque := range []bool{false, true} {
 		read := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{SkipOpaque: skipsOpaque}}}

@@ -100,6 +100,10 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 		next := &wire.Backup{AfterClientId: &response.Clients[len(response.Clients)-1].ClientId}
 		response, err = d.submitRequest(ctx, newRead(0, next))
 	}
+	if response.GetExpiredSeq() > firstSeq {
+		// A client that arrived after its part of the windows was read may be behind the watermark.
+		return errCompacted
+	}
 	for endSeq := response.GetPage().GetSeq(); err == nil; {
 		if snapshot := response.Page.Snapshot; snapshot != nil && (snapshot.Seq > firstSeq || d.document.Seq > 0) {
 			return errCompacted
@@ -130,7 +134,9 @@ func (d *documentCopy) submitRequest(ctx context.Context, request *wire.Request)
 
 func (d *documentCopy) addPart(response *wire.Response) {
 	page := response.Page
-	part := disk.Encode(&wire.DocumentPart{Clients: response.Clients, Snapshot: page.Snapshot, Edits: page.Edits, Flags: page.Flags})
+	part := disk.Encode(&wire.DocumentPart{
+		Clients: response.Clients, ExpiredSeq: response.ExpiredSeq, Snapshot: page.Snapshot, Edits: page.Edits, Flags: page.Flags,
+	})
 	d.document.Parts, d.document.OwnerSite = append(d.document.Parts, part), page.Owner
 	d.document.Seq += page.Snapshot.GetSeq() + uint64(len(page.Edits))
 	d.cluster.Progress.ByteCount.Add(uint64(len(part)))

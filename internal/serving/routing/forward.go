@@ -115,13 +115,18 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 		if response.GetRecord() != nil {
 			router.engine.UpdateForwardingPointer(key, response.Record)
 			router.learnRecord(key, response.Record)
-		} else if a.isInDoubt && response.GetError().GetCode() != wire.ErrorCode_ERROR_CODE_OVERLOADED {
+		} else if a.isInDoubt && !isOwnersRefusal(response.GetError()) {
 			// The owner has failed or has no better record, so a replica here may be elected.
 			a.dispatchRequest()
 			return
 		}
 		a.sendResponse(response, location.Newest(record, response.Record))
 	})
+}
+
+// isOwnersRefusal reports whether a retryable failure shows that the owner works.
+func isOwnersRefusal(failure *wire.Error) bool {
+	return failure.GetCode() == wire.ErrorCode_ERROR_CODE_OVERLOADED || failure.GetRetryAfterMs() > 0
 }
 
 // GetEntrySite returns the site at which a request from a peer entered the fabric.

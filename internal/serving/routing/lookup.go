@@ -195,7 +195,8 @@ func (t *route) isHomeShardMerelySlow() bool {
 	if home == nil {
 		return t.router.links.IsBusy()
 	}
-	return home.phase == routeSending && !home.failures.hasFailed() && (home.target.IsBusy() || t.router.links.IsBusy())
+	isRefused := home.failures.cause.GetCode() == wire.ErrorCode_ERROR_CODE_OVERLOADED
+	return home.phase == routeSending && !home.failures.hasFailed() && (isRefused || home.target.IsBusy() || t.router.links.IsBusy())
 }
 
 // consultHomeShard gets the authoritative record. It creates the document if a request asks for that.

@@ -28,7 +28,7 @@ func mergeAppends(queue []*queuedAppend) (merged *wire.Append, appendCount int) 
 			merged = merged.CloneVT()
 		}
 		merged.Edits = append(merged.Edits, next.Edits...)
-		if next.KnownSeq == nil || next.GetKnownSeq() < merged.GetKnownSeq() {
+		if next.GetKnownSeq() < merged.GetKnownSeq() {
 			merged.KnownSeq = next.KnownSeq
 		}
 	}
@@ -39,7 +39,7 @@ func mergeAppends(queue []*queuedAppend) (merged *wire.Append, appendCount int) 
 func canMerge(first, next *wire.Append) bool {
 	hasCondition := first.ExpectedSeq != nil || next.ExpectedSeq != nil || first.CompactedSize != nil || next.CompactedSize != nil
 	return !hasCondition && next.ClientId == first.ClientId && next.FirstClientSeq == getNextClientSeq(first) &&
-		next.Flags == first.Flags && next.RequiresDocument == first.RequiresDocument &&
+		next.Flags == first.Flags && next.RequiresDocument == first.RequiresDocument && (next.KnownSeq == nil) == (first.KnownSeq == nil) &&
 		len(first.Edits)+len(next.Edits) <= service.ClientWindowSize
 }
 

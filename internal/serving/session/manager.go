@@ -48,6 +48,8 @@ type Manager struct {
 	localPages localPages
 	// fenceCounts holds the last known fence count of the few documents that have one.
 	fenceCounts map[fenceID]uint64
+	// knownSeqs holds a recent seq of the few documents that need one for an anonymous append.
+	knownSeqs map[string]uint64
 	// linkCounts is the number of subscriptions, in either direction, on the link to each peer.
 	linkCounts      link.WatchCounts
 	interestVersion uint64
@@ -60,7 +62,7 @@ func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overla
 	m := &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{},
-		fenceCounts: map[fenceID]uint64{},
+		fenceCounts: map[fenceID]uint64{}, knownSeqs: map[string]uint64{},
 	}
 	m.cache = cache.New(env, cache.Sources{ReadReplica: handler.ReadReplica, ChooseUpstream: m.chooseUpstream})
 	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)

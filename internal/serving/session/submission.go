@@ -14,8 +14,8 @@ const (
 	siteRetryDelay = 10 * time.Millisecond
 	// routerMargin lets the router report a timeout first, because it knows the cause.
 	routerMargin = 50 * time.Millisecond
-	// maxFenceCounts bounds Manager.fenceCounts. A missing count costs one round trip to the owner.
-	maxFenceCounts = 1 << 14
+	// maxCachedCount bounds Manager.fenceCounts and Manager.knownSeqs. A missing entry costs one round trip to the owner.
+	maxCachedCount = 1 << 14
 )
 
 // fenceID names one of a document's wire.FenceCounts.
@@ -48,6 +48,9 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 	if !request.IsFencedByClient {
 		request.FenceCount = m.fenceCounts[submitted.getFenceID()]
 	}
+	if edits := request.GetAppend(); edits.GetIsAnonymous() {
+		edits.KnownSeq = new(m.knownSeqs[key])
+	}
 	submitted.sendAttempt()
 }
 
@@ -72,7 +75,7 @@ func (s *submission) sendAttempt() {
 			s.handleResponse(reply.GetResponse(), peer)
 		} else {
 			next := s.copyRequest()
-			next.HasAbandonedAttempt = true
+			next.HasAbandonedAttempt, s.isRetry = true, true
 			s.retryAfter(siteRetryDelay, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q did not answer: %v", peer.Node().Name, err))
 		}
 	})
@@ -82,18 +85,38 @@ func (s *submission) handleResponse(response *wire.Response, responder *link.Pee
 	failure := response.Error
 	isFenced := failure.GetCode() == wire.ErrorCode_ERROR_CODE_FENCED
 	if isFenced || response.FenceCount != 0 {
-		s.manager.learnFenceCount(s.getFenceID(), response.FenceCount)
+		cacheNumber(s.manager.fenceCounts, s.getFenceID(), response.FenceCount)
 	}
 	if isFenced && !s.request.IsFencedByClient {
 		next := s.copyRequest()
-		next.FenceCount = response.FenceCount
+		next.FenceCount, s.isRetry = response.FenceCount, true
 		s.retryAfter(0, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", failure.Message))
 		return
 	}
 	if s.isRetry {
 		routing.ResolveRetry(s.request, response)
 	}
-	s.done(response, responder)
+	if !s.request.GetAppend().GetIsAnonymous() || !s.renewKnownSeq(response) {
+		s.done(response, responder)
+	}
+}
+
+// renewKnownSeq does for an anonymous append what a client library does for its own. It reports whether it
+// has sent the append again. CLIENT_EXPIRED has passed ResolveRetry, so no attempt can have been applied.
+func (s *submission) renewKnownSeq(response *wire.Response) bool {
+	knownSeqs, code := s.manager.knownSeqs, response.Error.GetCode()
+	if len(response.Acks) > 0 && knownSeqs[s.key] > 0 {
+		knownSeqs[s.key] = response.Acks[0].FirstSeq
+	}
+	if response.Error.GetSeq() == 0 || code != wire.ErrorCode_ERROR_CODE_UNAVAILABLE && code != wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED {
+		return false
+	}
+	cacheNumber(knownSeqs, s.key, response.Error.Seq)
+	next := s.copyRequest().CloneVT()
+	// An attempt with a known_seq of 0 may have been abandoned, but the document now refuses it.
+	next.GetAppend().KnownSeq = new(response.Error.Seq)
+	s.retryAfter(0, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the append timed out behind those of other clients"))
+	return true
 }
 
 func (s *submission) copyRequest() *wire.Request {
@@ -108,15 +131,15 @@ func (s *submission) retryAfter(delay time.Duration, next *wire.Request, failure
 		s.done(&wire.Response{Error: failure}, nil)
 		return
 	}
-	s.request, s.isRetry = next, true
+	s.request = next
 	s.manager.env.Clock.AfterFunc(delay, s.sendAttempt)
 }
 
-func (m *Manager) learnFenceCount(fence fenceID, fenceCount uint64) {
-	if len(m.fenceCounts) >= maxFenceCounts {
-		clear(m.fenceCounts)
+func cacheNumber[Key comparable](cache map[Key]uint64, key Key, value uint64) {
+	if len(cache) >= maxCachedCount {
+		clear(cache)
 	}
-	m.fenceCounts[fence] = fenceCount
+	cache[key] = value
 }
 
 func (m *Manager) findRouterPeer(key string) *link.Peer {

@@ -1,0 +1,167 @@
+package document
+
+import (
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// A document forgets its past clients in two steps, by the seq of each client's last edit. Behind one
+// watermark a window is trimmed to its last few receipts, which costs only the acks of older retries.
+// Behind the other it expires, if each of its edits came with a known_seq.
+//
+// Expiry keeps I4. If an edit was applied before, its seq is above its known_seq. So if known_seq has
+// reached the watermark, the edit's window still exists, and any other new edit is refused.
+//
+// The watermarks count clients and edits, not time (I1). They advance through the log, and a window is
+// compared with them whenever it is read, so all replicas agree however far each has swept its store.
+
+const (
+	trimmedWindowSize = 8
+	// trimStepCount receipts are about 1 MB in the store, and expiryStepCount trimmed windows are too.
+	trimStepCount   = 96 << 10
+	expiryStepCount = 8 << 10
+	// The windows that never expire count toward the document's size beyond freePermanentBytes.
+	freePermanentBytes = 4 << 20
+	// A checkpoint sweeps sweptPerEdit windows for each edit since the last one, within these bounds.
+	sweptPerEdit, minSweptCount, maxSweptCount = 8, 64, 4096
+)
+
+func (t *clientTable) getExpiredSeq() uint64 { return t.state.ClientRetention.GetExpired().GetSeq() }
+
+// applyRetention drops the applied receipts of author that are behind the watermarks, and reports whether it had any.
+func (t *clientTable) applyRetention(author *client) bool {
+	appliedCount := len(author.getApplied())
+	switch retention := t.state.ClientRetention; {
+	case retention == nil || appliedCount == 0:
+		return false
+	case author.isExpirable && author.getLastSeq() <= t.getExpiredSeq():
+		author.clearWindow()
+	case appliedCount > trimmedWindowSize && author.getLastSeq() <= retention.Trimmed.GetSeq():
+		author.receipts = author.receipts[appliedCount-trimmedWindowSize:]
+	default:
+		return false
+	}
+	return true
+}
+
+// getKnownSeq returns 0 also for a seq that the document has not reached, which proves nothing.
+func (s *Split) getKnownSeq(request *wire.Append) uint64 {
+	if request.GetKnownSeq() > s.pipeline.state.Seq {
+		return 0
+	}
+	return request.GetKnownSeq()
+}
+
+// checkKnownSeq returns why an edit of request that is not in its client's window may not be new.
+//
+// A client may replace a known_seq of 0 when it repeats an edit. That is safe because an edit which is applied
+// with 0 makes its window permanent, and because a late attempt with 0 is refused once any window can have expired.
+func (s *Split) checkKnownSeq(request *wire.Append) *wire.Error {
+	switch knownSeq, expired := s.getKnownSeq(request), s.state.ClientRetention.GetExpired(); {
+	case expired == nil || request.KnownSeq == nil:
+		return nil
+	case knownSeq == 0:
+		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"known_seq is %d, and a document with this many clients needs a recent one, such as %d", *request.KnownSeq, s.state.Seq)
+		failure.RetryAfterMs = 1
+		return failure
+	case knownSeq < expired.Seq:
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED,
+			"known_seq is %d, and the document has forgotten its clients up to seq %d; the edit may have been applied", knownSeq, expired.Seq)
+	default:
+		return nil
+	}
+}
+
+// canResumeWindow reports whether request, which has passed checkKnownSeq, may continue an expired window of author.
+func (s *Split) canResumeWindow(author *client, request *wire.Append) bool {
+	return request.IsFirstUnacknowledged && request.KnownSeq != nil && author.getNextClientSeq() == 1 && s.clients.getExpiredSeq() > 0
+}
+
+// proposeRetention adds a step of the watermarks to command, if one is due and none is in the pipeline.
+func (s *Split) proposeRetention(command *wire.DocumentCommand) {
+	counts, applied, state := &s.clients.counts, s.state.ClientRetention, s.pipeline.state
+	if counts.UntrimmedCount < trimStepCount && counts.StartedCount < expiryStepCount || getStepSeq(state.ClientRetention) > getStepSeq(applied) {
+		return
+	}
+	next := &wire.ClientRetention{Trimmed: applied.GetTrimmed(), Expired: applied.GetExpired()}
+	if counts.UntrimmedCount >= trimStepCount {
+		next.Trimmed = &wire.Watermark{Seq: next.Trimmed.GetNextSeq(), NextSeq: state.Seq}
+	}
+	if counts.StartedCount >= expiryStepCount {
+		next.Expired = &wire.Watermark{Seq: next.Expired.GetNextSeq(), NextSeq: state.Seq}
+	}
+	state.ClientRetention, command.ClientRetention = next, next
+}
+
+// getStepSeq returns the document's seq at the last step of either watermark.
+func getStepSeq(retention *wire.ClientRetention) uint64 {
+	return max(retention.GetTrimmed().GetNextSeq(), retention.GetExpired().GetNextSeq())
+}
+
+func (t *clientTable) setRetention(next *wire.ClientRetention) {
+	if next.Trimmed.GetNextSeq() > t.state.ClientRetention.GetTrimmed().GetNextSeq() {
+		t.counts.UntrimmedCount = 0
+	}
+	if next.Expired.GetNextSeq() > t.state.ClientRetention.GetExpired().GetNextSeq() {
+		t.counts.StartedCount = 0
+	}
+	t.state.ClientRetention, t.counts.NeedsSweep = next, true
+}
+
+// getPermanentBytes estimates what the store keeps of the client for ever.
+func (c *client) getPermanentBytes() uint64 {
+	const windowBytes, receiptBytes = 24, 12
+	if c.isExpirable || c.appliedClientSeq == 0 {
+		return 0
+	}
+	return uint64(windowBytes + len(c.id) + len(c.appliedSubject) + receiptBytes*min(len(c.getApplied()), trimmedWindowSize))
+}
+
+// getChargedBytes returns how much the windows add to the document's size.
+func (t *clientTable) getChargedBytes() uint64 {
+	return max(t.counts.PermanentBytes, freePermanentBytes) - freePermanentBytes
+}
+
+// sweepWindows applies the watermarks to the next stored windows. A sweep keeps pace with the edits that
+// make the watermarks advance, and is a short step of each checkpoint.
+func (t *clientTable) sweepWindows() {
+	remainingCount := min(max(minSweptCount, sweptPerEdit*t.unsweptEditCount), maxSweptCount)
+	t.unsweptEditCount = 0
+	if len(t.counts.SweepCursor) == 0 {
+		if !t.counts.NeedsSweep {
+			return
+		}
+		t.counts.SweepCursor, t.counts.NeedsSweep = []byte(clientPrefix), false
+	}
+	var changed []*client
+	var nextCursor []byte
+	t.values.Scan(string(t.counts.SweepCursor), clientPrefix+"\xff", func(name, value []byte) bool {
+		if remainingCount--; remainingCount < 0 {
+			nextCursor = append(nextCursor, name...)
+			return false
+		}
+		stored := &client{id: string(name[len(clientPrefix):])}
+		if stored.setWindow(disk.Decode[wire.ClientWindow](value)); t.applyRetention(stored) {
+			changed = append(changed, stored)
+		}
+		return true
+	})
+	t.counts.SweepCursor = nextCursor
+	for _, stored := range changed {
+		t.storeWindow(stored)
+	}
+}
+
+// markExpirable marks the last edit of the batch.
+func (b *batch) markExpirable() {
+	index, mask := len(b.command.Edits)-1, &b.command.ExpirableMask
+	for len(*mask) <= index/8 {
+		*mask = append(*mask, 0)
+	}
+	(*mask)[index/8] |= 1 << (index % 8)
+}
+
+func isEditExpirable(command *wire.DocumentCommand, index int) bool {
+	return index/8 < len(command.ExpirableMask) && command.ExpirableMask[index/8]&(1<<(index%8)) != 0
+}
