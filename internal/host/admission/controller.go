@@ -45,8 +45,9 @@ type Controller struct {
 	// pacers and inputDelay belong to the event loop.
 	inputDelay time.Duration
 	pacers     [ClassCount]pacer
-	// eventWait belongs to the event loop too.
-	eventWait time.Duration
+	// startTokens and eventWait belong to the event loop too.
+	startTokens [ClassCount]startTokens
+	eventWait   time.Duration
 
 	mutex       sync.Mutex
 	hasCapacity sync.Cond
@@ -55,6 +56,7 @@ type Controller struct {
 	isIdle, isClosed bool
 	// progressedAt is when the loop last finished an event or stopped being idle.
 	progressedAt time.Duration
+	starts       *Queue[waitingStart]
 	loans        loans
 	meanDelay    meanDelay
 	memory       memoryBudget
@@ -67,7 +69,7 @@ type Controller struct {
 
 // New returns an idle controller with no limit on memory.
 func New(config Config) *Controller {
-	c := &Controller{config: config, events: NewQueue[event](int64(editTurnDuration)), isIdle: true, memory: newMemoryBudget()}
+	c := &Controller{config: config, events: NewQueue[event](int64(editTurnDuration)), starts: NewQueue[waitingStart](0), isIdle: true, memory: newMemoryBudget()}
 	c.hasCapacity.L = &c.mutex
 	return c
 }

@@ -44,9 +44,9 @@ func (c *Controller) sampleDelay(now time.Duration) {
 // getWait returns the age of the oldest queued event of class.
 func (c *Controller) getWait(class Class, now time.Duration) time.Duration {
 	if c.events.Len(class) == 0 {
-		return 0
+		return c.getStartWait(class, now)
 	}
-	return max(0, now-c.events.Peek(class).postedAt)
+	return max(c.getStartWait(class, now), now-c.events.Peek(class).postedAt)
 }
 
 func (c *Controller) getDelay(class Class, now time.Duration) time.Duration {

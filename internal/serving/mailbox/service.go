@@ -35,15 +35,17 @@ func (s *Service) Submit(documentID string, request *wire.Request, done func(*wi
 	if request.GetAppend() != nil || request.GetSnapshot() != nil {
 		class, done = admission.Edit, func(response *wire.Response) { s.finishCall(call, response) }
 	}
-	s.Admission.Post(class, func() {
+	start := func() (hasStarted bool) {
 		wait := s.Now() - call.receivedAt
 		if wait >= maxWait {
 			done(&wire.Response{Error: newExpiry()})
-			return
+			return false
 		}
 		request.ElapsedMs = uint32(wait.Milliseconds())
 		s.Fabric.Submit(documentID, request, done)
-	})
+		return true
+	}
+	s.Admission.Post(class, func() { s.Admission.PaceStart(class, start) })
 }
 
 // pendingCall is a request without its response.

@@ -103,15 +103,24 @@ func (s *session) addCall(class admission.Class, record func(*calls)) {
 }
 
 func (s *session) runEvent(class admission.Class) {
+	if s.opened == nil {
+		s.service.Admission.PaceStart(class, func() bool { return s.takeCalls(class) })
+	} else {
+		s.takeCalls(class)
+	}
+}
+
+func (s *session) takeCalls(class admission.Class) (hasOpened bool) {
+	isOpening := s.opened == nil
 	s.mutex.Lock()
 	taken := s.calls
-	if s.opened == nil && len(taken.appends) == 0 && (taken.hasClose || s.isOpenExpired()) {
+	if isOpening && len(taken.appends) == 0 && (taken.hasClose || s.isOpenExpired()) {
 		s.isPosted[class] = false
 		s.mutex.Unlock()
 		if !taken.hasClose {
 			s.reportExpiredOpen()
 		}
-		return
+		return false
 	}
 	s.calls, s.isPosted[class], s.isStarted = calls{appends: s.spareAppends}, false, true
 	s.mutex.Unlock()
@@ -122,6 +131,7 @@ func (s *session) runEvent(class admission.Class) {
 	if s.spareAppends = nil; cap(taken.appends) == 1 {
 		s.spareAppends = taken.appends[:0]
 	}
+	return isOpening
 }
 
 func (s *session) isOpenExpired() bool {

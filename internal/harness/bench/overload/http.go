@@ -16,11 +16,13 @@ import (
 type httpClient struct {
 	http.Client
 	baseURL string
+	// acceptEncoding may be "gzip", and the body is then not decompressed.
+	acceptEncoding string
 }
 
 func newHTTPClient(baseURL string) *httpClient {
 	transport := &http.Transport{MaxIdleConnsPerHost: math.MaxInt32}
-	return &httpClient{baseURL: baseURL, Client: http.Client{Transport: transport, Timeout: operationTimeout}}
+	return &httpClient{baseURL: baseURL, acceptEncoding: "identity", Client: http.Client{Transport: transport, Timeout: operationTimeout}}
 }
 
 // sendRequest copies the body of a successful response to output.
@@ -29,6 +31,7 @@ func (c *httpClient) sendRequest(ctx context.Context, method, path string, body 
 	if err != nil {
 		return err
 	}
+	request.Header.Set("Accept-Encoding", c.acceptEncoding)
 	response, err := c.Do(request)
 	if err != nil {
 		return err

@@ -68,7 +68,7 @@ func (r *run) prepareYjsCrowd(ctx context.Context) (*workload, error) {
 	}), err
 }
 
-// prepareHTTPCrowd finds the pages in advance, because parsing them would cost the clients more than
+// prepareHTTPCrowd finds the pages in advance, because decoding them would cost the clients more than
 // they cost the node.
 func (r *run) prepareHTTPCrowd(ctx context.Context) (*workload, error) {
 	writer, err := r.writeLargeDocument(ctx, crowdEditCount, crowdTextBytes)
@@ -86,6 +86,7 @@ func (r *run) prepareHTTPCrowd(ctx context.Context) (*workload, error) {
 	}
 	return newBurst(ctx, r.ClientCount, func(ctx context.Context, _ int) error {
 		reader := newHTTPClient(r.target.ClientURL)
+		reader.acceptEncoding = "gzip"
 		defer reader.CloseIdleConnections()
 		for _, path := range paths {
 			if err := reader.readWithRetries(ctx, path); err != nil {

@@ -15,7 +15,7 @@ const (
 	setupConcurrency    = 200
 	offerInterval       = 2 * time.Millisecond
 	// operationTimeout ends an operation that a client library keeps retrying.
-	operationTimeout = 2 * time.Minute
+	operationTimeout = time.Minute
 	editBytes        = 50
 )
 
