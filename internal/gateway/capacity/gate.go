@@ -70,11 +70,6 @@ func (g *Gate) WaitToAdmitEdit(ctx context.Context, sizeBytes int) *protocol.Err
 // ReleaseEdit ends an edit that was admitted.
 func (g *Gate) ReleaseEdit(sizeBytes int) { g.Release(admission.Edit, sizeBytes+OperationBytes) }
 
-// WaitForAdmission repeats AdmitRequest until it succeeds, ctx ends or MaxAdmissionWait has passed.
-func (g *Gate) WaitForAdmission(ctx context.Context, class admission.Class, sizeBytes int) *protocol.Error {
-	return retryRefusals(ctx, MaxAdmissionWait, func() *protocol.Error { return g.AdmitRequest(class, sizeBytes) })
-}
-
 // IsHung reports whether the event loop seems to have stopped, and not only to be slow.
 func (g *Gate) IsHung() bool {
 	stall := g.GetStallDuration()

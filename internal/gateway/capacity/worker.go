@@ -32,16 +32,26 @@ func (w *Worker) Yield() {
 	if w == nil || time.Until(w.sliceEnd) > 0 {
 		return
 	}
+	w.gate.waitForStart(func(start func()) { w.gate.Lend(w.class, sliceDuration, start) })
+	w.sliceEnd = time.Now().Add(sliceDuration)
+}
+
+// waitForStart returns true when the event loop calls the start that it got from post, or false if it hangs
+// or has stopped.
+func (g *Gate) waitForStart(post func(start func())) bool {
 	started := make(chan struct{})
-	for isWaiting := w.gate.Lend(w.class, sliceDuration, func() { close(started) }); isWaiting; {
+	post(func() { close(started) })
+	for !g.IsClosed() {
 		select {
 		case <-started:
-			isWaiting = false
+			return true
 		case <-time.After(minHangDuration):
-			isWaiting = !w.gate.IsHung()
+			if g.IsHung() {
+				return false
+			}
 		}
 	}
-	w.sliceEnd = time.Now().Add(sliceDuration)
+	return false
 }
 
 // WrapWriter returns a writer that calls Yield before each chunk that it writes to destination.

@@ -121,11 +121,12 @@ func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (fa
 	if selected.hasBody {
 		class = admission.Edit
 	}
-	c.receivedAt = time.Now()
+	arrival := socket.TakeArrival(c.request)
+	c.receivedAt = time.Now().Add(-arrival.Wait)
 	if failure = c.checkEventLoop(); failure != nil {
 		return failure
 	}
-	if failure = c.config.Gate.WaitForAdmission(c.request.Context(), class, callBytes); failure != nil {
+	if failure = c.config.Gate.WaitForAdmission(c.request.Context(), arrival, class, callBytes); failure != nil {
 		return failure
 	}
 	defer c.config.Gate.Release(class, callBytes)

@@ -15,7 +15,7 @@ type connKey struct{}
 
 // AttachConn is the http.Server.ConnContext for the connections of NewListener.
 func AttachConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, getBacklogConn(conn).Stream)
+	return context.WithValue(ctx, connKey{}, getBacklogConn(conn))
 }
 
 // peerState is what the kernel knows of a connection's other end.
@@ -30,16 +30,20 @@ type peerState struct {
 //
 // Call it before reading the body. The rest of a large one arrives only then, which hides the wait.
 func WatchAbandonment(r *http.Request) (isAbandoned func() bool) {
-	initial := getPeerState(r)
+	conn, found := r.Context().Value(connKey{}).(*backlogConn)
+	if !found {
+		return func() bool { return false }
+	}
+	initial := getPeerState(conn.Stream)
 	return func() bool {
-		current := getPeerState(r)
+		current := getPeerState(conn.Stream)
 		return current.hasClosed && max(initial.idleTime, current.idleTime) >= minAbandonedAge
 	}
 }
 
-func getPeerState(r *http.Request) (state peerState) {
-	if stream, isSocket := r.Context().Value(connKey{}).(syscall.Conn); isSocket {
-		if raw, err := stream.SyscallConn(); err == nil {
+func getPeerState(stream Stream) (state peerState) {
+	if socket, isSocket := stream.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) { state = readPeerState(descriptor) }) // It fails only at shutdown.
 		}
 	}

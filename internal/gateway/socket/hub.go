@@ -97,7 +97,7 @@ func NewHub(limits Limits, gate *capacity.Gate, turn *Turn) *Hub {
 func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (*Conn, error) {
 	failure := h.checkUpgrade(r)
 	if failure == nil {
-		failure = h.gate.WaitForAdmission(r.Context(), admission.Read, 0)
+		failure = h.gate.WaitForAdmission(r.Context(), TakeArrival(r), admission.Read, 0)
 	}
 	if failure != nil {
 		problem.Write(w, failure)

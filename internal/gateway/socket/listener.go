@@ -52,11 +52,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			continue
 		}
 		l.openCount.Add(1)
-		accepted := &backlogConn{Stream: conn.(Stream), onClose: sync.OnceFunc(func() { l.openCount.Add(-1) })}
-		if gate != nil {
-			accepted.handshake = gate.NewWorker(admission.Read)
-		}
-		return accepted, nil
+		return &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onClose: sync.OnceFunc(func() { l.openCount.Add(-1) })}, nil
 	}
 }
 

@@ -34,8 +34,9 @@ type backlogConn struct {
 	Stream
 	onClose    func()
 	isUpgraded atomic.Bool
-	// handshake, unless it is nil, schedules the work that follows the first Read.
-	handshake *capacity.Worker
+	// handshakeGate, unless it is nil, admits the connection in its first Read, which sets arrival.
+	handshakeGate *capacity.Gate
+	arrival       capacity.Arrival
 
 	mutex   sync.Mutex
 	backlog []byte
@@ -52,15 +53,6 @@ func getBacklogConn(conn net.Conn) *backlogConn {
 func (c *backlogConn) Close() error {
 	defer c.onClose()
 	return c.Stream.Close()
-}
-
-func (c *backlogConn) Read(buffer []byte) (int, error) {
-	count, err := c.Stream.Read(buffer)
-	if count > 0 && c.handshake != nil {
-		c.handshake.Yield()
-		c.handshake = nil
-	}
-	return count, err
 }
 
 func (c *backlogConn) Write(data []byte) (written int, err error) {

@@ -55,6 +55,13 @@ func (c *Controller) Close() {
 	c.hasCapacity.Broadcast()
 }
 
+// IsClosed reports whether Close has been called.
+func (c *Controller) IsClosed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isClosed
+}
+
 // RunTurn runs queued events for a bounded time, then the due timers, and then endTurn. If it returns
 // true, events remain, and the loop must call it again without waiting for Config.Wake.
 func (c *Controller) RunTurn(endTurn func()) (hasEvents bool) {

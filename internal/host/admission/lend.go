@@ -12,17 +12,17 @@ type loans struct {
 
 // Lend schedules cost of CPU time for another goroutine, which start wakes. That time counts toward the
 // turn and toward the share of class, like an event's. A loan continues admitted work, so it precedes the
-// other events of its class. After Close, Lend returns false and never calls start.
+// other events of its class. After Close, start is never called.
 //
 // Go runs goroutines in order of arrival, and polls the network only when a processor has none to run. A
 // thousand that each encode a page would therefore delay an edit, whatever the order of the loop's events.
 // For the same reason, RunTurn returns true after a loan, so that the next one does not wake the loop early.
-func (c *Controller) Lend(class Class, cost time.Duration, start func()) bool {
+func (c *Controller) Lend(class Class, cost time.Duration, start func()) {
 	now := c.config.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
-		return false
+		return
 	}
 	index, postedAt := c.loans.waitingCounts[class], now
 	if index < c.events.Len(class) {
@@ -35,7 +35,6 @@ func (c *Controller) Lend(class Class, cost time.Duration, start func()) bool {
 		c.isIdle, c.progressedAt = false, now
 		c.config.Wake()
 	}
-	return true
 }
 
 // popEvent accounts for a loan while the mutex is still held, because Lend counts the queued ones.

@@ -14,7 +14,7 @@ func TestLoansPrecedeTheEventsOfTheirClassAndFillTurns(t *testing.T) {
 	loop.Post(admission.Read, func() { order += "read " })
 	loop.now += time.Millisecond
 	for _, name := range []string{"first ", "second ", "third "} {
-		require.True(t, loop.Lend(admission.Read, time.Millisecond, func() { order += name }))
+		loop.Lend(admission.Read, time.Millisecond, func() { order += name })
 	}
 	require.Equal(t, time.Millisecond, loop.GetDelay(admission.Read))
 	loop.Post(admission.Edit, func() { order += "edit " })
@@ -27,7 +27,8 @@ func TestLoansPrecedeTheEventsOfTheirClassAndFillTurns(t *testing.T) {
 	require.True(t, loop.RunTurn(func() {}), "the loop polls the network before the next loan")
 	require.False(t, loop.RunTurn(func() {}))
 	loop.Close()
-	require.False(t, loop.Lend(admission.Read, time.Millisecond, nil))
+	loop.Lend(admission.Read, time.Millisecond, t.Fail)
+	require.False(t, loop.RunTurn(func() {}))
 }
 
 func TestLoansCountTowardTheShareOfTheirClass(t *testing.T) {

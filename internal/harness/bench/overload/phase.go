@@ -82,15 +82,15 @@ func (r *run) measurePhase(ctx context.Context, measured phase) error {
 		return err
 	}
 	var (
-		results, typistResults, connectionResults, adminResults tally
-		peakRSSBytes                                            int64
+		results, typistResults, connectionResults, adminResults, statusResults tally
+		peakRSSBytes                                                           int64
 	)
 	stopMonitors := []func(){
 		repeatTask(ctx, sampleInterval, func() { peakRSSBytes = max(peakRSSBytes, r.target.GetUsage().RSSBytes) }),
 		startProbe(ctx, r.target.ClientURL+typistPath+"?limit=0", &connectionResults),
 		startProbe(ctx, r.target.AdminURL+"/readyz", &adminResults),
 		startProbe(ctx, r.target.AdminURL+"/metrics", &adminResults),
-		startProbe(ctx, r.target.AdminURL+admin.PathStatus, &adminResults),
+		startProbe(ctx, r.target.AdminURL+admin.PathStatus, &statusResults),
 	}
 	startedAt, initialCPUTime := time.Now(), r.target.GetUsage().CPUTime
 	measured.generate(&results)
@@ -105,8 +105,8 @@ func (r *run) measurePhase(ctx context.Context, measured phase) error {
 	fmt.Fprintf(r.output, "%s: %.1f s, %.2f cores, peak RSS %d MiB\n  typist: %v\n",
 		measured.name, seconds, cpuTime.Seconds()/seconds, peakRSSBytes>>20, &typistResults)
 	if results.LatencyMs.Count() > 0 {
-		fmt.Fprintf(r.output, "  load: %.0f/s, %v\n  reads on new connections: %v\n  admin port: %v\n",
-			float64(results.SuccessCount)/seconds, &results, &connectionResults, &adminResults)
+		fmt.Fprintf(r.output, "  load: %.0f/s, %v\n  reads on new connections: %v\n  /readyz and /metrics: %v\n  status: %v\n",
+			float64(results.SuccessCount)/seconds, &results, &connectionResults, &adminResults, &statusResults)
 	}
 	return nil
 }

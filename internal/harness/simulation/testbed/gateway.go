@@ -55,11 +55,25 @@ func (c *Cluster) Dial(home, node *world.Node, done func(Connection)) {
 	s := &socket{gateway: g, goroutine: node.NewGoroutine(), rtt: lastMileRTT + c.GetRTT(home, node)}
 	sendHello := func() { s.sendToClient(0, func() { done(Connection{node, g.env, s}) }) }
 	c.AfterFunc(s.rtt*3/2, func() {
-		g.backlog = append(g.backlog, func() { s.runWithLoan(world.HandshakeCost, func() { c.AfterFunc(s.rtt, sendHello) }) })
+		arrivedAt := c.Now()
+		g.backlog = append(g.backlog, func() { s.admitHandshake(arrivedAt, func() { c.AfterFunc(s.rtt, sendHello) }) })
 		if len(g.backlog) == 1 {
 			g.acceptConnection()
 		}
 	})
+}
+
+// admitHandshake is capacity.Gate.AdmitHandshake on simulated time. The client of a refused one times out.
+func (s *socket) admitHandshake(arrivedAt time.Duration, done func()) {
+	g := s.gateway
+	refusal := g.gate.AdmitRequest(admission.Read, 0)
+	if refusal == nil {
+		g.gate.QueueHandshake(s.Node.ScaleCost(world.HandshakeCost), func() { s.goroutine.Run(world.HandshakeCost, done) })
+		return
+	}
+	if delay := time.Duration(refusal.RetryAfterMs) * time.Millisecond / 2; g.cluster.Now()+delay < arrivedAt+capacity.MaxAdmissionWait {
+		g.cluster.AfterFunc(delay, func() { s.admitHandshake(arrivedAt, done) })
+	}
 }
 
 func (g *gateway) acceptConnection() {

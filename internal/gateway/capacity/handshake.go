@@ -1,0 +1,40 @@
+package capacity
+
+import (
+	"context"
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+// Arrival is what the first request of a connection inherits from its handshake. It is zero for later ones.
+type Arrival struct {
+	// Wait has passed since the request reached the kernel.
+	Wait       time.Duration
+	IsAdmitted bool
+}
+
+// AdmitHandshake waits until the node has the CPU time for a new connection, whose first bytes arrived
+// before wait. A connection competes like an open, so neither excludes the other.
+func (g *Gate) AdmitHandshake(wait time.Duration) Arrival {
+	arrivedAt, isAdmitted := time.Now().Add(-wait), false
+	if !g.IsHung() && g.WaitForAdmission(context.Background(), Arrival{Wait: wait}, admission.Read, 0) == nil {
+		isAdmitted = g.waitForStart(func(start func()) { g.QueueHandshake(sliceDuration, start) })
+	}
+	return Arrival{time.Since(arrivedAt), isAdmitted}
+}
+
+// QueueHandshake lends cost of CPU time to an admitted handshake after the reads that were admitted before it.
+func (g *Gate) QueueHandshake(cost time.Duration, start func()) {
+	g.Post(admission.Read, func() { g.Lend(admission.Read, cost, start) })
+}
+
+// WaitForAdmission repeats AdmitRequest until it succeeds, ctx ends, or the request has waited for MaxAdmissionWait.
+func (g *Gate) WaitForAdmission(ctx context.Context, arrival Arrival, class admission.Class, sizeBytes int) *protocol.Error {
+	if arrival.IsAdmitted {
+		g.Reserve(class, sizeBytes)
+		return nil
+	}
+	return retryRefusals(ctx, MaxAdmissionWait-arrival.Wait, func() *protocol.Error { return g.AdmitRequest(class, sizeBytes) })
+}
