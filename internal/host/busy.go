@@ -8,14 +8,13 @@ import (
 
 // AnswerProbe returns the busy notice that answers frame, or nil. A host calls it outside the event loop,
 // before it queues frame, so that the length of that queue cannot make the node look failed (I10).
-// It does not answer for a loop that has hung.
 func AnswerProbe(controller *admission.Controller, frame *wire.Frame) *wire.Frame {
 	if !frame.Ping {
 		return nil
 	}
 	stall := controller.GetStallDuration()
 	delay := max(controller.GetDelay(admission.Control), stall)
-	if delay < timeouts.BusyDelay || stall >= timeouts.BusyProbeDelay {
+	if delay < timeouts.BusyDelay {
 		return nil
 	}
 	return &wire.Frame{

@@ -8,9 +8,13 @@ import (
 
 // HandleQueries answers a batch of queries with synced state.
 func (r *Recovery) HandleQueries(from *link.Peer, request *wire.Message) {
-	r.answerQueries(from, from.BootID(), request, &wire.ReportBatch{}, false)
+	bootID := from.BootID()
+	answer := func() { r.answerQueries(from, bootID, request, &wire.ReportBatch{}, false) }
 	if batch := request.GetQueryBatch(); batch.Urgent {
+		answer()
 		r.joinDemand(batch.Queries)
+	} else {
+		r.env.Admission.Post(admission.Repair, answer)
 	}
 }
 

@@ -46,7 +46,7 @@ func (b *batcher) sendBatches(stopToken uint64) bool {
 			for index, done := range batch.callbacks {
 				done(reports[index])
 			}
-		})
+		}).ExtendWhileBusy()
 	}
 	return len(batches) > 0
 }

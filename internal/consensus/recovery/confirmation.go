@@ -37,7 +37,7 @@ func (r *Recovery) confirmOwnership(query *wire.Query) {
 func (r *Recovery) startConfirmation(owner *replication.Replica) {
 	key := owner.Key()
 	r.confirming[key] = true
-	timeout := r.env.Clock.AfterFunc(confirmationTimeout, func() { r.engine.EndLeadership(key) })
+	timeout := r.env.Clock.AfterFunc(confirmationTimeout+4*owner.EstimateRoundTrip(), func() { r.engine.EndLeadership(key) })
 	owner.ReplyWhenConfirmed(func(*wire.Response) {
 		timeout.Stop()
 		delete(r.confirming, key)

@@ -35,8 +35,8 @@ type election struct {
 	waiters   []func()
 	// earlyWaiterCount is the number of waiters that arrived before the leader's first entry was sent.
 	earlyWaiterCount int
-	// awaitedTargetTerm is the last term in which an attempt waited for the target of a move.
-	awaitedTargetTerm uint64
+	// awaitedOwnerTerm is the last term in which an attempt waited for the expected owner.
+	awaitedOwnerTerm uint64
 	// nextWakeAt paces the signals of a replica that cannot campaign.
 	nextWakeAt time.Duration
 }
@@ -92,10 +92,10 @@ func (e *election) continueAttempt() {
 		e.endAttempt()
 	case e.shouldAvoidOwnership():
 		e.endAttempt()
-	case e.awaitedTargetTerm < r.Term() && e.mayBeHandingOver():
-		e.awaitedTargetTerm = r.Term()
+	case e.awaitedOwnerTerm < r.Term() && e.findExpectedOwner() != nil:
+		e.awaitedOwnerTerm = r.Term()
 		e.extendAttempt(timeouts.LeaderCheck)
-		e.phase, e.awaitedID = electionDeferred, r.Configuration().TargetOwnerId
+		e.phase, e.awaitedID = electionDeferred, e.findExpectedOwner().replicaID
 		r.signaler.sendSignal(r.endpoints.findByID(e.awaitedID), wire.SignalKind_SIGNAL_KIND_WAKE)
 		e.probeAwaited()
 	default:
@@ -110,13 +110,30 @@ func (e *election) shouldAvoidOwnership() bool {
 	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.endpoints.hasQuorum((*endpoint).canTakeOwnership)
 }
 
-// mayBeHandingOver reports whether the group moves between two other, healthy replicas. It then has no
-// leader because the owner has stepped down for the target, and a campaign would race the target's.
-func (e *election) mayBeHandingOver() bool {
+// findExpectedOwner returns the other, healthy replica that should campaign first, or nil. A group has no
+// leader without any failure if it is closed, or if its owner has stepped down for the target of a move. A
+// campaign here would take it from a replica that is at most slow (I10).
+func (e *election) findExpectedOwner() *endpoint {
 	r := e.replica
 	owner := r.endpoints.findByID(r.Record().OwnerId)
 	target := r.endpoints.findByID(r.Configuration().TargetOwnerId)
-	return owner != nil && target != nil && owner != target && owner.canTakeOwnership() && target.canTakeOwnership()
+	switch {
+	case owner == nil || !owner.canTakeOwnership():
+		return nil
+	case target != nil && target != owner:
+		if target.canTakeOwnership() {
+			return target
+		}
+	case owner.isVoter && owner.canAnswer():
+		return owner
+	}
+	return nil
+}
+
+// isUnableToWin reports whether a replica that waits for this one's campaign would wait in vain.
+func (e *election) isUnableToWin() bool {
+	r := e.replica
+	return !r.core.IsVoter() || r.IsRecovering() || r.core.IsBehindMinimum(r.log.Last()) || !r.HasReachableQuorum() || e.shouldAvoidOwnership()
 }
 
 func (e *election) startCampaign() {

@@ -20,7 +20,9 @@ type endpoint struct {
 	isDraining bool
 	// hasAckedInTime is set if the member took part in the last commit and that was not late.
 	hasAckedInTime bool
-	queuedEvent    linkEvent
+	// isCatchUpQueued is set while the next batch for the member waits for its link.
+	isCatchUpQueued bool
+	queuedEvent     linkEvent
 	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
 	absentBootID uint64
 	stall        stall
@@ -156,3 +158,6 @@ func (r *Replica) findProgress(replicaID uint64) *raft.Progress {
 	}
 	return nil
 }
+
+// EstimateRoundTrip returns how long the slowest reachable member takes to answer, under the present load.
+func (r *Replica) EstimateRoundTrip() time.Duration { return r.endpoints.getMaxRTT() }

@@ -78,7 +78,8 @@ func retryIfStalled(r *Replica, member *endpoint, matchIndex uint64) {
 	if !r.core.Leader().HasPendingReads() && !r.sender.isWaitingFor(member) {
 		interval = min(interval<<period.retryCount, timeouts.Retransmission<<maxBackoffCount)
 	}
-	if clock.Now()-period.waitingSince >= interval {
+	// Until the link has delivered the last message, a heartbeat would only wait behind it.
+	if clock.Now()-period.waitingSince >= interval && !member.peer.IsInTransit(r.key, period.waitingSince) {
 		period.waitingSince = clock.Now()
 		period.retryCount = min(period.retryCount+1, maxBackoffCount)
 		r.sender.sendHeartbeat(member)

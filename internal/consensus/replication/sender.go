@@ -33,14 +33,18 @@ func (s *sender) IsSaturated(replicaID uint64, sizeBytes int) bool {
 	return s.chooseQueue(s.replica.endpoints.findByID(replicaID)).IsFull(sizeBytes)
 }
 
-// chooseQueue treats the catch-up of a member as a repair while the other voters commit without it.
-func (s *sender) chooseQueue(recipient *endpoint) *link.SendQueue {
+// isCatchingUp reports whether recipient lacks committed entries, and the other voters commit without it.
+func (s *sender) isCatchingUp(recipient *endpoint) bool {
 	r := s.replica
 	isBehind := func(member *endpoint) bool {
 		progress := r.findProgress(member.replicaID)
 		return !member.peer.IsSelf() && progress != nil && progress.MatchIndex() < r.state.Commit
 	}
-	if isBehind(recipient) && r.endpoints.hasQuorum(func(voter *endpoint) bool { return voter.canAnswer() && !isBehind(voter) }) {
+	return isBehind(recipient) && r.endpoints.hasQuorum(func(voter *endpoint) bool { return voter.canAnswer() && !isBehind(voter) })
+}
+
+func (s *sender) chooseQueue(recipient *endpoint) *link.SendQueue {
+	if s.isCatchingUp(recipient) {
 		return recipient.peer.GetQueue(admission.Repair)
 	}
 	return recipient.peer.GetQueue(admission.Control)
@@ -109,6 +113,32 @@ func (s *sender) isWaitingFor(recipient *endpoint) bool {
 	leader := s.replica.core.Leader()
 	return leader != nil && leader.HasPendingWork() &&
 		!s.replica.endpoints.hasQuorum(func(voter *endpoint) bool { return voter != recipient && voter.canAnswer() })
+}
+
+// deferCatchUp reports whether the next append to the member replicaID waits for an event of its own.
+// Flow control would let one event read and send many megabytes.
+func (s *sender) deferCatchUp(replicaID uint64) bool {
+	r := s.replica
+	recipient := r.endpoints.findByID(replicaID)
+	if !s.isCatchingUp(recipient) {
+		return false
+	}
+	if !recipient.isCatchUpQueued {
+		recipient.isCatchUpQueued = true
+		recipient.peer.GetQueue(admission.Repair).AwaitCapacity(raft.MaxMessageBytes, func() { s.continueCatchUp(replicaID) })
+	}
+	return true
+}
+
+func (s *sender) continueCatchUp(replicaID uint64) {
+	r := s.replica
+	if recipient := r.endpoints.findByID(replicaID); recipient != nil {
+		recipient.isCatchUpQueued = false
+	}
+	if progress := r.findProgress(replicaID); progress != nil {
+		r.core.Leader().SendBacklog(progress)
+		r.drainOutbox()
+	}
 }
 
 func (s *sender) awaitCapacity(throttled raft.ThrottledAppend) {

@@ -74,8 +74,8 @@ func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
 		}
 	}
 	if signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE && signal.From == r.state.Record.OwnerId {
-		// The old owner has already waited for the target of its handover. Its term may be behind.
-		r.election.awaitedTargetTerm = max(r.election.awaitedTargetTerm, signal.Term)
+		// The old owner cannot campaign, or has already waited for the target of its handover. Its term may be behind.
+		r.election.awaitedOwnerTerm = max(r.election.awaitedOwnerTerm, signal.Term)
 	}
 	switch {
 	case r.leadership != nil && signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE:
@@ -88,11 +88,11 @@ func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
 		r.election.phase != electionIdle && r.HasReachableQuorum():
 		// The vote request is the answer. A denial would start a rival campaign.
 	case signal.Kind == wire.SignalKind_SIGNAL_KIND_CHECK_LEADER:
-		// The asker's term dates the answer: a rolled-back replica's own term would be ignored.
-		answer := newSignal(r.key, r.state, sender.replicaID, wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
-		answer.GetSignal().Term = signal.Term
-		sender.peer.Send(answer)
+		s.denyLeadership(sender, signal)
 	default:
+		if r.Record().OwnerId == r.ID() && r.election.isUnableToWin() {
+			s.denyLeadership(sender, signal)
+		}
 		// Only this replica may be electable, and only the sender may know that it has become a voter.
 		if !r.IsRecovering() && r.core.LearnCommit(raft.Position{Term: signal.CommitTerm, Index: signal.Commit}) {
 			r.finishStep()
@@ -104,6 +104,13 @@ func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
 		r.election.stopAwaiting(signal.From)
 		r.election.startAttempt()
 	}
+}
+
+// denyLeadership answers with the term of demand, because a rolled-back replica's own term would be ignored.
+func (s *signaler) denyLeadership(requester *endpoint, demand *wire.Signal) {
+	answer := newSignal(s.replica.key, s.replica.state, requester.replicaID, wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
+	answer.GetSignal().Term = demand.Term
+	requester.peer.Send(answer)
 }
 
 func (s *signaler) announceLeadership(requester *endpoint) {
@@ -121,12 +128,18 @@ func (s *signaler) handleNotice(sender *endpoint, signal *wire.Signal) {
 	case wire.SignalKind_SIGNAL_KIND_NOT_LEADING:
 		if isFromLeader && signal.Term == r.state.Term {
 			r.votes.handleLeaderLoss()
+		} else if signal.Term == r.state.Term {
+			r.election.stopAwaiting(signal.From)
 		}
 	case wire.SignalKind_SIGNAL_KIND_ABSENT, wire.SignalKind_SIGNAL_KIND_QUARANTINED:
 		s.handleAbsence(sender, signal.Kind)
+		if signal.From == r.Record().OwnerId {
+			r.election.awaitedOwnerTerm = r.Term()
+		}
 		if isFromLeader {
 			r.votes.handleLeaderLoss()
 		}
+		r.election.stopAwaiting(signal.From)
 	}
 }
 

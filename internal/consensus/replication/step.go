@@ -74,7 +74,7 @@ func (r *Replica) drainOutbox() {
 		}
 		backloggedID := outbox.BackloggedID
 		outbox.Reset()
-		if backloggedID == 0 {
+		if backloggedID == 0 || r.sender.deferCatchUp(backloggedID) {
 			return
 		}
 		leader := r.core.Leader()

@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
@@ -126,6 +127,6 @@ func (s *Sweep) resolveState(key string, value []byte) *wire.ReplicaState {
 func (s *Sweep) endVisit() {
 	s.activeCount--
 	if s.activeCount == 0 || !s.isScanned && s.activeCount < s.concurrency {
-		s.stepTimer.RunWithin(sweepPause + s.engine.env.Clock.Backoff())
+		s.stepTimer.RunWithin(s.engine.env.Admission.GetInterval(admission.Repair, sweepPause))
 	}
 }

@@ -73,8 +73,8 @@ func (b *bulkChannel) borrowControl(sizeBytes int) bool {
 		return false
 	}
 	if now := p.manager.env.Clock.Now(); IsLarge(sizeBytes) {
-// Until it is acknowledged, the message counts as backlog.
-p.manager.schedulePing(p.control)
+		// Until it is acknowledged, the message counts as backlog.
+		p.manager.schedulePing(p.control)
 		if now < b.dialDeadline {
 			b.ensureConnection()
 		}
@@ -86,7 +86,11 @@ p.manager.schedulePing(p.control)
 // hasWindow lets the classes that edits wait for exceed the window, so that they need not wait for an acknowledgement.
 func (b *bulkChannel) hasWindow(class admission.Class) bool {
 	backlogBytes := b.connection.getBacklogBytes()
-	return backlogBytes < b.windowBytes || class <= admission.Edit && backlogBytes < b.windowBytes+fullQueueBytes
+	if class <= admission.Edit {
+		return backlogBytes < b.windowBytes+fullQueueBytes
+	}
+	uplink := &b.peer.manager.uplink
+	return backlogBytes < b.windowBytes && (uplink.excessBytes <= 0 || !uplink.isUsedBy(b.peer))
 }
 
 func (b *bulkChannel) getWindowDuration() time.Duration {
@@ -108,13 +112,12 @@ func (b *bulkChannel) observeTransfer(backlogBytes int, elapsed time.Duration) {
 	}
 }
 
-// resumeQueues continues after an acknowledgement has opened the window.
-func (b *bulkChannel) resumeQueues() {
+// addQueues offers the peer's queues to the uplink, after a window has opened.
+func (b *bulkChannel) addQueues() {
 	uplink := &b.peer.manager.uplink
 	for class := range b.peer.queues {
 		uplink.addQueue(&b.peer.queues[class])
 	}
-	uplink.sendMessages()
 }
 
 // sweepConnection asks for a missing acknowledgement, and lets an idle connection forget that it was slow.

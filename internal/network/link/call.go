@@ -22,6 +22,9 @@ var (
 // matches no call of this one. 49 bits take 7 bytes on the wire.
 const callIDBits = 49
 
+// maxExtensionFactor ends the wait for a peer that is always busy and has dropped the request.
+const maxExtensionFactor = 10
+
 // callTable holds the calls that wait for a peer's replies.
 type callTable struct {
 	peer   *Peer
@@ -38,7 +41,8 @@ type Call struct {
 	connection *connection
 	timer      *host.Timer
 	// needsDisk is set if the peer replies after a sync.
-	needsDisk bool
+	needsDisk  bool
+	isExtended bool
 	// done is nil once the call has ended.
 	done func(*wire.Message, error)
 }
@@ -79,6 +83,10 @@ func (q *SendQueue) Reply(request, reply *wire.Message) {
 	q.enqueueMessage(message)
 }
 
+// ExtendWhileBusy postpones the timeout while load can explain it. It is for a request that the caller
+// would only send again, which would add to that load (I10).
+func (c *Call) ExtendWhileBusy() { c.isExtended = true }
+
 // HasID reports whether c is the call that peer knows by id. It accepts a nil call.
 func (c *Call) HasID(peer *Peer, id uint64) bool { return c != nil && c.peer == peer && c.id == id }
 
@@ -113,7 +121,14 @@ func (q *SendQueue) Call(request *wire.Message, timeout time.Duration, done func
 		t.byID = map[uint64]*Call{}
 	}
 	t.byID[call.id] = call
-	call.timer = t.env.Clock.AfterFunc(timeout, func() { call.finish(nil, ErrTimeout) })
+	extendedDeadline := t.env.Clock.Now() + maxExtensionFactor*timeout
+	call.timer = t.env.Clock.AfterFunc(timeout, func() {
+		if call.isExtended && p.IsUnderLoad() && t.env.Clock.Now() < extendedDeadline {
+			call.timer.Reset(timeout)
+		} else {
+			call.finish(nil, ErrTimeout)
+		}
+	})
 	p.prober.awaitAcknowledgement()
 	return call
 }

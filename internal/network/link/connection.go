@@ -103,7 +103,9 @@ type sentFrame struct {
 	size   int
 	// backlogBytes is size plus the bytes that were unacknowledged before the frame.
 	backlogBytes int
-	isAwaited    bool
+	// deliveredBytes is the count of uplinkRate at sentAt.
+	deliveredBytes int
+	isAwaited      bool
 }
 
 func (m *Manager) newConnection(peer *Peer, address string) *connection {
@@ -147,13 +149,14 @@ func (c *connection) acknowledgeFrames(number uint64, now time.Duration) (sentAt
 			c.peer.bulk.observeTransfer(frame.backlogBytes, now-sentAt)
 			c.peer.manager.env.Admission.Release(admission.Control, frame.size)
 			if uplink := &c.peer.manager.uplink; uplink.isUsedBy(c.peer) {
-				uplink.meter.rate.recordDelivery(now, frame.size)
+				uplink.meter.rate.recordDelivery(now, frame)
 			}
 		}
 	}
 	c.unacknowledged = slices.Delete(c.unacknowledged, 0, count)
 	if c.isBulk() {
-		c.peer.bulk.resumeQueues()
+		c.peer.bulk.addQueues()
+		c.peer.manager.uplink.sendMessages()
 	}
 	return sentAt, isTracked
 }
@@ -231,7 +234,7 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 		if c.isBulk() {
 			m.env.Admission.Reserve(admission.Control, size)
 		}
-		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, c.unacknowledgedBytes, frame.Awaited})
+		c.unacknowledged = append(c.unacknowledged, sentFrame{c.sentNumber, now, size, c.unacknowledgedBytes, m.uplink.meter.rate.deliveredBytes, frame.Awaited})
 	}
 	clear(c.outbox)
 	c.outbox = c.outbox[:0]

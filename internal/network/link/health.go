@@ -39,6 +39,9 @@ func (p *Peer) IsBusy() bool {
 	return p.monitor.GetState() == reachability.Busy || p.IsSelf() && p.manager.IsBusy()
 }
 
+// IsUnderLoad reports that either end of the link was busy when last known.
+func (p *Peer) IsUnderLoad() bool { return p.monitor.IsUnderLoad() }
+
 // GetDelay returns what the load of both nodes and of the network adds to a round trip.
 func (p *Peer) GetDelay() time.Duration { return p.monitor.GetDelay() }
 
@@ -63,7 +66,7 @@ func (p *Peer) IsDialSilent() bool {
 	return !p.IsConnected() && !p.monitor.IsUnderLoad() && !p.manager.ShouldDeferDials()
 }
 
-// IsBusy reports that this node has recently been short of CPU or of network capacity. Its frames say so.
+// IsBusy reports that this node has recently been short of CPU or of network capacity.
 func (m *Manager) IsBusy() bool { return m.tracker.IsBusy() }
 
 // GetDelay returns what the load of this node and of its network adds to each of its round trips.

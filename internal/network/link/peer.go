@@ -70,6 +70,16 @@ func (p *Peer) SendAwaited(message *wire.Message) {
 	p.queues[classifyMessage(message)].SendAwaited(message)
 }
 
+// IsInTransit reports whether a Raft message of key that was sent by sentBy is known to be on its way. The
+// link then either delivers it or reports a reset, so it need not be repeated.
+func (p *Peer) IsInTransit(key string, sentBy time.Duration) bool {
+	if c := p.bulk.connection; c != nil && c.isInTransit(c.streams[streamID{key, admission.Control}]) {
+		return true
+	}
+	c := p.control
+	return c != nil && c.awaitedNumber > c.acknowledgedNumber && len(c.unacknowledged) > 0 && c.unacknowledged[0].sentAt <= sentBy
+}
+
 // PrepareBulk dials the bulk connection ahead of its use by either end.
 func (p *Peer) PrepareBulk() {
 	if !p.IsSelf() && !p.IsSuspected() {

@@ -1,10 +1,12 @@
 package link
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/reachability"
 )
 
 const (
@@ -73,16 +75,20 @@ func (m *Manager) handleBusyNotice(c *connection, frame *wire.Frame) {
 	if p == nil || c.handshake.Node != p.node.Name {
 		return
 	}
-	if !c.isEstablished() {
+	stall := time.Duration(frame.BusyNotice.StallMs) * time.Millisecond
+	if !c.isEstablished() && !reachability.IsHung(stall) {
 		c.helloTimer.Reset(helloTimeout)
 	}
-	if c != p.control || p.IsSuspected() && !c.isEstablished() {
-		return
-	}
-	p.monitor.RecordLoad(time.Duration(frame.BusyDelayMs) * time.Millisecond)
-	p.monitor.RecordRoundTrip()
-	if p.prober.isAwaited() {
-		p.monitor.Detector.AwaitAfterNotice(time.Duration(frame.BusyNotice.StallMs) * time.Millisecond)
+	switch {
+	case c != p.control || p.IsSuspected() && !c.isEstablished():
+	case reachability.IsHung(stall):
+		p.prober.markSuspected(fmt.Errorf("its event loop has not finished an event for %v", stall))
+	default:
+		p.monitor.RecordLoad(time.Duration(frame.BusyDelayMs) * time.Millisecond)
+		p.monitor.RecordRoundTrip()
+		if p.prober.isAwaited() {
+			p.monitor.Detector.AwaitAfterNotice(stall)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ const (
 	// burstDuration is how far the sent bytes may be ahead of the uplink's rate, or make up for a late timer.
 	burstDuration = 4 * time.Millisecond
 	// pacingHeadroom lets a socket catch up after it has waited for its congestion window.
-	pacingHeadroom = 1.125
+	pacingHeadroom = 1.02
 )
 
 // uplink decides which large message leaves the node next, and when. It sends them at the rate that the
@@ -29,11 +29,13 @@ type uplink struct {
 	creditedAt  time.Duration
 	// paced holds the bulk connections to other sites that may have bytes in transit.
 	paced []*connection
+	// excessBytes estimates what the sockets still hold from a time when the rate was far too high.
+	excessBytes float64
 }
 
 func (u *uplink) initialize(m *Manager) {
 	*u = uplink{manager: m, ready: admission.NewQueue[*SendQueue](initialWindowBytes), timer: m.env.Clock.NewTimer(u.sendMessages)}
-	u.meter = uplinkMeter{uplink: u, rate: newUplinkRate(), timer: m.env.Clock.NewTimer(u.meter.sendProbe)}
+	u.meter = uplinkMeter{uplink: u, rate: newUplinkRate(), timer: m.env.Clock.NewTimer(u.meter.runStep)}
 	u.creditedAt = -burstDuration
 }
 
@@ -88,23 +90,43 @@ func (u *uplink) sendMessages() {
 func (u *uplink) paceConnection(c *connection) {
 	if !slices.Contains(u.paced, c) {
 		u.paced = append(u.paced, c)
-		u.applyRate(c)
-		u.meter.timer.RunWithin(uplinkProbeInterval)
+		u.setPacingRate(c, u.meter.rate.bytesPerSecond)
+		u.meter.scheduleStep()
 	}
 }
 
-func (u *uplink) applyRate(c *connection) {
-	if rate := int(pacingHeadroom * u.meter.rate.bytesPerSecond); rate != c.pacingRate {
+func (u *uplink) setPacingRate(c *connection, bytesPerSecond float64) {
+	if rate := int(pacingHeadroom * bytesPerSecond); rate != c.pacingRate {
 		c.pacingRate = rate
 		u.manager.env.Network.SetPacingRate(c.id, rate)
 	}
 }
 
-func (u *uplink) handleRateChange() {
+// applyRate gives each socket the whole rate, because they take turns. Those with excessBytes all send at
+// once, and so must share it.
+func (u *uplink) applyRate() {
+	transitBytes := float64(u.countBytesInTransit())
 	for _, c := range u.paced {
-		u.applyRate(c)
+		rate := u.meter.rate.getPacingRate(u.manager.env.Clock.Now())
+		if u.excessBytes > 0 {
+			rate *= max(float64(c.getBacklogBytes())/(transitBytes+1), 0.25/float64(len(u.paced)))
+		}
+		u.setPacingRate(c, rate)
 	}
 	u.sendMessages()
+}
+
+// drainExcess accounts for what the sockets have sent in one uplinkProbeInterval.
+func (u *uplink) drainExcess(transitBytes int) {
+	if u.excessBytes <= 0 {
+		return
+	}
+	sentBytes := u.meter.rate.getPacingRate(u.manager.env.Clock.Now()) * uplinkProbeInterval.Seconds()
+	if u.excessBytes = min(u.excessBytes-sentBytes, float64(transitBytes)); u.excessBytes <= 0 {
+		for _, p := range u.manager.peers {
+			p.bulk.addQueues()
+		}
+	}
 }
 
 // countBytesInTransit also forgets the connections that have none.

@@ -26,52 +26,82 @@ type uplinkMeter struct {
 	uplink *uplink
 	rate   uplinkRate
 	// timer is pending while large messages are in transit.
-	timer      *host.Timer
-	references []reference
-	selectedAt time.Duration
-	probeCount int
+	timer                        *host.Timer
+	references                   []*reference
+	dueAt, stalledAt, selectedAt time.Duration
+	probeCount                   int
 }
 
 // reference is a control connection whose RTT shows the queue.
 type reference struct {
 	connection  *connection
 	probeNumber uint64
+	probedAt    time.Duration
 	// The frame of the last sample left at sentAt, and was queueingDelay late.
 	queueingDelay, sentAt time.Duration
+}
+
+// countUnansweredProbe takes the age of a probe as a sample, because a full queue loses packets.
+func (r *reference) countUnansweredProbe(now time.Duration) {
+	c := r.connection
+	if queueingDelay := c.baseline.getQueueingDelay(now - r.probedAt); c.acknowledgedNumber < r.probeNumber && queueingDelay > r.queueingDelay {
+		r.queueingDelay, r.sentAt = queueingDelay, r.probedAt
+	}
 }
 
 // rttBaseline is the lowest RTT of the current baselinePeriod and of the one before.
 type rttBaseline struct{ current, previous, endsAt time.Duration }
 
-func (b *rttBaseline) recordSample(now, sample time.Duration) (baseline time.Duration) {
+func (b *rttBaseline) recordSample(now, sample time.Duration) {
 	if now >= b.endsAt {
 		*b = rttBaseline{sample, cmp.Or(b.current, sample), now + baselinePeriod}
 	}
 	b.current = min(b.current, sample)
-	return min(b.current, b.previous)
+}
+
+func (b *rttBaseline) getQueueingDelay(sample time.Duration) time.Duration {
+	baseline := min(b.current, b.previous)
+	return sample - baseline - baseline/jitterDivisor
+}
+
+func (u *uplinkMeter) scheduleStep() {
+	if !u.timer.IsPending() {
+		u.dueAt = u.uplink.manager.env.Clock.Now() + uplinkProbeInterval
+		u.timer.Reset(uplinkProbeInterval)
+	}
+}
+
+// noteStall records whether the process itself has just been late, which delays every sample.
+func (u *uplinkMeter) noteStall() {
+	if now := u.uplink.manager.env.Clock.Now(); now-u.dueAt > targetQueueingDelay {
+		u.stalledAt = now
+	}
+}
+
+func (u *uplinkMeter) runStep() {
+	m, transitBytes := u.uplink.manager, u.uplink.countBytesInTransit()
+	if u.noteStall(); len(u.uplink.paced) > 0 {
+		u.scheduleStep()
+	}
+	if u.uplink.updateCredit(); u.uplink.creditBytes < 0 || u.uplink.excessBytes > 0 {
+		u.rate.increaseRate(m.env.Clock.Now())
+	}
+	u.uplink.drainExcess(transitBytes)
+	u.uplink.applyRate()
+	// The RTTs of a node that is short of CPU say nothing about its uplink.
+	if transitBytes >= minMeasuredBytes && !m.tracker.IsLoopBusy() {
+		u.sendProbe()
+	}
 }
 
 func (u *uplinkMeter) sendProbe() {
-	m, transitBytes := u.uplink.manager, u.uplink.countBytesInTransit()
-	if len(u.uplink.paced) == 0 {
-		return
-	}
-	u.timer.Reset(uplinkProbeInterval)
-	if u.uplink.updateCredit(); u.uplink.creditBytes < 0 {
-		u.rate.increaseRate(m.env.Clock.Now())
-		u.uplink.handleRateChange()
-	}
-	// The RTTs of a node that is short of CPU say nothing about its uplink.
-	if transitBytes < minMeasuredBytes || m.tracker.IsLoopBusy() {
-		return
-	}
 	if u.selectReferences(); len(u.references) == 0 {
 		return
 	}
 	u.probeCount++
-	if next := &u.references[u.probeCount%len(u.references)]; next.connection.acknowledgedNumber >= next.probeNumber {
-		next.probeNumber = next.connection.sentNumber + 1
-		m.schedulePing(next.connection)
+	if next := u.references[u.probeCount%len(u.references)]; next.connection.acknowledgedNumber >= next.probeNumber {
+		next.probeNumber, next.probedAt = next.connection.sentNumber+1, u.uplink.manager.env.Clock.Now()
+		u.uplink.manager.schedulePing(next.connection)
 	}
 }
 
@@ -80,35 +110,49 @@ func (u *uplinkMeter) selectReferences() {
 	if u.selectedAt != 0 && m.env.Clock.Now()-u.selectedAt < sweepInterval {
 		return
 	}
+	previous := u.references
 	u.references, u.selectedAt = nil, m.env.Clock.Now()
 	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(p *Peer) bool {
-		return !u.uplink.isUsedBy(p) || !p.IsConnected() || p.IsOverdue() || p.IsBusy()
+		return !u.uplink.isUsedBy(p) || !p.IsConnected() || p.IsSuspected() || p.IsBusy()
 	})
 	for len(u.references) < referenceCount && len(candidates) > 0 {
 		nearest := slices.MinFunc(candidates, func(a, b *Peer) int {
 			return cmp.Compare(monitoredLink{a}.EstimateProbeTime(), monitoredLink{b}.EstimateProbeTime())
 		})
-		u.references = append(u.references, reference{connection: nearest.control})
+		u.references = append(u.references, cmp.Or(findReference(previous, nearest.control), &reference{connection: nearest.control}))
 		candidates = slices.DeleteFunc(candidates, func(p *Peer) bool { return p.node.Site == nearest.node.Site })
 	}
+}
+
+func findReference(references []*reference, c *connection) *reference {
+	for _, candidate := range references {
+		if candidate.connection == c {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // recordSample takes the round trip of a frame that left on the control connection c at sentAt.
 func (u *uplinkMeter) recordSample(c *connection, sentAt, sample time.Duration) {
 	m := u.uplink.manager
-	baseline := c.baseline.recordSample(m.env.Clock.Now(), sample)
+	c.baseline.recordSample(m.env.Clock.Now(), sample)
 	if !u.timer.IsPending() || m.tracker.IsLoopBusy() {
 		return
 	}
-	index := slices.IndexFunc(u.references, func(other reference) bool { return other.connection == c })
-	if index < 0 || u.uplink.countBytesInTransit() < minMeasuredBytes {
+	sampled := findReference(u.references, c)
+	if u.noteStall(); sampled == nil || sentAt < u.stalledAt || u.uplink.countBytesInTransit() < minMeasuredBytes {
 		return
 	}
-	queueingDelay := sample - baseline - baseline/jitterDivisor
-	u.references[index].queueingDelay, u.references[index].sentAt = queueingDelay, sentAt
+	queueingDelay := c.baseline.getQueueingDelay(sample)
+	sampled.queueingDelay, sampled.sentAt = queueingDelay, sentAt
 	for _, other := range u.references {
+		other.countUnansweredProbe(m.tracker.GetInputTime())
 		queueingDelay, sentAt = min(queueingDelay, other.queueingDelay), min(sentAt, other.sentAt)
 	}
-	u.rate.recordDelay(m.env.Clock.Now(), sentAt, queueingDelay)
-	u.uplink.handleRateChange()
+	if u.rate.recordDelay(m.env.Clock.Now(), sentAt, queueingDelay); u.rate.isPaused(m.env.Clock.Now()) {
+		m.tracker.RecordUplinkDelay(queueingDelay)
+		u.uplink.excessBytes = float64(u.uplink.countBytesInTransit())
+	}
+	u.uplink.applyRate()
 }

@@ -11,6 +11,7 @@ const (
 	// Above targetQueueingDelay, the rate falls so that the queue would drain in drainDuration.
 	targetQueueingDelay = 4 * time.Millisecond
 	drainDuration       = 40 * time.Millisecond
+	maxPause            = 250 * time.Millisecond
 	// The increase in each uplinkProbeInterval grows to maxIncrease during the rampDuration after a decrease,
 	// so the rate stays near a limit that is still there, and soon leaves one that is not.
 	maxIncrease  = 0.04
@@ -18,31 +19,29 @@ const (
 	// In each sweepInterval, the rate rises by idleIncrease and the peak of the deliveries falls by peakDecay.
 	idleIncrease = 0.05
 	peakDecay    = 0.3
-	// deliveryPeriod is long enough to even out acknowledgements that arrive together.
-	deliveryPeriod = 100 * time.Millisecond
+	// minDeliveryPeriod is long enough to even out acknowledgements that arrive together.
+	minDeliveryPeriod = 100 * time.Millisecond
 )
 
 // uplinkRate finds the highest rate at which large messages cause no queue. It starts without a limit, and
 // belongs to the node and not to a transfer, so only an uplink that has been full ever delays a message.
 type uplinkRate struct {
 	bytesPerSecond float64
-	// The last decrease answered a queue of decreaseDelay, which is 0 once that has drained.
+	// The last decrease takes full effect at decreasedAt. It answered a queue of decreaseDelay, which is 0
+	// once that has drained.
 	decreasedAt, decreaseDelay time.Duration
-	// deliveredBytes were acknowledged since periodStartedAt.
+	// deliveredBytes counts what other sites have acknowledged.
 	deliveredBytes   int
-	periodStartedAt  time.Duration
 	peakDeliveryRate float64
 }
 
 func newUplinkRate() uplinkRate { return uplinkRate{bytesPerSecond: maxUplinkRate} }
 
-func (r *uplinkRate) recordDelivery(now time.Duration, sizeBytes int) {
-	if elapsed := now - r.periodStartedAt; elapsed >= deliveryPeriod {
-		r.deliveredBytes, r.periodStartedAt = 0, now
-	}
-	// A larger frame may have been in transit for longer than the period.
-	r.deliveredBytes += min(sizeBytes, frameTargetBytes)
-	r.peakDeliveryRate = max(r.peakDeliveryRate, float64(r.deliveredBytes)/deliveryPeriod.Seconds())
+// recordDelivery takes the acknowledgement of frame. The rate is that of all connections while it was in transit.
+func (r *uplinkRate) recordDelivery(now time.Duration, frame sentFrame) {
+	r.deliveredBytes += frame.size
+	elapsed := max(now-frame.sentAt, minDeliveryPeriod)
+	r.peakDeliveryRate = max(r.peakDeliveryRate, float64(r.deliveredBytes-frame.deliveredBytes)/elapsed.Seconds())
 }
 
 // recordDelay takes the queueingDelay of frames that left at sentAt.
@@ -54,11 +53,25 @@ func (r *uplinkRate) recordDelay(now, sentAt, queueingDelay time.Duration) {
 		r.decreaseDelay = 0
 	case queueingDelay+(sentAt-r.decreasedAt)/10 > r.decreaseDelay:
 		r.decreasedAt, r.decreaseDelay = now, queueingDelay
+		if queueingDelay > drainDuration {
+			// A pause of this length empties the queue, however wrong the rate is. A queue that stayed
+			// would pass for the length of the path after a few seconds.
+			r.decreasedAt += min(queueingDelay, maxPause)
+		}
 		rate := min(r.bytesPerSecond, max(2*r.peakDeliveryRate, assumedUplinkRate))
 		rate *= max(0.5, 1-float64(queueingDelay)/float64(drainDuration))
 		// A delay that has another cause must not take the rate far below what the uplink has just delivered.
 		r.bytesPerSecond = min(r.bytesPerSecond, max(rate, r.peakDeliveryRate/2, minUplinkRate))
 	}
+}
+
+func (r *uplinkRate) isPaused(now time.Duration) bool { return now < r.decreasedAt }
+
+func (r *uplinkRate) getPacingRate(now time.Duration) float64 {
+	if r.isPaused(now) {
+		return minUplinkRate
+	}
+	return r.bytesPerSecond
 }
 
 // increaseRate is called in each uplinkProbeInterval in which the rate has delayed a message.

@@ -43,11 +43,14 @@ func (d *Detector) Await() {
 	}
 }
 
-// AwaitAfterNotice is Await after a busy notice. The notice proves only that the peer's event loop ran
-// stallDuration earlier, so a loop that hangs is found as soon as a process that stops.
+// IsHung reports whether a peer counts as failed although it answers, because its event loop has made
+// no progress for stallDuration.
+func IsHung(stallDuration time.Duration) bool { return stallDuration >= timeouts.BusySuspicion }
+
+// AwaitAfterNotice is Await after a busy notice. The next probe is in time to find a loop that has hung.
 func (d *Detector) AwaitAfterNotice(stallDuration time.Duration) {
-	d.silentSince, d.reportedSilence = d.clock.Now()-stallDuration, 0
-	d.scheduleStep(0, max(0, d.getProbeDelay()-stallDuration))
+	d.silentSince, d.reportedSilence = d.clock.Now(), 0
+	d.scheduleStep(0, min(timeouts.BusyProbeDelay, timeouts.BusySuspicion-stallDuration))
 }
 
 // Probe sends a probe now, unless one is unanswered. Under load, it first waits until the last answer is old.

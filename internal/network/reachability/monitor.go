@@ -138,7 +138,9 @@ func (m *Monitor) RecordRoundTrip() {
 // RecordSample takes the duration of a round trip, and reports whether RTT has used it.
 func (m *Monitor) RecordSample(sample time.Duration) bool {
 	isUsed := m.RTT.AddSample(m.getTime(), sample)
-	m.tracker.network.recordSample(m.getTime(), m.link.Node().FailureDomain, sample-m.RTT.Minimum())
+	// A busy node also reads its sockets late, which looks like a queue in the network.
+	loopDelay := 2 * (m.busyDelay + m.tracker.loopDelay)
+	m.tracker.network.recordSample(m.getTime(), m.link.Node().FailureDomain, sample-m.RTT.Minimum()-loopDelay)
 	return isUsed
 }
 

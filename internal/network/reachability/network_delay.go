@@ -40,9 +40,13 @@ func (n *networkDelay) recordSample(now time.Duration, failureDomain string, que
 	n.late = append(n.late, lateRoundTrip{failureDomain, now})
 	if len(n.late) == lateDomainCount {
 		n.late = slices.Delete(n.late, 0, 1)
-		if delay := min(queueingDelay, maxQueueingDelay); delay > n.getDelay(now) {
-			n.peak, n.peakAt = delay, now
-		}
+		n.raiseDelay(now, queueingDelay)
+	}
+}
+
+func (n *networkDelay) raiseDelay(now, queueingDelay time.Duration) {
+	if delay := min(queueingDelay, maxQueueingDelay); delay > n.getDelay(now) {
+		n.peak, n.peakAt = delay, now
 	}
 }
 

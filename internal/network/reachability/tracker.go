@@ -57,12 +57,17 @@ func (t *Tracker) GetDelay() time.Duration { return t.loopDelay + t.GetNetworkDe
 // GetNetworkDelay returns the part of GetDelay that queues in the network cause.
 func (t *Tracker) GetNetworkDelay() time.Duration { return t.network.getDelay(t.env.Clock.Now()) }
 
+// RecordUplinkDelay takes a queue that the node has measured at its own uplink.
+func (t *Tracker) RecordUplinkDelay(queueingDelay time.Duration) {
+	t.network.raiseDelay(t.env.Clock.Now(), queueingDelay)
+}
+
 // GetBusyDelayMs returns the value of wire.Frame.BusyDelayMs.
 func (t *Tracker) GetBusyDelayMs() uint32 {
-	if !t.IsBusy() {
+	if !t.IsLoopBusy() {
 		return 0
 	}
-	return uint32(max(1, t.GetDelay().Milliseconds()))
+	return uint32(max(1, t.loopDelay.Milliseconds()))
 }
 
 // GetInputTime returns the time up to which the event loop has handled what peers have sent. A timeout has

@@ -1,0 +1,123 @@
+package link_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+const chunkBytes = 64 << 10
+
+// startTransfer sends as many messages of sizeBytes as the queue of class takes, and counts the bytes that arrive.
+func startTransfer(from, to *linkNode, class admission.Class, sizeBytes int) (deliveredBytes *int) {
+	deliveredBytes = new(int)
+	queue, message := from.getPeer(to).GetQueue(class), newMessage("", strings.Repeat(".", sizeBytes))
+	var sendChunk func()
+	sendChunk = func() {
+		queue.Call(message, time.Minute, func(_ *wire.Message, err error) {
+			if err == nil {
+				*deliveredBytes += sizeBytes
+			}
+		})
+		if !from.getPeer(to).IsSuspected() {
+			queue.AwaitCapacity(sizeBytes, sendChunk)
+		}
+	}
+	from.Do(sendChunk)
+	return deliveredBytes
+}
+
+func TestTransfersLeaveNoQueueAtTheUplink(t *testing.T) {
+	for _, testCase := range []struct{ mbit, sizeBytes, senderCount int }{
+		{10, chunkBytes, 1}, {50, chunkBytes, 1}, {50, 2 << 20, 1}, {50, chunkBytes, 2}, {200, chunkBytes, 1},
+	} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			const duration = 10 * time.Second
+			w, uplink := newLinkWorld(t), &world.Uplink{BytesPerSecond: testCase.mbit * 1e6 / 8}
+			for _, sender := range w.nodes[:testCase.senderCount] {
+				sender.Uplink = uplink
+				for _, receiver := range w.nodes[nearNodeCount:] {
+					startTransfer(sender, receiver, admission.Read, testCase.sizeBytes)
+				}
+			}
+			w.RunFor(5 * time.Second)
+			latencies, busyTime := w.startCalls(w.nodes[0], w.nodes[2], 13*time.Millisecond), uplink.BusyTime
+			w.RunFor(duration)
+			slices.Sort(*latencies)
+			p99, utilization := (*latencies)[len(*latencies)*99/100], float64(uplink.BusyTime-busyTime)/float64(duration)
+			t.Logf("p99 %v, utilization %.2f", p99, utilization)
+			require.Less(t, p99, nearRTT+20*time.Millisecond)
+			require.Greater(t, utilization, 0.85)
+			w.requireNoSuspicion()
+		})
+	}
+}
+
+func TestClassesShareTheUplinkAcrossPeers(t *testing.T) {
+	w := newLinkWorld(t)
+	sender := w.nodes[0]
+	sender.Uplink = &world.Uplink{BytesPerSecond: 50e6 / 8}
+	readBytes := startTransfer(sender, w.nodes[4], admission.Read, chunkBytes)
+	moveBytes := startTransfer(sender, w.nodes[5], admission.Move, chunkBytes)
+	w.RunFor(5 * time.Second)
+	*readBytes, *moveBytes = 0, 0
+	w.RunFor(10 * time.Second)
+	require.InDelta(t, 4, float64(*readBytes)/float64(*moveBytes), 0.5)
+
+	result := &callResult{}
+	sender.Do(func() {
+		sender.getPeer(w.nodes[4]).Call(newMessage("", strings.Repeat(".", chunkBytes)), time.Minute, result.recordReply)
+	})
+	require.True(t, w.RunUntil(farRTT+50*time.Millisecond, result.isDone), "a large message of the class Control overtakes the queues")
+}
+
+func TestFreeUplinkDelaysNoDocument(t *testing.T) {
+	w := newLinkWorld(t)
+	w.nodes[0].Do(w.nodes[0].getPeer(w.nodes[4]).PrepareBulk)
+	w.RunFor(time.Second)
+	deliveredBytes := startTransfer(w.nodes[0], w.nodes[4], admission.Read, chunkBytes)
+	w.RunFor(farRTT + 20*time.Millisecond)
+	require.Greater(t, *deliveredBytes, 2<<20)
+}
+
+func TestRaftMessageDoesNotFollowThePagesOfItsKey(t *testing.T) {
+	w := newLinkWorld(t)
+	page := wire.NewResponseMessage(&wire.Response{Page: &wire.Page{Snapshot: &wire.Snapshot{Data: make([]byte, 1<<20)}}})
+	page.Key = "key"
+	w.nodes[0].Do(func() { w.nodes[0].getPeer(w.nodes[4]).Send(page) })
+	latencies := w.startCalls(w.nodes[0], w.nodes[4], time.Minute)
+	w.RunFor(farRTT + 20*time.Millisecond)
+	require.Len(t, *latencies, 1)
+}
+
+func TestQueuesHoldMemoryUntilTheirConnectionEnds(t *testing.T) {
+	const messageCount = 200
+	w := newLinkWorld(t)
+	sender, receiver, message := w.nodes[0], w.nodes[4], newMessage("key", strings.Repeat(".", chunkBytes))
+	countReservedBytes := func() int {
+		return sender.env.Admission.GetReservedBytes(admission.Control) + sender.env.Admission.GetReservedBytes(admission.Move)
+	}
+	queue := sender.getPeer(receiver).GetQueue(admission.Move)
+	sender.Do(sender.getPeer(receiver).PrepareBulk)
+	w.RunFor(time.Second)
+	receiver.CutPower()
+	sender.Do(func() {
+		for range messageCount {
+			queue.Send(message)
+		}
+	})
+	require.InEpsilon(t, messageCount*chunkBytes, countReservedBytes(), 0.01)
+	require.True(t, queue.IsFull(chunkBytes))
+	receiver.Start()
+	w.RunFor(10 * time.Second)
+	require.Zero(t, countReservedBytes())
+	require.Empty(t, receiver.keys, "a message for one boot does not reach the next")
+}
