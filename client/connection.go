@@ -17,7 +17,8 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 )
 
-const maxPooledBytes = 2 << 20
+// maxPooledBytes holds any page of edits.
+const maxPooledBytes = 8 << 20
 
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 

@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
@@ -23,6 +25,8 @@ type document struct {
 	plan      *workload.Document
 	// recentEdits is nil unless the document has many members.
 	recentEdits *editCache
+	// checkedPage is a long first page of a read that the checker has seen, or nil.
+	checkedPage atomic.Pointer[client.Page]
 
 	mutex   sync.Mutex
 	history *checker.Document

@@ -58,7 +58,7 @@ func newGenerator(ctx context.Context, job *Job) (*generator, error) {
 		},
 	}
 	isOwn := func(number int, documentID string, centre int) bool {
-		return job.NodeHosts.FindDocumentHost(documentID, centre) == job.HostIndex && number%job.Count == job.Index
+		return job.NodeHosts.FindDocumentHost(documentID, centre) == job.HostIndex && job.findGenerator(number, documentID) == job.Index
 	}
 	for documentPlan := range plan.ListDocuments(isOwn) {
 		g.documents = append(g.documents, newDocument(g, documentPlan, historyChecker))

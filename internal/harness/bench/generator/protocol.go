@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,10 +39,21 @@ type Job struct {
 	Token string
 	// Index selects one of the host's Count generators.
 	Index, Count int
+	// DedicatedDocuments are the IDs of the documents that the last generators serve, one each.
+	DedicatedDocuments []string
 	// Concurrency is how many documents are preloaded, opened or verified at once.
 	Concurrency int
 	// Processors is the GOMAXPROCS of the process. With only one, a garbage collection would stall the clients.
 	Processors int
+}
+
+// findGenerator returns the index of the generator of a document of this host.
+func (j *Job) findGenerator(number int, documentID string) int {
+	sharedCount := j.Count - len(j.DedicatedDocuments)
+	if index := slices.Index(j.DedicatedDocuments, documentID); index >= 0 {
+		return sharedCount + index
+	}
+	return number % sharedCount
 }
 
 // Command is a message from the bench. One field is set.

@@ -148,15 +148,35 @@ func (d *document) readAll(ctx context.Context, site int, reader *checker.Reader
 	return nil
 }
 
+// maxCheckedEditsPerSecond is what the reads of a document pass to the checker, whose mutex the editors
+// also need. Beyond that, they compare their edits with those of a page that it has seen.
+const maxCheckedEditsPerSecond = 100_000
+
+// countEqualEdits returns the last seq up to which a and b both have every edit, and agree.
+func countEqualEdits(a, b []*client.Edit) (count int) {
+	for count < min(len(a), len(b)) && a[count].Seq == uint64(count+1) && areEditsEqual(a[count], b[count]) {
+		count++
+	}
+	return count
+}
+
 // checkPage checks one page of a read, and reports whether another page can follow.
 func (d *document) checkPage(reader *checker.Reader, answer client.ReadResult, isMeasured bool) bool {
+	checkedCount := countEqualEdits(d.checkedPage.Load().GetEdits(), answer.Edits)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.observeRoute(answer.Route, isMeasured)
 	reader.RecordHead(checker.Head{Seq: answer.Seq, Epoch: answer.Epoch, Owner: answer.Owner})
 	previousPosition := reader.Position()
-	for _, edit := range answer.Edits {
+	if previousPosition > 0 {
+		checkedCount = 0
+	}
+	reader.RecordCheckedEdits(uint64(checkedCount))
+	for _, edit := range answer.Edits[checkedCount:] {
 		reader.RecordEdit(convertEdit(edit))
+	}
+	if previousPosition == 0 && d.plan.ReadsPerSecond*float64(len(answer.Edits)-checkedCount) > maxCheckedEditsPerSecond {
+		d.checkedPage.Store(answer.Page)
 	}
 	hasMore := reader.Position() > previousPosition && reader.Position() < answer.Seq
 	if !hasMore {

@@ -30,11 +30,14 @@ func (c *editCache) addEdit(edit checkedEdit) { c[edit.Seq%uint64(len(c))].Store
 // findEqualEdit returns nil unless an edit in the cache equals edit in every field.
 func (c *editCache) findEqualEdit(edit *client.Edit) *checkedEdit {
 	cached := c[edit.Seq%uint64(len(c))].Load()
-	if cached == nil || cached.Seq != edit.Seq || cached.ClientSeq != edit.ClientSeq || cached.ClientId != edit.ClientId ||
-		!bytes.Equal(cached.Data, edit.Data) {
+	if cached == nil || !areEditsEqual(cached.Edit, edit) {
 		return nil
 	}
 	return cached
+}
+
+func areEditsEqual(a, b *client.Edit) bool {
+	return a.Seq == b.Seq && a.ClientSeq == b.ClientSeq && a.ClientId == b.ClientId && bytes.Equal(a.Data, b.Data)
 }
 
 // subscription checks and measures the pages of one session of a member.

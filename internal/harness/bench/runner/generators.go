@@ -22,6 +22,8 @@ const (
 	// messagesPerGenerator is the rate of edits and deliveries that one generator handles without lag.
 	messagesPerGenerator = 20_000
 	sessionsPerGenerator = 50_000
+	// readEditsPerMessage edits of a read cost as much as one edit or delivery.
+	readEditsPerMessage = 100
 	// A host preloads, opens and verifies this many documents at once.
 	concurrencyPerNode = 32
 	minConcurrency     = 512
@@ -61,12 +63,16 @@ func (r *runner) startGenerators() error {
 	for _, node := range r.cluster.Nodes() {
 		job.ClientURLs[node.SiteIndex] = append(job.ClientURLs[node.SiteIndex], node.ClientURL)
 	}
-	job.Count, job.Processors, r.generators.documentCount = r.countGenerators()
+	r.generators.documentCount = r.divideDocuments(&job)
 	hostConcurrency := min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, maxClusterConcurrency/r.countHosts())
 	job.Concurrency = 1 + hostConcurrency/job.Count
 	for job.Index = range job.Count {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
 		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", job.Processors))
+		if job.Index >= job.Count-len(job.DedicatedDocuments) {
+			// Its heap is small, and its pages are gigabytes of garbage a second.
+			command.Env = append(command.Env, "GOGC=800")
+		}
 		command.Stderr = os.Stderr
 		if err := r.generators.startProcess(command, job); err != nil {
 			return fmt.Errorf("start a generator: %w", err)
@@ -75,9 +81,10 @@ func (r *runner) startGenerators() error {
 	return nil
 }
 
-// countGenerators returns how many generators this host's documents need, and the processors of each.
-// A generator has more than two only if its documents are too few to be divided further.
-func (r *runner) countGenerators() (generatorCount, processorCount, documentCount int) {
+// divideDocuments sets how many generators this host's documents need, and the processors of each.
+// A generator has more than two only if its documents are too few to be divided further. A document whose
+// reads alone fill one has its own, or they would add to the measured latency of the other documents.
+func (r *runner) divideDocuments(job *generator.Job) (documentCount int) {
 	var sessionCount, messageRate, highestRate float64
 	isLocal := func(_ int, documentID string, centre int) bool {
 		return r.nodeHosts.FindDocumentHost(documentID, centre) == r.HostIndex
@@ -86,14 +93,21 @@ func (r *runner) countGenerators() (generatorCount, processorCount, documentCoun
 		memberCount := float64(len(document.Phases[len(document.Phases)-1].Members))
 		documentCount++
 		sessionCount += memberCount
-		rate := document.EditsPerSecond * (1 + memberCount)
-		messageRate, highestRate = messageRate+rate, max(highestRate, rate)
+		readRate := document.ReadsPerSecond * float64(document.Group.InitialEdits) / readEditsPerMessage
+		rate := document.EditsPerSecond*(1+memberCount) + readRate
+		highestRate = max(highestRate, rate)
+		if readRate > messagesPerGenerator {
+			job.DedicatedDocuments = append(job.DedicatedDocuments, document.ID)
+		} else {
+			messageRate += rate
+		}
 	}
 	connectionCount := sessionCount / float64(r.plan.Scenario.Topology.SessionsPerConnection)
 	needed := max(connectionCount/connectionsPerGenerator, sessionCount/sessionsPerGenerator, messageRate/messagesPerGenerator)
-	generatorCount = max(1, min(documentCount, int(math.Ceil(needed))))
-	processorCount = int(math.Ceil(max(highestRate, messageRate/float64(generatorCount)) / messagesPerGenerator))
-	return generatorCount, max(2, min(processorCount, runtime.GOMAXPROCS(0)*3/4)), documentCount
+	generatorCount := max(1, min(documentCount, int(math.Ceil(needed))))
+	processorCount := int(math.Ceil(max(highestRate, messageRate/float64(generatorCount)) / messagesPerGenerator))
+	job.Count, job.Processors = generatorCount+len(job.DedicatedDocuments), max(2, min(processorCount, runtime.GOMAXPROCS(0)*3/4))
+	return documentCount
 }
 
 func (s *generatorSet) startProcess(command *exec.Cmd, job generator.Job) error {
