@@ -20,8 +20,8 @@ const (
 	// maxAnswerDelay allows a request's timer to be late by the longest delay that a node accepts.
 	maxAnswerDelay      = service.RequestTimeout + admission.MaxDelay
 	latencyRecoveryTime = 5 * time.Second
-	// memoryBudgetBytes is the default budget, reduced about as much as the CPU's speed.
-	memoryBudgetBytes = 32 << 20
+	// memoryBudgetBytes is about what a node with the smallest memory_mb has for requests and queues.
+	memoryBudgetBytes = 64 << 20
 )
 
 // LoadReport holds the measurements of one overload, from its start until its recovery is checked.

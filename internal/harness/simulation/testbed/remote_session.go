@@ -13,8 +13,8 @@ type remoteSession struct {
 
 	// The remaining fields belong to the node. session is nil after a refusal or Close.
 	session service.Session
-	// answerOpen is nil once the open has its answer.
-	answerOpen func(sizeBytes int, receive func())
+	// opening is nil once the open has its answer.
+	opening *exchange
 	// refusal is that of the last append, which ended before refusedEnd.
 	refusal    *wire.Error
 	refusedEnd uint64
@@ -23,22 +23,22 @@ type remoteSession struct {
 // Open implements service.Service.
 func (s *socket) Open(options service.OpenOptions, listener service.Listener) service.Session {
 	r := &remoteSession{socket: s, client: listener}
-	s.sendRequest(0, func(answer func(int, func())) {
+	s.sendRequest(0, func(e *exchange) {
 		if refusal := s.admitRequest(); refusal != nil {
-			answer(0, func() { listener.HandleError(refusal) })
+			e.sendAnswer(0, func() { listener.HandleError(refusal) })
 			return
 		}
-		r.answerOpen = answer
+		r.opening = e
 		r.session = s.mailbox.Open(options, r)
 	})
 	return r
 }
 
 func (r *remoteSession) finishOpen(receive func()) {
-	if answer := r.answerOpen; answer != nil {
-		r.answerOpen = nil
+	if e := r.opening; e != nil {
+		r.opening = nil
 		r.releaseRequest()
-		answer(0, receive)
+		e.sendAnswer(0, receive)
 	}
 }
 
@@ -52,10 +52,10 @@ func (r *remoteSession) callSession(call func(service.Session)) {
 
 func (r *remoteSession) Append(edits *wire.Append, done func(*wire.Response)) {
 	sizeBytes := edits.SizeVT()
-	r.sendRequest(sizeBytes, func(answer func(int, func())) {
+	r.sendRequest(sizeBytes, func(e *exchange) {
 		r.cluster.Traffic.EditCount += len(edits.Edits)
 		if r.session == nil {
-			answer(0, func() {})
+			e.sendAnswer(0, func() {})
 			return
 		}
 		if r.refusal == nil || edits.FirstClientSeq != r.refusedEnd {
@@ -63,13 +63,13 @@ func (r *remoteSession) Append(edits *wire.Append, done func(*wire.Response)) {
 		}
 		r.refusedEnd = edits.FirstClientSeq + uint64(len(edits.Edits))
 		if refusal := r.refusal; refusal != nil {
-			answer(0, func() { done(&wire.Response{Error: refusal}) })
+			e.sendAnswer(0, func() { done(&wire.Response{Error: refusal}) })
 			return
 		}
 		r.session.Append(edits, func(response *wire.Response) {
 			r.Node.ChargeCPU(world.MessageCost)
 			r.gate.ReleaseEdit(sizeBytes)
-			answer(0, func() { done(response) })
+			e.sendAnswer(0, func() { done(response) })
 		})
 	})
 }
@@ -119,9 +119,12 @@ func (r *remoteSession) HandlePresence(changes []*wire.Presence) {
 
 func (r *remoteSession) HandleError(failure *wire.Error) {
 	receive := func() { r.client.HandleError(failure) }
-	if r.answerOpen != nil && failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED {
-		r.endSession(receive)
-	} else {
+	switch {
+	case r.opening == nil:
 		r.sendToClient(0, receive)
+	case failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED:
+		r.endSession(receive)
+	default:
+		r.opening.sendOutput(0, receive)
 	}
 }

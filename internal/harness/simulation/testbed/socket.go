@@ -71,34 +71,51 @@ func (s *socket) receiveMessages(messages []func()) {
 	}
 }
 
-// sendRequest passes handle the function that sends the one answer.
-func (s *socket) sendRequest(sizeBytes int, handle func(answer func(sizeBytes int, receive func()))) {
-	c, sentAt := s.cluster, s.cluster.Now()
+// exchange is a request and its one answer.
+type exchange struct {
+	*socket
+	sentAt    time.Duration
+	hasOutput bool
+}
+
+func (s *socket) sendRequest(sizeBytes int, handle func(*exchange)) {
+	e := &exchange{socket: s, sentAt: s.cluster.Now()}
 	s.liveness.addAwaited(1)
 	s.sendToNode(sizeBytes, func() {
 		s.unansweredCount++
-		handle(func(sizeBytes int, receive func()) {
-			s.unansweredCount--
-			s.sendToClient(sizeBytes, func() {
-				c.Traffic.MaxAnswerDelay = max(c.Traffic.MaxAnswerDelay, c.Now()-sentAt)
-				s.liveness.addAwaited(-1)
-				receive()
-			})
-		})
+		handle(e)
+	})
+}
+
+// sendOutput sends the answer, or an error that precedes it.
+func (e *exchange) sendOutput(sizeBytes int, receive func()) {
+	e.sendToClient(sizeBytes, func() {
+		if c := e.cluster; !e.hasOutput {
+			e.hasOutput, c.Traffic.MaxAnswerDelay = true, max(c.Traffic.MaxAnswerDelay, c.Now()-e.sentAt)
+		}
+		receive()
+	})
+}
+
+func (e *exchange) sendAnswer(sizeBytes int, receive func()) {
+	e.unansweredCount--
+	e.sendOutput(sizeBytes, func() {
+		e.liveness.addAwaited(-1)
+		receive()
 	})
 }
 
 // Submit implements service.Service.
 func (s *socket) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
-	s.sendRequest(request.SizeVT(), func(answer func(int, func())) {
+	s.sendRequest(request.SizeVT(), func(e *exchange) {
 		if refusal := s.admitRequest(); refusal != nil {
-			answer(0, func() { done(&wire.Response{Error: refusal}) })
+			e.sendAnswer(0, func() { done(&wire.Response{Error: refusal}) })
 			return
 		}
 		s.mailbox.Submit(documentID, request, func(response *wire.Response) {
 			s.Node.ChargeCPU(world.MessageCost)
 			s.releaseRequest()
-			answer(response.SizeVT(), func() { done(response) })
+			e.sendAnswer(response.SizeVT(), func() { done(response) })
 		})
 	})
 }
