@@ -15,6 +15,9 @@ const (
 	exchangeRetryDelay = 100 * time.Millisecond
 	// staleReportCount bounds the cached coordinates that one exchange renews.
 	staleReportCount = 64
+	// missingReportCount bounds the sites that one exchange adds to a site cache with free capacity. Clients
+	// look for their nearest site among the cached ones.
+	missingReportCount = 32
 )
 
 // queryKind is a set of the parts of a routing table that an exchange asks for. An exchange with
@@ -60,6 +63,9 @@ func (e *exchanger) buildQuery(kind queryKind) *wire.SiteQuery {
 		query.KnownDigests = listDigests(o.sites.ring.listAround(o.local.ringID, true))
 	case kind != 0:
 		query.KnownDigests = listDigests(o.sites.ring)
+		if o.IsJoined() {
+			query.MissingCount = uint32(min(missingReportCount, max(0, o.config.SiteCacheSize-len(o.sites.ring))))
+		}
 	}
 	return query
 }
@@ -173,6 +179,7 @@ func (e *exchanger) answerQuery(query *wire.SiteQuery, origin *Site) []*wire.Sit
 			sites = appendUnique(sites, o.table.selectLeading(sortSites(o.sites.ring, predict), nearestCount+1, 0, (*Site).IsLive)...)
 		}
 	}
+	sites = appendUnique(sites, e.listMissingSites(query)...)
 	reports := make([]*wire.SiteReport, 0, len(sites))
 	for _, site := range sites {
 		if origin == nil || site != origin && site != o.local {
@@ -182,6 +189,21 @@ func (e *exchanger) answerQuery(query *wire.SiteQuery, origin *Site) []*wire.Sit
 		}
 	}
 	return append(reports, e.reportRecentSites(query.StaleDigests)...)
+}
+
+// listMissingSites starts at a random site, so that this node's outdated entries cannot fill every answer.
+func (e *exchanger) listMissingSites(query *wire.SiteQuery) (missing []*Site) {
+	if query.MissingCount == 0 {
+		return nil
+	}
+	sites := e.overlay.sites.ring
+	start := e.env.Random.IntN(len(sites))
+	for _, site := range slices.Concat(sites[start:], sites[:start]) {
+		if len(missing) < int(query.MissingCount) && site.IsLive() && !slices.Contains(query.KnownDigests, site.digest) {
+			missing = append(missing, site)
+		}
+	}
+	return missing
 }
 
 func (e *exchanger) reportRecentSites(digests []uint32) (reports []*wire.SiteReport) {
