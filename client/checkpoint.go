@@ -13,6 +13,8 @@ type PendingEdit struct {
 	Data []byte
 	// ExpectedSeq is the condition of an AppendIf, or nil.
 	ExpectedSeq *uint64
+	// KnownSeq is a seq that the document had reached before the edit was sent, or 0.
+	KnownSeq uint64
 }
 
 func (e PendingEdit) clone() PendingEdit {
@@ -61,7 +63,7 @@ func (c *Client) Resume(checkpoint Checkpoint, options SessionOptions) (*Session
 		}
 		queue.addEdit(edit.clone(), nil)
 	}
-	return c.openSession(checkpoint.DocumentID, options, queue)
+	return c.openSession(checkpoint.DocumentID, options, queue, authorship{ownsClientSeqs: true})
 }
 
 // PendingEdits returns the unconditional edits of the Checkpoint. Submitted in order to a session with

@@ -1,6 +1,10 @@
 package client
 
-import "github.com/bivane/fabric/client/protocol"
+import (
+	"math"
+
+	"github.com/bivane/fabric/client/protocol"
+)
 
 // pipeline sends a session's queued edits on one connection, as go-back-N: after a failure it waits
 // for all outstanding answers, and then starts again from the first unacknowledged edit.
@@ -46,10 +50,12 @@ func (s *Session) sendAppend() {
 	if !s.canStartAppend() {
 		return
 	}
+	knownSeq := uint64(math.MaxUint64)
 	request := &protocol.Append{
 		FirstClientSeq: s.queue.firstClientSeq + uint64(s.sentCount),
 		Edits:          make([][]byte, 0, min(len(s.queue.edits), protocol.MaxUnacknowledgedEdits)-s.sentCount),
 		ExpectedSeq:    s.queue.edits[s.sentCount].ExpectedSeq,
+		KnownSeq:       &knownSeq, IsFirstUnacknowledged: s.sentCount == 0,
 	}
 	if s.sentCount == 0 {
 		s.leadingClientSeq = request.FirstClientSeq
@@ -62,6 +68,8 @@ func (s *Session) sendAppend() {
 		}
 		request.Edits = append(request.Edits, edit.Data)
 		edit.sendCount++
+		s.stampEdit(edit)
+		knownSeq = min(knownSeq, edit.KnownSeq)
 	}
 	s.unansweredCount++
 	s.connection.recordAppend(request.SizeVT())
@@ -121,6 +129,7 @@ func (s *Session) acknowledgeFirst(ack Ack) {
 	s.queue.finishFirst(ack, nil)
 	s.queue.firstClientSeq++
 	s.lastRetryError = nil
+	s.authorship = authorship{knownSeq: max(s.knownSeq, ack.Seq), ownsClientSeqs: true}
 	s.sentCount = max(0, s.sentCount-1)
 	if s.options.OnAck != nil {
 		s.client.queueCallback(func() { s.options.OnAck(ack) })
@@ -141,6 +150,9 @@ func (s *Session) handleAppendFailure() {
 	case failure.Code == protocol.CodeClientSeqGap && s.failedClientSeq != s.leadingClientSeq,
 		s.failedClientSeq != s.queue.firstClientSeq:
 		// The Append overtook an earlier one, or its edit has an ack from an earlier attempt.
+		s.restartPipeline()
+	case s.confirmsEdits(failure):
+		s.acknowledgeWithoutSeqs(failure.NextClientSeq)
 		s.restartPipeline()
 	case s.queue.edits[0].mayApplyDespite(failure):
 		s.endSession(markOutcomeUnknown(failure))

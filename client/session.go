@@ -19,6 +19,8 @@ type SessionOptions struct {
 	NextClientSeq uint64
 	// ReadOnly opens a viewer, which neither creates the document nor pulls it toward its site.
 	ReadOnly bool
+	// Hidden is the initial state of Session.SetHidden.
+	Hidden bool
 	// After is the last seq that the application already has.
 	After uint64
 	// HistoryID is that of the page or ack from which After or NextClientSeq comes. If the document has
@@ -59,6 +61,7 @@ type Session struct {
 
 	attachment
 	queue editQueue
+	authorship
 	credential
 	// isHeld is set while a busy node delays the Open.
 	isHeld bool
@@ -90,10 +93,11 @@ type attachment struct {
 // Open starts a session and returns at once. Edits may be submitted before it is connected. Unless
 // options.ReadOnly is set, a missing document is created.
 func (c *Client) Open(documentID string, options SessionOptions) (*Session, error) {
-	return c.openSession(documentID, options, editQueue{})
+	author := authorship{mayRepeatEdits: options.NextClientSeq != 0, ownsClientSeqs: options.ClientID == ""}
+	return c.openSession(documentID, options, editQueue{}, author)
 }
 
-func (c *Client) openSession(documentID string, options SessionOptions, queue editQueue) (*Session, error) {
+func (c *Client) openSession(documentID string, options SessionOptions, queue editQueue, author authorship) (*Session, error) {
 	options.RouteToken = bytes.Clone(options.RouteToken)
 	if options.ClientID == "" {
 		options.ClientID = rand.Text()[:16] // 80 random bits
@@ -101,7 +105,7 @@ func (c *Client) openSession(documentID string, options SessionOptions, queue ed
 	if failure := cmp.Or(protocol.ValidateDocumentID(documentID), protocol.ValidateClientID(options.ClientID)); failure != nil {
 		return nil, failure
 	}
-	s := &Session{client: c, documentID: documentID, options: options, queue: queue, ended: make(chan struct{})}
+	s := &Session{client: c, documentID: documentID, options: options, queue: queue, authorship: author, ended: make(chan struct{})}
 	s.queue.firstClientSeq = max(options.NextClientSeq, 1)
 
 	c.mutex.Lock()
@@ -134,6 +138,17 @@ func (s *Session) Err() error {
 	s.client.mutex.Lock()
 	defer s.client.unlock()
 	return s.err
+}
+
+// SetHidden says whether the user can no longer see the document, as in a minimized window. A hidden
+// editor does not keep the document near itself while somebody else types.
+func (s *Session) SetHidden(isHidden bool) {
+	s.client.mutex.Lock()
+	defer s.client.unlock()
+	if s.connection != nil && s.options.Hidden != isHidden {
+		s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_SetHidden{SetHidden: isHidden}})
+	}
+	s.options.Hidden = isHidden
 }
 
 // SetPresence replaces the session's ephemeral state. Empty data removes the state.
@@ -195,11 +210,15 @@ func (s *Session) sendOpen() {
 	s.connection, s.id = conn, conn.allocateID()
 	conn.sessions[s.id] = s
 	conn.addAwaited(1)
-	conn.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Open{Open: &protocol.Open{
+	open := &protocol.Open{
 		DocumentId: s.documentID, ClientId: s.options.ClientID, Editor: !s.options.ReadOnly, Token: s.token,
 		After: s.options.After, HistoryId: s.options.HistoryID, SkipHistory: s.options.SkipHistory,
 		RouteToken: s.options.RouteToken, SuspectedSite: s.client.getSuspectedSite(),
-	}}})
+	}
+	if s.options.Hidden {
+		open.Hidden = new(true)
+	}
+	conn.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Open{Open: open}})
 	if len(s.presence) > 0 {
 		s.sendPresence()
 	}

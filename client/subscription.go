@@ -41,6 +41,7 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 	if !s.adoptHistory(message.HistoryId) {
 		return
 	}
+	s.knownSeq = max(s.knownSeq, message.Seq)
 	if s.options.SkipHistory {
 		s.options.SkipHistory, s.options.After = false, message.Seq
 	}
@@ -71,6 +72,7 @@ func (s *Session) adoptHistory(historyID uint64) (isSame bool) {
 
 func (s *Session) handlePage(page *Page) {
 	s.options.After = page.GetEndSeq(s.options.After)
+	s.knownSeq = max(s.knownSeq, page.Seq)
 	if s.options.OnPage != nil {
 		s.client.queueCallback(func() { s.options.OnPage(page) })
 	}

@@ -72,6 +72,7 @@ func convertRoute(route *protocol.Route) Route {
 
 // Ack confirms that an edit is stored in two failure domains.
 type Ack struct {
+	// Seq and the placement are zero if the first ack was lost, and the document has since discarded it.
 	ClientSeq, Seq, Epoch uint64
 	// HistoryID names the history that Seq belongs to.
 	HistoryID uint64
