@@ -17,14 +17,17 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Config configures a Client. Exactly one of URLs and Sites is required.
 type Config struct {
-	// URLs are client URLs of any nodes. The site of the first to answer becomes the preferred one,
-	// and that node names the sites to fail over to.
+	// URLs are client URLs of any nodes. The Client starts at the first to answer, and moves to the
+	// site with the least RTT. It looks for that site again when its network changes.
 	URLs []string
+	// SiteHint, from an earlier Client with the same URLs, saves the search while the network is the same.
+	SiteHint []byte
 	// Sites lists the sites to use, nearest first. The Client keeps the slice and does not modify it.
 	Sites []Site
 	// DocumentID names the Client's main document. In each site it prefers the node that routes that
@@ -69,8 +72,10 @@ type Client struct {
 	connected chan struct{}
 	sessions  map[*Session]struct{}
 	// mainSession is the editor whose document is the default of Config.DocumentID, or nil.
-	mainSession *Session
+	mainSession           *Session
+	connectionWaiterCount atomic.Int32
 	failover
+	locator
 	callbackQueue
 }
 
@@ -98,6 +103,9 @@ func New(config Config) (*Client, error) {
 		config: config, sites: config.Sites, seedURLs: config.URLs, connected: make(chan struct{}), sessions: map[*Session]struct{}{},
 	}
 	c.backlogChanged.L, c.blocked = &c.mutex, make(chan struct{})
+	if err := c.initializeLocator(); err != nil {
+		return nil, err
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
 	defer c.unlock()
@@ -123,6 +131,8 @@ func (c *Client) WaitConnected(ctx context.Context) error {
 }
 
 func (c *Client) waitForConnection(ctx context.Context) (*connection, error) {
+	c.connectionWaiterCount.Add(1)
+	defer c.connectionWaiterCount.Add(-1)
 	for {
 		c.mutex.Lock()
 		current := c.connection

@@ -31,10 +31,16 @@ func recycleBuffer(buffer *bytes.Buffer) {
 
 // connection is one WebSocket. It has a reader goroutine, and a writer while there is output.
 type connection struct {
-	client  *Client
-	stream  net.Conn
-	baseURL string
-	hello   *protocol.Hello
+	client            *Client
+	stream            net.Conn
+	baseURL           string
+	hello             *protocol.Hello
+	handshakeDuration time.Duration
+	rttSamples        chan time.Duration
+	// isMeasured is set if the Client has chosen the connection by its RTT.
+	isMeasured bool
+	// networkChanges wakes trackLocation.
+	networkChanges chan struct{}
 	// frames belongs to the reader.
 	frames wsutil.Reader
 	// ctx ends when the connection is dropped.
@@ -46,6 +52,10 @@ type connection struct {
 	lastID    uint32
 	sessions  map[uint32]*Session
 	requests  map[uint32]chan<- *protocol.Response
+	// isLocating is set while the Client checks its location or searches for the nearest site.
+	isLocating bool
+	// avoidDuration is how long the node has asked the Client to use another site.
+	avoidDuration time.Duration
 	liveness
 	throttle
 	transfer
@@ -148,6 +158,9 @@ func (c *connection) handleMessage(message *protocol.ServerMessage) {
 	case *protocol.ServerMessage_Busy:
 		c.recordBusy(body.Busy)
 		c.timer.Reset(c.busyUntil - readClock())
+	case *protocol.ServerMessage_AvoidSiteMs:
+		c.avoidDuration = time.Duration(body.AvoidSiteMs) * time.Millisecond
+		c.client.avoidSite(c)
 	case *protocol.ServerMessage_GoAway:
 		c.handleGoAway(body.GoAway)
 	case *protocol.ServerMessage_Response:

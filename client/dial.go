@@ -35,16 +35,14 @@ func parseBaseURL(baseURL string) (*url.URL, error) {
 }
 
 // dialNode returns a connection on which the node has sent Hello. It runs without c.mutex.
-func (c *Client) dialNode(ctx context.Context, baseURL string, discover bool) (*connection, error) {
+func (c *Client) dialNode(ctx context.Context, baseURL, query string) (*connection, error) {
 	target, err := parseBaseURL(baseURL)
 	if err != nil {
 		return nil, err
 	}
 	target = target.JoinPath("v1", "ws")
 	target.Scheme = strings.Replace(target.Scheme, "http", "ws", 1)
-	if !discover {
-		target.RawQuery = "sites=0"
-	}
+	target.RawQuery = query
 	startedAt := readClock()
 	dialer := ws.Dialer{Protocols: []string{protocol.Subprotocol}, NetDial: c.config.Dial, TLSConfig: c.config.TLSConfig}
 	var overload error
@@ -53,7 +51,7 @@ func (c *Client) dialNode(ctx context.Context, baseURL string, discover bool) (*
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", baseURL, cmp.Or(overload, err))
 	}
-	conn := &connection{client: c, stream: stream, baseURL: strings.TrimSuffix(baseURL, "/")}
+	conn := &connection{client: c, stream: stream, baseURL: strings.TrimSuffix(baseURL, "/"), rttSamples: make(chan time.Duration, rttSampleCount)}
 	conn.initializeReader(buffered)
 	stop := context.AfterFunc(ctx, func() { stream.Close() })
 	conn.hello, err = conn.readHello()
@@ -64,7 +62,9 @@ func (c *Client) dialNode(ctx context.Context, baseURL string, discover bool) (*
 		stream.Close()
 		return nil, fmt.Errorf("connect to %s: %w", baseURL, err)
 	}
-	conn.rtt = (readClock() - startedAt) / 2 // The handshakes take at least two round trips.
+	conn.handshakeDuration = readClock() - startedAt
+	conn.rtt = conn.handshakeDuration / 2 // The handshakes take at least two round trips.
+	c.takeSiteMap(conn.hello)
 	return conn, nil
 }
 
@@ -115,6 +115,7 @@ func (c *connection) readHello() (*protocol.Hello, error) {
 		if notice := message.GetBusy(); notice != nil {
 			c.recordBusy(notice)
 		}
+		c.avoidDuration += time.Duration(message.GetAvoidSiteMs()) * time.Millisecond
 	}
 	if len(messages) == 0 || messages[0].GetHello() == nil {
 		return nil, errors.New("the first message is not Hello")

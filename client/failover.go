@@ -43,11 +43,22 @@ type failover struct {
 	unstableCount  int
 	suspectedSite  string
 	suspectedUntil time.Duration
+	// avoidedUntil holds the sites that have sent the Client away.
+	avoidedUntil map[string]time.Duration
 }
 
 // startFirstRace gives the nearest site a head start. Seeds have no order, so two start together.
 func (c *Client) startFirstRace() {
-	c.startRace(&race{candidates: c.listCandidates(c.sites, nil), hedgesAtOnce: len(c.sites) == 0})
+	first := racePlan{candidates: c.listCandidates(c.sites, nil)}
+	switch {
+	case c.home != nil && c.seedURLs != nil:
+		first.headStart, first.preference = (handshakeRoundTrips+1)*c.home.rtt, &preference{urls: c.sites[0].URLs}
+	case len(c.seedURLs) > 0:
+		first.firstCount, first.preference = 2, &preference{urls: c.seedURLs}
+	case len(c.sites) == 1 && len(c.sites[0].URLs) > 0:
+		first.preference = &preference{urls: c.sites[0].URLs}
+	}
+	c.startRace(first)
 }
 
 func (c *Client) newCandidate(site Site) candidate {
@@ -105,6 +116,27 @@ func (c *Client) findSite(conn *connection) int {
 	})
 }
 
+// planFailover returns the race that replaces failed.
+func (c *Client) planFailover(failed *connection, cause error) racePlan {
+	plan := racePlan{candidates: c.listCandidates(c.orderSites(failed, cause), failed), firstCount: 2}
+	if GetErrorCode(cause) == protocol.CodeSiteIsolated {
+		return plan
+	}
+	plan.preference = &preference{site: failed.hello.Site, urls: []string{failed.baseURL}, rtt: max(1, failed.rtt)}
+	if index := c.findSite(failed); index >= 0 && !failed.isBalanced() && len(c.sites[index].URLs) > 0 {
+		plan.preference.urls = c.sites[index].URLs
+		return plan
+	}
+	// The URL has worked, while those that its nodes advertise may be private.
+	plan.candidates = slices.DeleteFunc(plan.candidates, func(other candidate) bool { return slices.Equal(other.urls, plan.preference.urls) })
+	plan.candidates = slices.Insert(plan.candidates, 0, candidate{urls: plan.preference.urls})
+	plan.preference.extraAttemptCount = balancedAttemptCount
+	if errors.Is(cause, errSilent) {
+		plan.preference.extraAttemptCount = 1 // If the whole site is silent, each one delays the failover.
+	}
+	return plan
+}
+
 // failConnection replaces conn, unless it has been replaced already.
 func (c *Client) failConnection(conn *connection, cause error) {
 	if c.connection != conn {
@@ -119,7 +151,10 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	if code == "" || code == protocol.CodeSiteIsolated || code == protocol.CodeUnavailable {
 		c.suspectSite(conn)
 	}
-	next := &race{candidates: c.listCandidates(c.orderSites(conn, cause), conn), hedgesAtOnce: !idle}
+	next := c.planFailover(conn, cause)
+	if idle {
+		next.firstCount = 1
+	}
 	c.unstableCount++
 	if readClock()-conn.adoptedAt > stableLifetime {
 		c.unstableCount = 0
@@ -138,7 +173,9 @@ func (c *Client) failConnection(conn *connection, cause error) {
 // handleSilence looks for another node, but keeps conn until it has found one. So a stall of the
 // client's own network or process costs no reconnect.
 func (c *Client) handleSilence(conn *connection) {
-	c.startRace(&race{candidates: c.listCandidates(c.orderSites(conn, errSilent), conn), hedgesAtOnce: true, cause: errSilent})
+	plan := c.planFailover(conn, errSilent)
+	plan.cause = errSilent
+	c.startRace(plan)
 }
 
 // avoidNode moves to another node, and keeps conn until one answers. If no other URL is known, it dials
@@ -154,7 +191,7 @@ func (c *Client) avoidNode(conn *connection, cause *Error) {
 	if len(others) == 0 {
 		others = all
 	}
-	c.startRace(&race{candidates: others, cause: cause, delay: getBackoff(c.unstableCount)})
+	c.startRace(racePlan{candidates: others, cause: cause, delay: getBackoff(c.unstableCount)})
 	c.unstableCount++
 }
 
@@ -172,19 +209,16 @@ func (c *Client) getSuspectedSite() string {
 // expediteReconnect ends the delay of an idle Client, because something now waits for the connection.
 func (c *Client) expediteReconnect() {
 	if c.race != nil {
-		select {
-		case c.race.urgent <- struct{}{}:
-		default:
-		}
+		signalWithoutBlocking(c.race.urgent)
 	}
 }
 
-// adoptConnection makes the winner of the current race the Client's connection.
-func (c *Client) adoptConnection(conn *connection) {
-	if errors.Is(c.race.cause, errSilent) {
+// adoptConnection makes conn the Client's connection. cause is why it replaces the current one, if there is one.
+func (c *Client) adoptConnection(conn *connection, cause error) {
+	if errors.Is(cause, errSilent) && conn.hello.Node != c.connection.hello.Node {
 		c.suspectSite(c.connection)
 	}
-	c.dropConnection(c.race.cause)
+	c.dropConnection(cause)
 	c.connection, c.lastDialError = conn, nil
 	close(c.connected)
 	c.learnSites(conn)
@@ -196,39 +230,14 @@ func (c *Client) adoptConnection(conn *connection) {
 	for session := range c.sessions {
 		session.sendOpen()
 	}
+	if conn.avoidDuration > 0 {
+		c.avoidSite(conn)
+	}
+	if c.seedURLs != nil {
+		conn.isLocating, conn.networkChanges = true, make(chan struct{}, 1)
+		go c.trackLocation(conn)
+	}
 	c.seekNearerSite()
-}
-
-// learnSites takes the sites from Hello. The preferred site stays first.
-func (c *Client) learnSites(conn *connection) {
-	if c.seedURLs == nil || len(conn.hello.Sites) == 0 {
-		return
-	}
-	sites := slices.Clone(c.sites[:min(1, len(c.sites))])
-	for _, listed := range conn.hello.Sites {
-		// A client that was given TLS never sends its tokens without it.
-		urls := slices.DeleteFunc(listed.Urls, func(url string) bool {
-			return strings.HasPrefix(conn.baseURL, "https:") && !strings.HasPrefix(url, "https:")
-		})
-		switch site := (Site{listed.Name, listed.FailureDomain, urls}); {
-		case len(urls) == 0:
-		case len(sites) > 0 && sites[0].Name == site.Name:
-			sites[0] = site
-		default:
-			sites = append(sites, site)
-		}
-	}
-	c.sites, conn.hello.Sites = mergeSites(sites, c.sites), nil
-}
-
-// mergeSites never shortens the known list, because a node that has just started may list only itself.
-func mergeSites(listed, known []Site) []Site {
-	for _, site := range known {
-		if len(listed) < len(known) && !slices.ContainsFunc(listed, func(other Site) bool { return other.Name == site.Name }) {
-			listed = append(listed, site)
-		}
-	}
-	return listed
 }
 
 // seekNearerSite replaces the current race with a slow one among the sites before the current one, and
@@ -248,7 +257,10 @@ func (c *Client) seekNearerSite() {
 	if !c.hasFailed || nearerCount > maxNearerSites {
 		delay /= 8
 	}
-	c.startRace(&race{candidates: candidates, cause: errNearerSite, delay: delay, probeInterval: interval})
+	if nearerCount > 0 {
+		delay = max(delay, c.getAvoidanceDelay())
+	}
+	c.startRace(racePlan{candidates: candidates, cause: errNearerSite, delay: delay, probeInterval: interval})
 }
 
 // dropConnection closes the current connection, if there is one.

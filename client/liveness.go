@@ -136,12 +136,15 @@ func (c *connection) getPongTimeout() time.Duration {
 }
 
 func (c *connection) sendPing() {
-	c.pingNonce, c.pingedAt = max(c.pingNonce+1, 1), readClock()
+	c.pingNonce, c.pingedAt = max((c.pingNonce+1)&^timedNonceBit, 1), readClock()
 	c.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_Ping{Ping: &protocol.Ping{Nonce: c.pingNonce}}})
 }
 
 // handlePong updates the RTT, which falls at once and rises slowly, and the queueing delay.
 func (c *connection) handlePong(pong *protocol.Pong) {
+	if pong.Nonce&timedNonceBit != 0 {
+		c.recordTimedPong(pong.Nonce)
+	}
 	if pong.Nonce == 0 {
 		c.recordProgress() // The node is still reading what the client has sent.
 	}

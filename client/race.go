@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,12 +37,21 @@ type candidate struct {
 	retryAt time.Duration
 }
 
-// race dials candidates in order, and starts the next when one fails or is slow. The first node to
-// send Hello becomes the Client's connection.
-type race struct {
+func (c *candidate) takeURL() string {
+	c.nextIndex++
+	return c.urls[(c.nextIndex-1)%len(c.urls)]
+}
+
+// racePlan describes a race, which dials candidates in order, and starts the next when one fails or is
+// slow. The first node to send Hello becomes the Client's connection.
+type racePlan struct {
 	candidates []candidate
-	// hedgesAtOnce starts the second candidate with the first.
-	hedgesAtOnce bool
+	// firstCount candidates start together, and at least one.
+	firstCount int
+	// headStart replaces hedgeDelay if it is longer.
+	headStart time.Duration
+	// preference is nil if any site will do.
+	preference *preference
 	// delay precedes the first attempt, unless urgent is signalled.
 	delay  time.Duration
 	urgent chan struct{}
@@ -49,11 +59,17 @@ type race struct {
 	// candidates, which are then not hedged and must answer within probeTimeout.
 	probeInterval time.Duration
 	// cause is why the winner replaces the current connection, if there is one.
-	cause    error
-	discover bool
-	cancel   context.CancelFunc
+	cause error
+}
 
-	// The goroutine of runRace owns candidates and the remaining fields.
+// race is a racePlan in progress.
+type race struct {
+	racePlan
+	query     string
+	cancel    context.CancelFunc
+	preferred *preferredAttempts
+
+	// The goroutine of runRace owns the remaining fields.
 	failures     chan failedAttempt
 	dialingCount int
 	timeout      time.Duration
@@ -87,16 +103,33 @@ func waitFor(ctx context.Context, delay time.Duration, signal <-chan struct{}) b
 	return ctx.Err() == nil
 }
 
+// signalWithoutBlocking does nothing if signal is full or nil.
+func signalWithoutBlocking(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
 // startRace replaces the race in progress, if any.
-func (c *Client) startRace(r *race) {
+func (c *Client) startRace(plan racePlan) {
 	c.stopRace()
-	if len(r.candidates) == 0 {
+	if len(plan.candidates) == 0 {
 		return
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
-	r.cancel, r.discover, c.race = cancel, c.seedURLs != nil, r
-	r.failures, r.timeout = make(chan failedAttempt, len(r.candidates)), dialTimeout
-	go c.runRace(ctx, r)
+	c.race = &race{
+		racePlan: plan, query: c.buildQuery(false), cancel: cancel, preferred: newPreferredAttempts(),
+		failures: make(chan failedAttempt, len(plan.candidates)), timeout: dialTimeout,
+	}
+	go c.runRace(ctx, c.race)
+}
+
+// restartRace abandons the attempts and the backoff of the current race.
+func (c *Client) restartRace() {
+	plan := c.race.racePlan
+	plan.delay = 0
+	c.startRace(plan)
 }
 
 func (c *Client) stopRace() {
@@ -107,16 +140,20 @@ func (c *Client) stopRace() {
 }
 
 func (c *Client) runRace(ctx context.Context, r *race) {
+	candidates := slices.Clone(r.candidates)
 	for round, delay := 0, r.delay; waitFor(ctx, delay, r.getUrgentSignal(round)); round++ {
 		for c.mustDelayRace(r) && waitFor(ctx, hedgeDelay, nil) {
 			continue
 		}
-		nextHedgeDelay := hedgeDelay
-		for index := 0; index < len(r.candidates) && ctx.Err() == nil; index++ {
-			for !c.startAttempt(ctx, r, &r.candidates[index]) && ctx.Err() == nil {
+		if round == 0 && r.preference != nil {
+			go c.retryPreferredSite(ctx, r)
+		}
+		nextHedgeDelay := max(hedgeDelay, r.headStart)
+		for index := 0; index < len(candidates) && ctx.Err() == nil; index++ {
+			for !c.startAttempt(ctx, r, &candidates[index]) && ctx.Err() == nil {
 				r.waitForFailure(ctx, addJitter(nextHedgeDelay))
 			}
-			if (index > 0 || round > 0 || !r.hedgesAtOnce) && !r.waitForFailure(ctx, nextHedgeDelay) {
+			if (round > 0 || index+1 >= r.firstCount) && !r.waitForFailure(ctx, nextHedgeDelay) {
 				nextHedgeDelay = min(nextHedgeDelay*3/2, maxBackoff)
 			}
 		}
@@ -124,11 +161,11 @@ func (c *Client) runRace(ctx context.Context, r *race) {
 	}
 }
 
-// mustDelayRace reports whether a new connection would restart a transfer, or add work for a busy node.
+// mustDelayRace reports whether a new connection would restart a transfer or a search, or add work for a busy node.
 func (c *Client) mustDelayRace(r *race) bool {
 	c.mutex.Lock()
 	defer c.unlock()
-	return c.isTransferring() || r.probeInterval > 0 && c.connection != nil && c.connection.isBusy()
+	return c.isTransferring() || r.probeInterval > 0 && c.connection != nil && (c.connection.isBusy() || c.connection.isLocating)
 }
 
 // getUrgentSignal returns nil after the first round, so that typing does not shorten a backoff.
@@ -164,25 +201,43 @@ func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) boo
 	if isHedge && (r.probeInterval > 0 || !hedgeBudget.TryAcquire(1)) {
 		return false
 	}
-	baseURL, timeout := next.urls[next.nextIndex%len(next.urls)], r.timeout
+	baseURL, timeout := next.takeURL(), r.timeout
 	if r.probeInterval > 0 {
 		timeout = probeTimeout
 	}
 	next.dialing = true
-	next.nextIndex++
 	r.dialingCount++
 	go func() {
-		dialContext, cancel := context.WithTimeout(ctx, timeout)
-		conn, err := c.dialNode(dialContext, baseURL, r.discover)
-		cancel()
+		conn, err := c.dialForRace(ctx, r, baseURL, timeout)
 		if isHedge {
 			hedgeBudget.Release(1)
+		}
+		if err == nil {
+			c.waitForPreferredSite(ctx, r, conn)
 		}
 		if !c.finishAttempt(ctx, conn, err) {
 			r.failures <- failedAttempt{next, err}
 		}
 	}()
 	return true
+}
+
+func (c *Client) dialForRace(ctx context.Context, r *race, baseURL string, timeout time.Duration) (*connection, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	isPreferred := r.preference != nil && slices.Contains(r.preference.urls, baseURL)
+	if isPreferred {
+		r.preferred.recordDial()
+	}
+	conn, err := c.dialNode(ctx, baseURL, r.query)
+	if isPreferred && err != nil {
+		r.preferred.hasAnswered.CompareAndSwap(false, GetErrorCode(err) != "")
+		signalWithoutBlocking(r.preferred.failed)
+	}
+	return conn, err
 }
 
 func (c *Client) finishAttempt(ctx context.Context, conn *connection, err error) (isAdopted bool) {
@@ -193,7 +248,7 @@ func (c *Client) finishAttempt(ctx context.Context, conn *connection, err error)
 		go conn.stream.Close()
 	case ended:
 	case conn != nil:
-		c.adoptConnection(conn)
+		c.adoptConnection(conn, c.race.cause)
 		return true
 	default:
 		c.lastDialError = err

@@ -740,7 +740,9 @@ type Site struct {
 	// From the node that sent the Hello.
 	RttMs float64 `protobuf:"fixed64,4,opt,name=rtt_ms,json=rttMs,proto3" json:"rtt_ms,omitempty"`
 	// Absent until the site has measured its RTTs.
-	Coordinate    *Coordinate `protobuf:"bytes,10,opt,name=coordinate,proto3,oneof" json:"coordinate,omitempty"`
+	Coordinate *Coordinate `protobuf:"bytes,10,opt,name=coordinate,proto3,oneof" json:"coordinate,omitempty"`
+	// Present if it exceeds the number of URLs.
+	NodeCount     *uint32 `protobuf:"varint,11,opt,name=node_count,json=nodeCount,proto3,oneof" json:"node_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +810,13 @@ func (x *Site) GetCoordinate() *Coordinate {
 		return x.Coordinate
 	}
 	return nil
+}
+
+func (x *Site) GetNodeCount() uint32 {
+	if x != nil && x.NodeCount != nil {
+		return *x.NodeCount
+	}
+	return 0
 }
 
 // SiteMap lists every site that a node knows, without rtt_ms.
@@ -3229,7 +3238,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"network_id\x18\v \x01(\rH\x01R\tnetworkId\x88\x01\x01B\v\n" +
 	"\t_site_mapB\r\n" +
-	"\v_network_id\"\xbe\x01\n" +
+	"\v_network_id\"\xf1\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12\x12\n" +
@@ -3238,8 +3247,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"coordinate\x18\n" +
 	" \x01(\v2\x1c.bivane.client.v1.CoordinateH\x00R\n" +
-	"coordinate\x88\x01\x01B\r\n" +
-	"\v_coordinate\"7\n" +
+	"coordinate\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"node_count\x18\v \x01(\rH\x01R\tnodeCount\x88\x01\x01B\r\n" +
+	"\v_coordinateB\r\n" +
+	"\v_node_count\"7\n" +
 	"\aSiteMap\x12,\n" +
 	"\x05sites\x18\x01 \x03(\v2\x16.bivane.client.v1.SiteR\x05sites\"<\n" +
 	"\n" +

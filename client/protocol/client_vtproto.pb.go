@@ -380,6 +380,10 @@ func (m *Site) CloneVT() *Site {
 		copy(tmpContainer, rhs)
 		r.Urls = tmpContainer
 	}
+	if rhs := m.NodeCount; rhs != nil {
+		tmpVal := *rhs
+		r.NodeCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1943,6 +1947,11 @@ func (m *Site) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NodeCount))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Coordinate != nil {
 		size, err := m.Coordinate.MarshalToSizedBufferVT(dAtA[:i])
@@ -4444,6 +4453,9 @@ func (m *Site) SizeVT() (n int) {
 		l = m.Coordinate.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NodeCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NodeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6915,6 +6927,26 @@ func (m *Site) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NodeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -139,7 +139,11 @@ export interface Site {
   /** From the node that sent the Hello. */
   rttMs: number;
   /** Absent until the site has measured its RTTs. */
-  coordinate?: Coordinate | undefined;
+  coordinate?:
+    | Coordinate
+    | undefined;
+  /** Present if it exceeds the number of URLs. */
+  nodeCount?: number | undefined;
 }
 
 /** SiteMap lists every site that a node knows, without rtt_ms. */
@@ -1163,7 +1167,7 @@ export const Hello: MessageFns<Hello> = {
 };
 
 function createBaseSite(): Site {
-  return { name: "", failureDomain: "", urls: [], rttMs: 0, coordinate: undefined };
+  return { name: "", failureDomain: "", urls: [], rttMs: 0, coordinate: undefined, nodeCount: undefined };
 }
 
 export const Site: MessageFns<Site> = {
@@ -1182,6 +1186,9 @@ export const Site: MessageFns<Site> = {
     }
     if (message.coordinate !== undefined) {
       Coordinate.encode(message.coordinate, writer.uint32(82).fork()).join();
+    }
+    if (message.nodeCount !== undefined) {
+      writer.uint32(88).uint32(message.nodeCount);
     }
     return writer;
   },
@@ -1237,6 +1244,14 @@ export const Site: MessageFns<Site> = {
             }
 
             message.coordinate = Coordinate.decode(reader, reader.uint32());
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.nodeCount = reader.uint32();
             continue;
           }
         }

@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+)
+
+const (
+	// searchInterval is the longest time between two searches for the nearest site.
+	searchInterval = 10 * time.Minute
+	// rttTolerance is the change of an RTT, beyond its jitter, that shows a change of location.
+	rttTolerance = 3 * time.Millisecond
+	// A measurement that is off by less than maxRecheckedError is repeated before the client acts on it.
+	maxRecheckedError = 50 * time.Millisecond
+	// A busy node delays a search by one to two times maxBusyWait at most, because it may be everyone's seed.
+	maxBusyWait = 5 * time.Second
+)
+
+// location is the result of a search: the nearest site, and what identifies the network that it holds for.
+type location struct {
+	site      string
+	networkID uint32
+	measurement
+	searchedAt time.Time
+	// expiresAt is when the next search is due.
+	expiresAt time.Duration
+}
+
+// locator is the state with which a Client that has seeds finds its nearest site. Client.mutex guards it.
+type locator struct {
+	// siteMap is the last Hello.SiteMap, as of siteMapAt.
+	siteMap   []byte
+	siteMapAt time.Duration
+	// home is nil until located is closed.
+	home    *location
+	located chan struct{}
+	// incompleteCount counts the consecutive searches that may have missed the nearest site.
+	incompleteCount int
+}
+
+// FindNearestURL returns the client URL of a node at the nearest site, for an HTTP or y-websocket client.
+// config.URLs is required. It retries until ctx ends.
+func FindNearestURL(ctx context.Context, config Config) (string, error) {
+	if len(config.URLs) == 0 {
+		return "", errors.New("FindNearestURL requires Config.URLs")
+	}
+	config.SiteHint = nil
+	c, err := New(config)
+	if err != nil {
+		return "", err
+	}
+	defer c.Close()
+	select {
+	case <-c.located:
+	case <-ctx.Done():
+	}
+	conn, err := c.waitForConnection(ctx)
+	if err != nil {
+		return "", err
+	}
+	return conn.baseURL, ctx.Err()
+}
+
+// HandleNetworkChange tells the Client that the machine has woken or has another network. The Client
+// notices that by itself once it has something to send, so this only helps one that is receiving.
+func (c *Client) HandleNetworkChange() {
+	c.mutex.Lock()
+	defer c.unlock()
+	if conn := c.connection; conn != nil && !conn.silent {
+		conn.sendPing()
+		conn.timer.Reset(pingDelay)
+		signalWithoutBlocking(conn.networkChanges)
+	} else if c.race != nil {
+		c.restartRace()
+	}
+}
+
+// trackLocation searches for the nearest site whenever that is due, until conn is dropped.
+func (c *Client) trackLocation(conn *connection) {
+	for isChecked := conn.isMeasured; conn.ctx.Err() == nil; isChecked = false {
+		if !isChecked {
+			c.checkLocation(conn)
+		}
+		c.mutex.Lock()
+		conn.isLocating = false
+		delay := c.getAvoidanceDelay()
+		if c.home != nil {
+			delay = max(delay, c.home.expiresAt-readClock())
+		}
+		c.unlock()
+		waitFor(conn.ctx, delay, conn.networkChanges)
+	}
+}
+
+func (c *Client) checkLocation(conn *connection) {
+	wasBusy := c.waitWhileBusy(conn)
+	c.mutex.Lock()
+	conn.isLocating = true
+	home, isAvoiding := c.home, c.getAvoidanceDelay() > 0
+	c.unlock()
+	switch {
+	case home == nil || home.hasChanged(conn):
+		c.searchSites(conn, searchOptions{trustsHandshake: !wasBusy, isIncomplete: wasBusy})
+	case readClock() >= home.expiresAt && !isAvoiding:
+		c.searchSites(conn, searchOptions{isRoutine: true, isIncomplete: wasBusy})
+	}
+}
+
+func (c *Client) waitWhileBusy(conn *connection) (wasBusy bool) {
+	for deadline := readClock() + addJitter(maxBusyWait); ; wasBusy = true {
+		c.mutex.Lock()
+		delay := min(deadline, conn.busyUntil) - readClock()
+		c.unlock()
+		if delay <= 0 || !waitFor(conn.ctx, delay, nil) {
+			return wasBusy
+		}
+	}
+}
+
+// hasChanged reports whether conn contradicts l. After a failover, the RTT to a neighbour may differ from
+// that to l.site by as much as their distance, so the clients of a failed site do not all search.
+func (l *location) hasChanged(conn *connection) bool {
+	tolerance := rttTolerance + l.jitter
+	if conn.hello.Site != l.site {
+		index := slices.IndexFunc(conn.hello.Sites, func(site *protocol.Site) bool { return site.Name == l.site })
+		if index < 0 {
+			return true
+		}
+		tolerance += convertMilliseconds(conn.hello.Sites[index].RttMs)
+	} else if conn.hello.GetNetworkId() != l.networkID {
+		return true
+	}
+	for isRepeated := false; ; isRepeated = true {
+		result, err := conn.measureRTT(conn.ctx)
+		excess := (result.rtt - l.rtt).Abs() - tolerance - result.jitter
+		if err != nil || excess <= 0 {
+			return false
+		}
+		if isRepeated || excess > maxRecheckedError {
+			return true
+		}
+	}
+}
+
+// setHome records the result of a search. If a nearer site may have been missed, the next search
+// comes as soon as a return after a failover would.
+func (c *Client) setHome(home location, isIncomplete bool) {
+	interval := addJitter(searchInterval / 2)
+	if isIncomplete {
+		interval = min(interval, drawProbeDelay(min(c.config.ReturnInterval, searchInterval)<<min(c.incompleteCount, 16)))
+		c.incompleteCount++
+	} else {
+		c.incompleteCount = 0
+	}
+	if c.home == nil {
+		close(c.located)
+	}
+	home.expiresAt, c.home = readClock()+interval, &home
+}
+
+func newLocation(conn *connection, result measurement) location {
+	return location{site: conn.hello.Site, networkID: conn.hello.GetNetworkId(), measurement: result, searchedAt: time.Now()}
+}
+
+func convertMilliseconds(durationMs float64) time.Duration {
+	return time.Duration(durationMs * float64(time.Millisecond))
+}
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}
