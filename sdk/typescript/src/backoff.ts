@@ -1,9 +1,16 @@
 const INITIAL_LIMIT_MS = 100;
 const MAX_LIMIT_MS = 3000;
+/** A spread delay is at least this fraction of its interval. */
+export const MIN_DELAY_FRACTION = 1 / 8;
 
 /** Returns a random delay from `minimumMs` to twice that. */
 export function addJitter(minimumMs: number): number {
   return minimumMs * (1 + Math.random());
+}
+
+/** Spreads the clients that return to a site, and the moves that they cause, over `intervalMs`. */
+export function drawSpreadDelayMs(intervalMs: number): number {
+  return intervalMs * (MIN_DELAY_FRACTION + (1 - MIN_DELAY_FRACTION) * Math.random());
 }
 
 /** Exponential backoff with jitter, so that the clients of a failed site do not retry together. */

@@ -4,6 +4,7 @@ import { Connector } from "./connector.ts";
 import type { EditStore } from "./edit-store.ts";
 import { Emitter } from "./emitter.ts";
 import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
+import { DEFAULT_RETURN_INTERVAL_MS } from "./nearer-site.ts";
 import type * as protocol from "./protocol.ts";
 import {
   Fencer,
@@ -23,7 +24,6 @@ import { fetchToken, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
 
 const MAX_UINT32 = 2 ** 32 - 1;
-const DEFAULT_RETURN_INTERVAL_MS = 30_000;
 
 /** The options of a Client. Exactly one of `urls` and `sites` is required. */
 export interface ClientOptions {
@@ -244,6 +244,11 @@ export class Client extends Emitter<ClientEvents> {
   setSites(sites: Site[]): void {
     this.context.connector.setSites(sites.map(validation.normalizeSite));
     this.context.url ??= this.ranking.sites[0]?.urls[0];
+  }
+
+  /** Reports that the device has woken or has another network. In a browser, the client notices that itself. */
+  handleNetworkChange(): void {
+    this.context.connector.handleNetworkChange();
   }
 
   /** Resolves when the client is connected. */

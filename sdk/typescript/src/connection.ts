@@ -4,11 +4,14 @@ import { BivaneError, createRetryableError, decodeError } from "./errors.ts";
 import { concatenateParts, FrameAssembler } from "./frame-assembler.ts";
 import { LivenessMonitor, type Expectation } from "./liveness.ts";
 import * as protocol from "./protocol.ts";
+import { RequestThrottle } from "./throttle.ts";
 import { TransferTracker } from "./transfer.ts";
 
 /** Only a frame with a single message exceeds this size. */
 export const FRAME_TARGET_BYTES = 32 << 10;
 const TRANSFER_POLL_INTERVAL_MS = 100;
+const REQUEST_POLL_INTERVAL_MS = 10;
+const MAX_REQUEST_WAIT_MS = 2000;
 
 /** A ClientMessage without its stream ID. */
 export type Command = Omit<protocol.ClientMessage, "id">;
@@ -31,6 +34,12 @@ export interface Stream {
 export class Connection {
   /** Set when `opened` resolves. */
   hello!: protocol.Hello;
+  handshakeMs = 0;
+  /** The client has chosen the connection by its RTT. */
+  isMeasured = false;
+  /** How long the node has asked the client to use another site. Set when `avoided` resolves. */
+  avoidSiteMs = 0;
+  readonly avoided = new Deferred();
   readonly opened = new Deferred();
   readonly closed = new Deferred<BivaneError>();
   closeReason?: BivaneError;
@@ -41,6 +50,8 @@ export class Connection {
   onSilence?: (signal: AbortSignal) => void;
   /** The node has called a token expired that is not, so another node should replace it. */
   onWrongClock?: (reason: BivaneError) => void;
+  onNetworkChange?: () => void;
+  readonly throttle = new RequestThrottle();
   readonly transfer = new TransferTracker();
 
   private readonly assembler = new FrameAssembler();
@@ -49,6 +60,7 @@ export class Connection {
   private readonly createdAt = performance.now();
   private readonly handshakeTimer: ReturnType<typeof setTimeout>;
   private readonly handlers = new Map<number, StreamHandler>();
+  private readonly requestIds = new Set<number>();
   private readonly pongs = new Map<number, Deferred>();
   private readonly scheduleFlush = coalesceCalls(() => this.flushFrame());
   private frameParts: Uint8Array[] = [];
@@ -59,9 +71,10 @@ export class Connection {
   constructor(
     readonly url: string,
     handshakeTimeoutMs: number,
+    query: string,
   ) {
     this.socket = createWebSocket(
-      `${url.replace(/^http/, "ws")}/v1/ws?parts=1`,
+      `${url.replace(/^http/, "ws")}/v1/ws?parts=1${query}`,
       protocol.SUBPROTOCOL,
     );
     this.socket.binaryType = "arraybuffer";
@@ -90,15 +103,28 @@ export class Connection {
     while (this.isTransferring) await sleep(TRANSFER_POLL_INTERVAL_MS, this.signal).catch(() => {});
   }
 
+  /** Resolves when replacing the connection would repeat no request, or after MAX_REQUEST_WAIT_MS. */
+  async waitForRequests(): Promise<void> {
+    const deadline = performance.now() + MAX_REQUEST_WAIT_MS;
+    while (this.requestIds.size > 0 && !this.closeReason && performance.now() < deadline) {
+      await sleep(REQUEST_POLL_INTERVAL_MS, this.signal).catch(() => {});
+    }
+  }
+
   /** Sends `command` under a new stream ID. Throws if the connection is closed. */
   openStream(command: Command, handler: StreamHandler): Stream {
     if (this.closeReason) throw this.closeReason;
     const id = ++this.lastStreamId;
     this.sendMessage({ id, ...command });
     this.handlers.set(id, handler);
+    this.throttle.unansweredIds.add(id);
+    if (command.request) this.requestIds.add(id);
     return {
       send: (nextCommand) => this.sendMessage({ id, ...nextCommand }),
-      release: () => this.handlers.delete(id),
+      release: () => {
+        for (const ids of [this.handlers, this.requestIds, this.throttle.unansweredIds])
+          ids.delete(id);
+      },
     };
   }
 
@@ -130,6 +156,7 @@ export class Connection {
     for (const pong of this.pongs.values()) pong.resolve();
     for (const handler of this.handlers.values()) handler.handleDisconnect(reason);
     this.handlers.clear();
+    this.throttle.endNotice();
   }
 
   private fail(code: string, detail: string): void {
@@ -163,6 +190,7 @@ export class Connection {
       const messages = this.assembler.addPart(data);
       this.transfer.recordPart(this.assembler.hasIncompleteMessage);
       for (const message of messages) this.handleMessage(message);
+      this.throttle.sendHeldRequests();
     } catch (error) {
       this.fail("invalid_response", String(error));
     }
@@ -171,6 +199,12 @@ export class Connection {
   private handleMessage(message: protocol.ServerMessage): void {
     if (message.hello) return this.handleHello(message.hello);
     if (message.goAway) return this.close(decodeError(message.goAway));
+    if (message.busy) return this.throttle.recordBusy(message.busy);
+    if (message.avoidSiteMs) {
+      this.avoidSiteMs = message.avoidSiteMs;
+      return this.avoided.resolve();
+    }
+    if (message.opened ?? message.response) this.throttle.unansweredIds.delete(message.id);
     if (message.appendResult) this.transfer.recordAppendResult();
     if (message.pong) {
       // The node is still reading what the client has sent.
@@ -189,14 +223,16 @@ export class Connection {
     if (this.liveness || !hello.limits) throw new Error("Hello is repeated or has no limits");
     clearTimeout(this.handshakeTimer);
     this.hello = hello;
+    this.handshakeMs = performance.now() - this.createdAt;
     this.liveness = new LivenessMonitor(
       {
         getExpectation: () => this.getExpectation(),
+        getBusyMs: () => this.throttle.remainingMs,
         sendPing: () => void this.measureRtt(),
         handleSilence: (signal) => this.onSilence?.(signal),
       },
       // The handshake takes at least two round trips.
-      (performance.now() - this.createdAt) / 2,
+      this.handshakeMs / 2,
     );
     this.opened.resolve();
   }

@@ -1,14 +1,13 @@
 import { Deferred, raceAbort, sleep } from "./async.ts";
 import { Backoff } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
-import { dialAnyNode } from "./dialer.ts";
+import { DialRace } from "./dial-race.ts";
+import { Locator } from "./discovery/locator.ts";
 import { BivaneError, createRetryableError } from "./errors.ts";
-import { listAdvertisedSites, waitForNearerSite } from "./nearer-site.ts";
-import { mergeSites, RACE_WIDTH, type SiteRanking, type Site } from "./sites.ts";
+import { waitForAlternativeSite, waitForNearerSite } from "./nearer-site.ts";
+import { watchNetwork } from "./page.ts";
+import type { DialPlan, Site, SiteRanking } from "./sites.ts";
 
-/** It doubles after each round of attempts that reaches it. */
-const DIAL_TIMEOUT_MS = 5000;
-const MAX_DIAL_TIMEOUT_MS = 20_000;
 /** Spreads the reconnects of a failed site's clients that await no answer. */
 const MAX_IDLE_RECONNECT_DELAY_MS = 500;
 /** The failure of a connection that has lasted this long adds no backoff. */
@@ -31,7 +30,12 @@ export interface ConnectorListener {
 /** Keeps one connection open, to the nearest site that works. */
 export class Connector {
   connection?: Connection;
-  private readonly waiters = new Set<Deferred>();
+  /** The open sessions. */
+  readonly editors = new Set<{ hasPendingEdits(): boolean }>();
+  /** Whether each is urgent. */
+  private readonly waiters = new Map<Deferred, boolean>();
+  private locator?: Locator;
+  private raceController?: AbortController;
   private controller = new AbortController();
   private idleDelay?: AbortController;
   private closeReason?: BivaneError;
@@ -46,23 +50,25 @@ export class Connector {
     private readonly returnIntervalMs: number,
     private readonly listener: ConnectorListener,
   ) {
+    if (ranking.seedUrls.length > 0) this.locator = new Locator(ranking, returnIntervalMs);
     this.restartLoop();
   }
 
   /** Ends discovery, and reconnects to `sites`, which are nearest first. */
   setSites(sites: Site[]): void {
+    this.locator = undefined;
     this.ranking.seedUrls = [];
     this.ranking.sites = sites;
     this.restartLoop();
   }
 
   /** Resolves with an open connection. Rejects when `signal` aborts or the connector closes. */
-  async waitConnected(signal: AbortSignal): Promise<Connection> {
+  async waitConnected(signal: AbortSignal, isUrgent = true): Promise<Connection> {
     for (;;) {
       this.throwIfClosed();
       if (this.connection && !this.connection.closeReason) return this.connection;
       const waiter = new Deferred();
-      this.waiters.add(waiter);
+      this.waiters.set(waiter, isUrgent);
       await raceAbort(waiter.promise, signal).finally(() => this.waiters.delete(waiter));
     }
   }
@@ -71,6 +77,17 @@ export class Connector {
   expediteReconnect(): void {
     this.idleDelay?.abort();
     this.idleDelay = undefined;
+  }
+
+  /** Checks the connection and the client's location, and restarts any attempts to connect. */
+  handleNetworkChange(): void {
+    this.lastSilenceTime = -Infinity;
+    this.expediteReconnect();
+    this.raceController?.abort();
+    if (!this.connection || this.connection.closeReason) return;
+    this.connection.liveness!.extendTimeout(1, 0);
+    this.connection.liveness!.checkConnection();
+    this.connection.onNetworkChange?.();
   }
 
   /** Returns the site that the client has just left because it failed, or "". */
@@ -86,7 +103,7 @@ export class Connector {
 
   close(): void {
     this.closeReason ??= new BivaneError("closed", "the client is closed");
-    for (const waiter of this.waiters) waiter.resolve();
+    for (const waiter of this.waiters.keys()) waiter.resolve();
     this.restartLoop();
   }
 
@@ -95,6 +112,7 @@ export class Connector {
     this.expediteReconnect();
     if (!this.closeReason && this.ranking.listUrls().length > 0) {
       const { signal } = (this.controller = new AbortController());
+      watchNetwork(() => this.handleNetworkChange(), signal);
       this.maintainConnection(signal).catch((error: unknown) => {
         if (!signal.aborted) throw error;
       });
@@ -105,8 +123,8 @@ export class Connector {
   private async maintainConnection(signal: AbortSignal): Promise<void> {
     const backoff = new Backoff();
     let unstableCount = 0;
-    // Seeds have no order, so they start together, and the nearest answers first.
-    let connection = await this.dialWithRetries(this.ranking.seedUrls.length || 1, signal);
+    const firstPlan = this.ranking.planFirstDial(this.locator?.homeRttMs);
+    let connection = await this.dialWithRetries(firstPlan, signal);
     while (!signal.aborted) {
       const connectedAt = performance.now();
       const replacement = await this.useConnection(connection);
@@ -117,7 +135,8 @@ export class Connector {
         if (unstableCount > MAX_UNSTABLE_COUNT) await sleep(backoff.takeDelayMs(), signal);
         else if (connection.wasIdle) await this.delayIdleReconnect();
       }
-      connection = replacement ?? (await this.dialWithRetries(RACE_WIDTH, signal));
+      const plan = this.ranking.planFailover(connection, connection.closeReason!.code);
+      connection = replacement ?? (await this.dialWithRetries(plan, signal));
     }
     connection.close();
   }
@@ -127,22 +146,23 @@ export class Connector {
     await sleep(Math.random() * MAX_IDLE_RECONNECT_DELAY_MS, this.idleDelay.signal).catch(() => {});
   }
 
-  private async dialWithRetries(firstCount: number, signal: AbortSignal): Promise<Connection> {
-    const { ranking } = this;
-    const options = { firstCount, signal, timeoutMs: DIAL_TIMEOUT_MS };
-    const backoff = new Backoff();
+  /** A change of the network abandons the attempts in progress, and their backoff. */
+  private async dialWithRetries(plan: DialPlan, signal: AbortSignal): Promise<Connection> {
+    const listener = {
+      isUrgent: () =>
+        [...this.waiters.values()].includes(true) ||
+        [...this.editors].some((editor) => editor.hasPendingEdits()),
+      handleDialFailure: (error: Error) => this.listener.handleDialFailure(error),
+    };
     for (;;) {
-      const deadline = performance.now() + options.timeoutMs;
-      try {
-        return await dialAnyNode(ranking.listUrls(), ranking, options);
-      } catch (error) {
-        if (performance.now() >= deadline) {
-          options.timeoutMs = Math.min(2 * options.timeoutMs, MAX_DIAL_TIMEOUT_MS);
-        }
-        signal.throwIfAborted();
-        this.listener.handleDialFailure(error as Error);
-        await sleep(backoff.takeDelayMs(), signal);
-      }
+      signal.throwIfAborted();
+      const race = (this.raceController = new AbortController());
+      signal.addEventListener("abort", () => race.abort(), { signal: race.signal });
+      const winner = await new DialRace(this.ranking, plan, listener)
+        .run(race.signal)
+        .catch(() => {});
+      race.abort();
+      if (winner) return winner;
     }
   }
 
@@ -151,6 +171,7 @@ export class Connector {
     let replacement: Connection | undefined;
     const replaceConnection = (next: Promise<Connection>, reason?: BivaneError) => {
       const adopt = async (nextConnection: Connection) => {
+        if (!reason) await connection.waitForRequests();
         await connection.waitForTransfers();
         if (connection.closeReason ?? nextConnection.closeReason) return nextConnection.close();
         replacement = nextConnection;
@@ -162,46 +183,52 @@ export class Connector {
     connection.onSilence = (signal) => {
       this.ranking.recordFailure(connection.url, "node_silent");
       const reason = createRetryableError("node_silent", `${connection.url} did not answer a ping`);
-      replaceConnection(this.dialWithRetries(RACE_WIDTH, signal), reason);
+      const plan = this.ranking.planFailover(connection, reason.code);
+      replaceConnection(this.dialWithRetries(plan, signal), reason);
     };
     connection.onWrongClock = (reason) => {
       connection.onWrongClock = undefined;
       this.ranking.recordFailure(connection.url, reason.code);
-      replaceConnection(this.dialWithRetries(1, connection.signal), reason);
+      replaceConnection(this.dialWithRetries({ firstCount: 1 }, connection.signal), reason);
     };
     const isAfterFailure = Number.isFinite(this.lastFailure.time);
+    const { ranking, locator, returnIntervalMs } = this;
+    ranking.learnSites(connection);
     replaceConnection(
-      waitForNearerSite(connection, this.ranking, this.returnIntervalMs, isAfterFailure),
+      waitForNearerSite(connection, ranking, { locator, returnIntervalMs, isAfterFailure }),
     );
+    replaceConnection(waitForAlternativeSite(connection, ranking));
     this.publishConnection(connection);
 
     const error = await connection.closed.promise;
     this.recordDisconnect(connection, error);
+    if (replacement?.hello.node === connection.hello.node) this.lastFailure.site = "";
     this.listener.handleDisconnect(error);
     return replacement;
   }
 
   private publishConnection(connection: Connection): void {
-    if (this.ranking.seedUrls.length > 0) {
-      this.ranking.sites = mergeSites(listAdvertisedSites(connection), this.ranking.sites);
-    }
     connection.liveness!.extendTimeout(
       this.timeoutFactor,
       this.timeoutFactor * REPEATED_SILENCE_MS,
     );
     connection.liveness!.startRttSampling();
     this.connection = connection;
-    for (const waiter of this.waiters) waiter.resolve();
+    for (const waiter of this.waiters.keys()) waiter.resolve();
     this.listener.handleConnect(connection);
   }
 
-  private recordDisconnect(connection: Connection, { code }: BivaneError): void {
+  private recordDisconnect(connection: Connection, error: BivaneError): void {
+    const { code } = error;
     const now = performance.now();
     const isRepeated = now - this.lastSilenceTime < this.timeoutFactor * REPEATED_SILENCE_MS;
     if (!isRepeated) this.timeoutFactor = 1;
     if (code === "connection_replaced") return;
-    this.ranking.recordFailure(connection.url, code);
-    this.lastFailure = { site: code === "shutting_down" ? "" : connection.hello.site, time: now };
+    this.ranking.recordError(connection.url, error);
+    this.lastFailure = {
+      site: ["shutting_down", "overloaded"].includes(code) ? "" : connection.hello.site,
+      time: now,
+    };
     if (code !== "node_silent") return;
     if (isRepeated) this.timeoutFactor = Math.min(2 * this.timeoutFactor, MAX_TIMEOUT_FACTOR);
     this.lastSilenceTime = now;

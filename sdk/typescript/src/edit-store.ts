@@ -46,6 +46,8 @@ export interface QueueMetadata {
   url?: string;
   /** The history that the session saw, if it was ever opened. */
   historyId?: number;
+  /** The seq at which it was first opened. It shows whether the document may have forgotten these edits. */
+  knownSeq?: number;
 }
 
 /** How nodes treat a Yjs document. */

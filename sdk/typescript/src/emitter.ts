@@ -7,9 +7,13 @@ export class Emitter<Events> {
 
   /** Calls `listener` for each event `name`, until the returned function is called. */
   on<Name extends keyof Events>(name: Name, listener: Listener<Events[Name]>): () => void {
-    const listeners = (this.listeners[name] ??= new Set());
-    listeners.add(listener);
-    return () => void listeners.delete(listener);
+    (this.listeners[name] ??= new Set()).add(listener);
+    return () => this.off(name, listener);
+  }
+
+  /** Removes a `listener` that `on` has added. */
+  off<Name extends keyof Events>(name: Name, listener: Listener<Events[Name]>): void {
+    this.listeners[name]?.delete(listener);
   }
 
   /** An event that a listener causes is delivered after the current one has reached all listeners. */

@@ -25,6 +25,8 @@ const PING_MARGINS_MS: Record<Expectation, number> = {
 /** The connection that a LivenessMonitor checks. */
 export interface LivenessTarget {
   getExpectation(): Expectation;
+  /** Returns the time until the node's last Busy notice expires. */
+  getBusyMs?(): number;
   sendPing(): void;
   /** The node is silent. `signal` aborts when it sends a message or the monitor stops. */
   handleSilence(signal: AbortSignal): void;
@@ -43,7 +45,7 @@ export class LivenessMonitor {
 
   constructor(
     private readonly target: LivenessTarget,
-    private rttMs: number,
+    public rttMs: number,
   ) {
     this.setTimer(KEEPALIVE_INTERVAL_MS, () => this.checkSilence());
   }
@@ -57,8 +59,14 @@ export class LivenessMonitor {
    * queueing delay of the clients that connected at the same time.
    */
   startRttSampling(): void {
-    this.target.sendPing();
-    this.sampleTimer = setTimeout(() => this.target.sendPing(), addJitter(SECOND_SAMPLE_DELAY_MS));
+    const takeSample = () => this.getBusyMs() > 0 || this.target.sendPing();
+    takeSample();
+    this.sampleTimer = setTimeout(takeSample, addJitter(SECOND_SAMPLE_DELAY_MS));
+  }
+
+  /** Pings at once, because the connection may not have survived a change of the network. */
+  checkConnection(): void {
+    if (this.phase !== "pinged" && this.getBusyMs() <= 0) this.startPing();
   }
 
   /** Records that the client sent a message that has an answer. */
@@ -111,12 +119,23 @@ export class LivenessMonitor {
   private checkSilence(): void {
     const isIdle = this.target.getExpectation() === "none";
     const intervalMs = isIdle ? KEEPALIVE_INTERVAL_MS : this.extendForQueueing(PING_DELAY_MS);
-    const remainingMs = this.silentSince + intervalMs - performance.now();
+    const remainingMs = Math.max(
+      this.silentSince + intervalMs - performance.now(),
+      this.getBusyMs(),
+    );
     if (remainingMs > 0) {
       this.phase = isIdle ? "idle" : "waiting";
       this.setTimer(remainingMs, () => this.checkSilence());
       return;
     }
+    this.startPing();
+  }
+
+  private getBusyMs(): number {
+    return this.target.getBusyMs?.() ?? 0;
+  }
+
+  private startPing(): void {
     this.phase = "pinged";
     this.target.sendPing();
     this.checkPing(0);

@@ -18,6 +18,7 @@ export const MAX_BYTES_BEFORE_TOKEN = 256 << 10;
 /** Confirms that an edit is stored in two failure domains. */
 export interface Ack {
   clientSeq: number;
+  /** 0, with no placement, if the first ack was lost and the document has since discarded it. */
   seq: number;
   epoch: number;
   /** The site that ordered the edit. */
@@ -37,6 +38,8 @@ export interface PendingEdit {
 interface Entry extends PendingEdit {
   submittedAt: number;
   sendCount: number;
+  /** See Append.knownSeq. Once it is above 0, it never changes. */
+  knownSeq: number;
   expectedSeq?: number;
   result?: Deferred<Ack>;
   ack?: Omit<Ack, "latencyMs">;
@@ -51,6 +54,17 @@ export interface OutboxListener {
   /** The first pending edit got a terminal error. */
   handleFailure(error: BivaneError): void;
 }
+
+/** What an Outbox asks of its session. */
+export interface OutboxPolicy {
+  /** Returns the Append.knownSeq of an edit that is first sent now. */
+  getKnownSeq(): number;
+  isNodeBusy(): boolean;
+  /** No other edits can have the client_seqs of the pending ones, so "already_applied" confirms these. */
+  ownsClientSeqs: boolean;
+}
+
+const DEFAULT_POLICY = { getKnownSeq: () => 0, isNodeBusy: () => false, ownsClientSeqs: false };
 
 /** The state of an Outbox that lasts for one Open. */
 interface Attachment {
@@ -75,6 +89,7 @@ export class Outbox {
   constructor(
     private firstClientSeq: number,
     private readonly listener: OutboxListener,
+    private readonly policy: OutboxPolicy = DEFAULT_POLICY,
   ) {}
 
   get pendingCount(): number {
@@ -116,6 +131,7 @@ export class Outbox {
       result,
       submittedAt: performance.now(),
       sendCount: 0,
+      knownSeq: 0,
     });
     this.pendingBytes += data.length + EDIT_OVERHEAD_BYTES;
     this.scheduleSend();
@@ -195,6 +211,9 @@ export class Outbox {
       const delayMs = this.backoff.takeDelayMs(error.retryAfterMs);
       attachment.retryTimer = setTimeout(() => this.resumeSending(attachment), delayMs);
       this.listener.handleRetry(error);
+    } else if (this.confirmsEdits(entry.error)) {
+      this.acknowledgeWithoutSeqs(entry.error.nextClientSeq);
+      this.resumeSending(attachment);
     } else if (entry.sendCount > 1 && !(isMismatch && entry.expectedSeq! < error.seq)) {
       // Another node may hold an earlier copy. Only a seq that the document has passed stops that.
       this.listener.handleFailure(markOutcomeUnknown(error));
@@ -205,6 +224,21 @@ export class Outbox {
     } else {
       this.listener.handleFailure(error);
     }
+  }
+
+  private confirmsEdits({ code, nextClientSeq }: protocol.Error): boolean {
+    return (
+      code === "already_applied" &&
+      this.policy.ownsClientSeqs &&
+      this.entries.has(nextClientSeq - 1)
+    );
+  }
+
+  private acknowledgeWithoutSeqs(nextClientSeq: number): void {
+    for (let clientSeq = this.firstClientSeq; clientSeq < nextClientSeq; clientSeq++) {
+      this.getEntry(clientSeq).ack ??= { clientSeq, seq: 0, epoch: 0, owner: "", storedAt: [] };
+    }
+    this.releaseAcknowledgedEdits();
   }
 
   private resumeSending(attachment: Attachment): void {
@@ -224,6 +258,8 @@ export class Outbox {
     if (!attachment || attachment.isPaused) return;
     const endClientSeq = this.firstClientSeq + Math.min(this.entries.size, attachment.windowSize);
     while (attachment.nextClientSeqToSend < endClientSeq) {
+      // A busy node gets one Append at a time, so that the edits behind it share the next.
+      if (attachment.unansweredCount > 0 && this.policy.isNodeBusy()) return;
       const append = this.buildAppend(attachment.nextClientSeqToSend, endClientSeq);
       attachment.nextClientSeqToSend += append.edits.length;
       attachment.unansweredCount++;
@@ -233,17 +269,30 @@ export class Outbox {
 
   private buildAppend(firstClientSeq: number, endClientSeq: number): protocol.Append {
     const first = this.getEntry(firstClientSeq);
-    first.sendCount++;
+    let knownSeq = this.recordSend(first);
     const edits = [first.data];
     let byteCount = first.data.length;
     for (let clientSeq = firstClientSeq + 1; clientSeq < endClientSeq; clientSeq++) {
       const entry = this.getEntry(clientSeq);
       byteCount += entry.data.length;
       if (byteCount > FRAME_TARGET_BYTES || entry.expectedSeq !== undefined) break;
-      entry.sendCount++;
+      knownSeq = Math.min(knownSeq, this.recordSend(entry));
       edits.push(entry.data);
     }
-    return { firstClientSeq, edits, expectedSeq: first.expectedSeq };
+    const isFirstUnacknowledged = firstClientSeq === this.firstClientSeq;
+    return {
+      firstClientSeq,
+      edits,
+      expectedSeq: first.expectedSeq,
+      knownSeq,
+      isFirstUnacknowledged,
+    };
+  }
+
+  /** Returns the knownSeq of `entry`. */
+  private recordSend(entry: Entry): number {
+    entry.sendCount++;
+    return (entry.knownSeq ||= this.policy.getKnownSeq());
   }
 
   private getEntry(clientSeq: number): Entry {

@@ -1,7 +1,8 @@
 import { coalesceCalls, Deferred, raceAbort } from "./async.ts";
 import type { ClaimedQueue, EditQueue, QueueMetadata, QueueName } from "./edit-store.ts";
-import type { BivaneError } from "./errors.ts";
+import { hasErrorCode, type BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
+import type { Opened } from "./protocol.ts";
 import { createStoreError, type StoredEdits } from "./stored-edits.ts";
 import { canSendEdits } from "./subject.ts";
 
@@ -20,7 +21,7 @@ export interface PersistenceListener {
   handleRestored(restored: RestoredEdits): Promise<void> | undefined;
   /** `isBlocking` or `isRestoring` changed. */
   handleProgress(): void;
-  handleStoreFailure(error: BivaneError): void;
+  handleWarning(error: BivaneError): void;
   /** Restored edits got a terminal error. */
   handleRefusal(error: BivaneError): void;
 }
@@ -70,6 +71,11 @@ export class Persistence {
     this.metadata = { ...this.metadata, [key]: value };
     if (key === "subject") this.subjectKnown.resolve();
     this.reportFailure(this.queue?.setMetadata?.(this.metadata));
+  }
+
+  recordOpened({ historyId, seq }: Opened): void {
+    this.setMetadata("historyId", historyId);
+    this.setMetadata("knownSeq", this.metadata.knownSeq ?? seq);
   }
 
   /** Releases the queues. If their author is unknown, it first waits for `tokenRequest`. */
@@ -131,9 +137,15 @@ export class Persistence {
       this.listener.handleProgress();
     }
     for (const claimed of claimedQueues.filter(({ queue }) => !adoptedQueues.has(queue))) {
-      await this.storedEdits.resendQueue(this.name.documentId, claimed, signal);
+      try {
+        await this.storedEdits.resendQueue(this.name.documentId, claimed, signal);
+        this.reportFailure(claimed.queue.deleteEdits(Infinity));
+      } catch (error) {
+        // No later attempt can succeed, so this error would end every session of the document.
+        if (!hasErrorCode(error, "client_expired")) throw error;
+        this.listener.handleWarning(error);
+      }
       this.restoredCount -= claimed.edits.length;
-      this.reportFailure(claimed.queue.deleteEdits(Infinity));
     }
     this.stopBlocking();
     for (const [queue, saved] of adoptedQueues) {
@@ -148,6 +160,6 @@ export class Persistence {
   }
 
   private reportFailure(operation?: Promise<unknown>): void {
-    operation?.catch((cause: unknown) => this.listener.handleStoreFailure(createStoreError(cause)));
+    operation?.catch((cause: unknown) => this.listener.handleWarning(createStoreError(cause)));
   }
 }

@@ -1,7 +1,7 @@
 /** Operations outside a session. Each is safe to repeat. */
 import { Deferred, raceAbort, sleep } from "./async.ts";
 import { Backoff } from "./backoff.ts";
-import type { Connection } from "./connection.ts";
+import type { Connection, Stream, StreamHandler } from "./connection.ts";
 import {
   BivaneError,
   createRetryableError,
@@ -93,20 +93,22 @@ export async function sendRequest(
 ): Promise<protocol.Response> {
   signal.throwIfAborted();
   const result = new Deferred<protocol.Response>();
-  const stream = connection.openStream(
-    { request },
-    {
-      handleMessage: ({ response }) => {
-        if (response?.error) result.reject(decodeError(response.error));
-        else if (response) result.resolve(response);
-      },
-      handleDisconnect: result.reject,
-      getExpectation: () => (request.read ? "download" : "answer"),
+  const handler: StreamHandler = {
+    handleMessage: ({ response }) => {
+      if (response?.error) result.reject(decodeError(response.error));
+      else if (response) result.resolve(response);
     },
-  );
-  if (yjsUpdate) stream.send({ yjsUpdate });
+    handleDisconnect: result.reject,
+    getExpectation: () => (request.read ? "download" : "answer"),
+  };
+  let stream: Stream | undefined;
+  connection.throttle.scheduleRequest(() => {
+    if (signal.aborted || connection.closeReason) return result.reject(connection.closeReason);
+    stream = connection.openStream({ request }, handler);
+    if (yjsUpdate) stream.send({ yjsUpdate });
+  }, yjsUpdate !== undefined);
   result.promise.catch((error: unknown) => disputeExpiry(connection, request.token, error));
-  return raceAbort(result.promise, signal).finally(() => stream.release());
+  return raceAbort(result.promise, signal).finally(() => stream?.release());
 }
 
 /** Keeps the attempts of one snapshot or move from taking effect after its result. */

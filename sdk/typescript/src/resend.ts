@@ -24,7 +24,7 @@ export interface ResendContext {
   openSession(
     documentId: string,
     options: SessionOptions,
-    overrides: Pick<SessionContext, "subject" | "yjs">,
+    overrides: Pick<SessionContext, "subject" | "yjs" | "knownSeq">,
   ): Session;
   uploadYjsUpdate(documentId: string, update: Uint8Array, options: UploadOptions): Promise<void>;
 }
@@ -95,12 +95,12 @@ async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<void> {
 
 /** Returns how many edits of `run` got an ack, and the error that ended their session. */
 async function sendRun(
-  { context, documentId, metadata: { subject, yjs } = {}, signal }: ResendJob,
+  { context, documentId, metadata: { subject, yjs, knownSeq } = {}, signal }: ResendJob,
   run: PendingEdit[],
   options: SessionOptions,
 ): Promise<{ savedCount: number; error?: Error }> {
   const sessionOptions = { ...options, skipHistory: true };
-  const session = context.openSession(documentId, sessionOptions, { subject, yjs });
+  const session = context.openSession(documentId, sessionOptions, { subject, yjs, knownSeq });
   try {
     for (const edit of run) session.submit(edit.data);
     await raceAbort(Promise.allSettled([session.waitSynced(), session.waitSaved()]), signal);

@@ -12,6 +12,7 @@ export interface SessionStreamListener {
   fetchToken(): Promise<string>;
   buildOpen(): Omit<protocol.Open, "token" | "routeToken" | "suspectedSite">;
   getExpectation(): Expectation;
+  hasPendingEdits(): boolean;
   /** An Open was sent. */
   handleAttach(limits: protocol.Limits): void;
   handleMessage(message: protocol.ServerMessage): void;
@@ -26,6 +27,7 @@ export class SessionStream {
   private readonly controller = new AbortController();
   private readonly backoff = new Backoff();
   private stream?: Stream;
+  private sendOpen = () => {};
   private token?: string;
   /** A node has accepted `token`, so a refusal may mean that its key was rotated since. */
   private wasTokenAccepted = false;
@@ -35,6 +37,7 @@ export class SessionStream {
     private readonly connector: Connector,
     private readonly listener: SessionStreamListener,
   ) {
+    connector.editors.add(listener);
     this.maintainStream().catch((error: BivaneError) => listener.handleFailure(error));
   }
 
@@ -43,7 +46,20 @@ export class SessionStream {
     this.stream?.send(command);
   }
 
+  /** Aborts when the stream is closed. */
+  get signal(): AbortSignal {
+    return this.controller.signal;
+  }
+
+  /** Shortens the wait for a connection and for a busy node, because the session has a new edit. */
+  expediteOpen(): void {
+    if (this.stream) return;
+    this.connector.expediteReconnect();
+    this.connector.connection?.throttle.expediteRequest(this.sendOpen);
+  }
+
   close(reason: BivaneError): void {
+    this.connector.editors.delete(this.listener);
     this.controller.abort(reason);
     this.send({ close: {} });
     this.detachStream();
@@ -56,7 +72,7 @@ export class SessionStream {
       try {
         this.connector.throwIfClosed();
         this.token ??= await raceAbort(this.listener.fetchToken(), signal);
-        connection = await this.connector.waitConnected(signal);
+        connection = await this.connector.waitConnected(signal, false);
         signal.throwIfAborted();
         await raceAbort(this.runStream(connection, this.token), signal);
       } catch (error) {
@@ -77,6 +93,15 @@ export class SessionStream {
   /** Opens the session on `connection`, and rejects with the reason for which that stream ends. */
   private runStream(connection: Connection, token: string): Promise<never> {
     const ended = new Deferred<never>();
+    this.sendOpen = () => {
+      if (connection.closeReason) ended.reject(connection.closeReason);
+      else if (!this.controller.signal.aborted) this.attachStream(connection, token, ended);
+    };
+    connection.throttle.scheduleRequest(this.sendOpen, this.listener.hasPendingEdits());
+    return ended.promise;
+  }
+
+  private attachStream(connection: Connection, token: string, ended: Deferred<never>): void {
     const endStream = (error: BivaneError) => {
       this.detachStream();
       ended.reject(error);
@@ -97,7 +122,6 @@ export class SessionStream {
       },
     );
     this.listener.handleAttach(connection.hello.limits!);
-    return ended.promise;
   }
 
   private handleMessage(message: protocol.ServerMessage): void {

@@ -36,6 +36,8 @@ export interface SessionContext {
   /** Present if the edits are Yjs updates. */
   yjs?: YjsSettings;
   source?: EditSource;
+  /** See QueueMetadata.knownSeq. */
+  knownSeq?: number;
 }
 
 /**

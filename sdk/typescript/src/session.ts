@@ -1,8 +1,10 @@
 import { Deferred } from "./async.ts";
 import { BivaneError } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
-import { Outbox, type Ack, type PendingEdit } from "./outbox.ts";
+import { Outbox, type Ack, type OutboxListener, type PendingEdit } from "./outbox.ts";
+import { isPageHidden, watchVisibility } from "./page.ts";
 import { Persistence } from "./persistence.ts";
+import { PresenceSender } from "./presence-sender.ts";
 import type * as protocol from "./protocol.ts";
 import { SessionStream } from "./session-stream.ts";
 import type { SessionContext, SessionEvents, SessionOptions } from "./session-types.ts";
@@ -26,7 +28,16 @@ export class Session extends StateEmitter<SessionEvents> {
   private tokenRequest?: Promise<string>;
   /** Set from an Open until the outbox attaches to its stream. */
   private unusedLimits?: protocol.Limits;
-  private ownPresence = new Uint8Array();
+  /**
+   * The Append.knownSeq until the first ack, if the session continues a client ID. An earlier session
+   * may then have sent the same edits.
+   */
+  private inheritedKnownSeq?: number;
+  private readonly isNodeBusy = () => this.context.connector.connection?.throttle.isBusy ?? false;
+  private readonly ownPresence = new PresenceSender(
+    (data) => this.stream.send({ setPresence: { data } }),
+    this.isNodeBusy,
+  );
   private error?: BivaneError;
 
   /** Applications call Client.open. */
@@ -46,7 +57,8 @@ export class Session extends StateEmitter<SessionEvents> {
     this.readOnly = options.readOnly ?? false;
     this.subject = context.subject;
     this.subscription = new Subscription(after, options.skipHistory ?? false, historyId);
-    this.outbox = this.createOutbox(nextClientSeq);
+    if (options.nextClientSeq) this.inheritedKnownSeq = Math.max(1, context.knownSeq ?? 0);
+    this.outbox = this.createOutbox(nextClientSeq, !options.clientId && !context.source);
     this.stream = this.createStream();
     if (context.storedEdits && !this.readOnly) {
       this.persistence = this.createPersistence(context.storedEdits);
@@ -63,7 +75,7 @@ export class Session extends StateEmitter<SessionEvents> {
     return this.subscription.historyId;
   }
 
-  get state(): SessionState {
+  protected computeState(): SessionState {
     const pendingCount = this.outbox.pendingCount + (this.persistence?.restoredCount ?? 0);
     const isSaved = pendingCount === 0 && !this.persistence?.isRestoring;
     return { isSynced: this.subscription.isSynced, isSaved, pendingCount, error: this.error };
@@ -107,8 +119,8 @@ export class Session extends StateEmitter<SessionEvents> {
   setPresence(data: Uint8Array | null): void {
     data ??= new Uint8Array();
     validation.validateBytes(data, validation.MAX_PRESENCE_BYTES, "presence_too_large");
-    this.ownPresence = new Uint8Array(data);
-    this.stream.send({ setPresence: { data: this.ownPresence } });
+    this.ownPresence.data = new Uint8Array(data);
+    this.ownPresence.sendPresence();
   }
 
   /** Resolves when the pages have reached `seq`. Rejects if the session ends first. */
@@ -134,22 +146,26 @@ export class Session extends StateEmitter<SessionEvents> {
     if (this.readOnly) throw new BivaneError("permission_denied", "the session is readOnly");
     validation.validateBytes(data, validation.MAX_EDIT_BYTES, "edit_too_large");
     const edit = this.outbox.addEdit(data, expectedSeq, result);
-    this.context.connector.expediteReconnect();
+    this.stream.expediteOpen();
     if (expectedSeq === undefined && !this.context.source) this.persistence?.recordEdit(edit);
     this.emitState();
     return edit.clientSeq;
   }
 
-  private createOutbox(nextClientSeq: number): Outbox {
-    return new Outbox(nextClientSeq, {
+  private createOutbox(nextClientSeq: number, ownsClientSeqs: boolean): Outbox {
+    const listener: OutboxListener = {
       handleAck: (ack) => {
+        this.inheritedKnownSeq = undefined;
         if (!this.context.source) this.persistence?.recordAck(ack.clientSeq);
         this.emit("ack", ack);
       },
       handleRetry: (error) => this.emit("warning", error),
       // If the document refuses more than this edit, it also refuses the next Open.
       handleFailure: (error) => this.handleFailure(error, true),
-    });
+    };
+    const getKnownSeq = () => this.inheritedKnownSeq ?? this.subscription.recentSeq;
+    const { isNodeBusy } = this;
+    return new Outbox(nextClientSeq, listener, { getKnownSeq, isNodeBusy, ownsClientSeqs });
   }
 
   private createStream(): SessionStream {
@@ -159,6 +175,7 @@ export class Session extends StateEmitter<SessionEvents> {
         documentId: this.documentId,
         clientId: this.clientId,
         editor: !this.readOnly,
+        hidden: (!this.readOnly && isPageHidden()) || undefined,
         after: this.lastSeq,
         skipHistory: this.subscription.skipHistory,
         historyId: this.historyId,
@@ -166,6 +183,7 @@ export class Session extends StateEmitter<SessionEvents> {
         keepDeleted: !this.readOnly && !!this.context.yjs?.keepDeleted,
       }),
       getExpectation: () => this.getExpectation(),
+      hasPendingEdits: () => this.outbox.pendingCount > 0,
       handleAttach: (limits) => this.handleAttach(limits),
       handleMessage: (message) => this.handleMessage(message),
       handleDetach: () => this.handleDetach(),
@@ -174,6 +192,8 @@ export class Session extends StateEmitter<SessionEvents> {
         if (stream === this.stream) this.handleFailure(error);
       },
     });
+    if (!this.readOnly)
+      watchVisibility(() => stream.send({ setHidden: isPageHidden() }), stream.signal);
     return stream;
   }
 
@@ -198,7 +218,7 @@ export class Session extends StateEmitter<SessionEvents> {
         this.attachOutbox();
         this.emitState();
       },
-      handleStoreFailure: (error) => this.emit("warning", error),
+      handleWarning: (error) => this.emit("warning", error),
       handleRefusal: (error) => this.endSession(error),
     });
   }
@@ -209,7 +229,7 @@ export class Session extends StateEmitter<SessionEvents> {
   }
 
   private handleAttach(limits: protocol.Limits): void {
-    if (this.ownPresence.length > 0) this.setPresence(this.ownPresence);
+    if (this.ownPresence.data.length > 0) this.ownPresence.sendPresence();
     this.unusedLimits = limits;
     this.attachOutbox();
   }
@@ -246,7 +266,7 @@ export class Session extends StateEmitter<SessionEvents> {
       return this.handleFailure(new BivaneError("history_changed", message));
     }
     this.subscription.handleOpened(opened);
-    this.persistence?.setMetadata("historyId", opened.historyId);
+    this.persistence?.recordOpened(opened);
     this.attachOutbox();
     this.emit("open", opened);
   }
@@ -254,6 +274,7 @@ export class Session extends StateEmitter<SessionEvents> {
   private handleDetach(): void {
     this.unusedLimits = undefined;
     this.outbox.detach();
+    this.ownPresence.stop();
     const removals = this.subscription.handleDetach();
     if (removals.length > 0) this.emit("presence", removals);
     this.emitState();
@@ -275,7 +296,7 @@ export class Session extends StateEmitter<SessionEvents> {
     outbox.detach();
     outbox.rejectAll(reason);
     this.currentClientId = generateClientId();
-    this.outbox = this.createOutbox(1);
+    this.outbox = this.createOutbox(1, false);
     this.subscription.restart(reason.code === "history_lost");
     this.context.source?.handleRestart(reason);
     this.stream.close(reason);

@@ -15,12 +15,27 @@ export interface SessionState {
   error?: BivaneError;
 }
 
+const STATE_KEYS = ["isSynced", "isSaved", "pendingCount", "refusal", "error"] as const;
+
+function isSameState(first: SessionState, second?: SessionState): boolean {
+  return STATE_KEYS.every((name) => first[name] === second?.[name]);
+}
+
 /** An Emitter with a SessionState, whose changes are its "state" events. */
 export abstract class StateEmitter<Events> extends Emitter<Events & { state: SessionState }> {
+  private lastState?: SessionState;
   private emittedState?: SessionState;
   private readonly waiters = new Set<() => void>();
 
-  abstract get state(): SessionState;
+  /** The same object until the state changes. */
+  get state(): SessionState {
+    const state = this.computeState();
+    return isSameState(state, this.lastState) ? this.lastState! : (this.lastState = state);
+  }
+
+  /** With getState, this gives the arguments of React's useSyncExternalStore. */
+  readonly subscribe = (listener: () => void): (() => void) => this.on("state", listener);
+  readonly getState = (): SessionState => this.state;
 
   /** Resolves when state.isSynced is true. Rejects if the session ends first. */
   waitSynced(): Promise<void> {
@@ -32,12 +47,13 @@ export abstract class StateEmitter<Events> extends Emitter<Events & { state: Ses
     return this.waitUntil(() => this.state.isSaved);
   }
 
+  protected abstract computeState(): SessionState;
+
   /** Emits the state if it has changed. */
   protected emitState(this: StateEmitter<unknown>): void {
     const { state, emittedState } = this;
-    const names = Object.keys(state) as (keyof SessionState)[];
     this.emittedState = state;
-    if (names.some((name) => state[name] !== emittedState?.[name])) this.emit("state", state);
+    if (!isSameState(state, emittedState)) this.emit("state", state);
     for (const checkCondition of this.waiters) checkCondition();
   }
 

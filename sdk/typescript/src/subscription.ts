@@ -36,6 +36,11 @@ export class Subscription {
     return this.skipHistory ? 0 : this.lastSeq;
   }
 
+  /** The highest seq that the current stream has shown, or 0 before its Opened. */
+  get recentSeq(): number {
+    return this.openedSeq === undefined ? 0 : Math.max(this.openedSeq, this.lastSeq);
+  }
+
   /** An ack can precede Opened, and is valid only in its own history. */
   handleAcks(acks: protocol.Ack[]): void {
     this.historyId ||= acks[0]?.placement?.historyId ?? 0;

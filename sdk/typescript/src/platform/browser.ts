@@ -1,4 +1,6 @@
+import type { ReachabilityCheck } from "../dialer.ts";
 import type { EditStore } from "../edit-store.ts";
+import { createRetryableError } from "../errors.ts";
 import { IndexedDbEditStore } from "../indexeddb-store.ts";
 
 /** Opens a WebSocket to `url`. */
@@ -10,3 +12,19 @@ export function createWebSocket(url: string, subprotocol: string): WebSocket {
 export function createDefaultStore(): EditStore | null {
   return new IndexedDbEditStore();
 }
+
+/**
+ * Resolves if the node at `url` answers an HTTP request. After many failed WebSockets, Chromium delays
+ * each new one by up to 5 s, so the attempts during an outage must not be WebSockets.
+ */
+export const checkReachability: ReachabilityCheck = async (url, timeoutMs, signal) => {
+  signal = AbortSignal.any([signal, AbortSignal.timeout(Math.ceil(timeoutMs))]);
+  await fetch(`${url}/v1/sites`, { method: "HEAD", cache: "no-store", signal }).catch(
+    (cause: unknown) => {
+      throw createRetryableError(
+        "connection_lost",
+        `connection to ${url} failed: ${String(cause)}`,
+      );
+    },
+  );
+};

@@ -1,4 +1,5 @@
 import { WebSocket as NodeWebSocket } from "ws";
+import type { ReachabilityCheck } from "../dialer.ts";
 import type { EditStore } from "../edit-store.ts";
 import { MAX_DOCUMENT_BYTES } from "../validation.ts";
 
@@ -20,3 +21,6 @@ export function createWebSocket(url: string, subprotocol: string): WebSocket {
 export function createDefaultStore(): EditStore | null {
   return null;
 }
+
+/** Node neither delays nor queues WebSockets, so it needs no check before one. */
+export const checkReachability: ReachabilityCheck = undefined;

@@ -1,10 +1,11 @@
 import { Awareness } from "y-protocols/awareness";
 import type * as Y from "yjs";
 import type { Client } from "../client.ts";
-import type { BivaneError } from "../errors.ts";
+import { BivaneError } from "../errors.ts";
 import type { SessionEvents } from "../session-types.ts";
 import type { Session } from "../session.ts";
 import { StateEmitter, type SessionState } from "../state.ts";
+import { validateDocumentId } from "../validation.ts";
 import { AwarenessBinding } from "./awareness.ts";
 import { DocumentSync } from "./document-sync.ts";
 import { Subdocuments } from "./subdocuments.ts";
@@ -17,52 +18,130 @@ export interface YjsProviderOptions {
   awareness?: Awareness;
   /** Whether each loaded subdocument is synced as `${documentId}/${guid}`. Default: true. */
   subdocuments?: boolean;
+  /** Whether to open the document at once. Lexical needs false, and calls `connect` itself. Default: true. */
+  connect?: boolean;
 }
 
 /** The events of a YjsProvider. */
-export type YjsProviderEvents = Pick<SessionEvents, "state" | "warning" | "error">;
+export interface YjsProviderEvents extends Pick<SessionEvents, "state" | "warning" | "error"> {
+  /** `state.isSynced` has changed. Editor bindings expect this event and the next, as y-websocket has them. */
+  sync: boolean;
+  status: { status: "connecting" | "connected" | "disconnected" };
+}
+
+/** The parts of a provider that last from `connect` to `disconnect`. */
+interface Binding {
+  sync: DocumentSync;
+  subdocuments?: Subdocuments;
+  awareness: AwarenessBinding;
+}
 
 /**
  * Synchronises a Y.Doc with a document, which y-websocket clients may edit too. `state.isSaved` is
  * true only while everything in the Y.Doc and its subdocuments is stored in two failure domains.
  */
 export class YjsProvider extends StateEmitter<YjsProviderEvents> {
-  readonly session: Session;
   readonly awareness: Awareness;
-  private readonly awarenessBinding: AwarenessBinding;
-  private readonly sync: DocumentSync;
-  private readonly subdocuments?: Subdocuments;
+  /** It stays after `disconnect` and `destroy`, for its session and its state. */
+  private binding?: Binding;
+  private phase: "disconnected" | "open" | "destroyed" = "disconnected";
+  private status: YjsProviderEvents["status"]["status"] = "disconnected";
+  /** The Y.Doc has changed while no binding tracked it. */
+  private hasUntrackedChanges: boolean;
 
   constructor(
-    client: Client,
-    documentId: string,
+    private readonly client: Client,
+    private readonly documentId: string,
     readonly doc: Y.Doc,
     private readonly options: YjsProviderOptions = {},
   ) {
     super();
-    const { readOnly = false, subdocuments = true } = options;
-    const reportWarning = (error: BivaneError) => this.emit("warning", error);
-    const handleChange = () => this.emitState();
-    const context = { client, readOnly, origin: this, reportWarning };
-    this.sync = new DocumentSync(context, documentId, doc, handleChange);
-    this.session = this.sync.session;
-    if (subdocuments) this.subdocuments = new Subdocuments(context, documentId, doc, handleChange);
+    validateDocumentId(documentId);
+    this.hasUntrackedChanges = doc.store.clients.size > 0;
     this.awareness = options.awareness ?? new Awareness(doc);
-    this.awarenessBinding = new AwarenessBinding(this.session, this.awareness, reportWarning);
-    this.session.on("error", (error) => this.emit("error", error));
     doc.on("destroy", this.destroy);
+    if (options.connect ?? true) this.connect();
+    else doc.on("update", this.recordUntrackedChange);
   }
 
-  get state(): SessionState {
-    return this.subdocuments?.mergeState(this.sync.state) ?? this.sync.state;
+  /** The session of the last `connect`. */
+  get session(): Session {
+    if (!this.binding) throw new BivaneError("closed", "the provider has not been connected yet");
+    return this.binding.sync.session;
+  }
+
+  /** Opens the document after `connect: false` or `disconnect`, and sends what it lacks of the Y.Doc. */
+  connect(): void {
+    if (this.phase !== "disconnected") return;
+    const { client, documentId, doc } = this;
+    const { readOnly = false, subdocuments = true } = this.options;
+    const reportWarning = (error: BivaneError) => this.emit("warning", error);
+    const handleChange = () => this.emitChanges();
+    const context = { client, readOnly, origin: this, reportWarning };
+    doc.off("update", this.recordUntrackedChange);
+    const sync = new DocumentSync(context, documentId, doc, handleChange);
+    this.binding = {
+      sync,
+      subdocuments: subdocuments
+        ? new Subdocuments(context, documentId, doc, handleChange)
+        : undefined,
+      awareness: new AwarenessBinding(sync.session, this.awareness, reportWarning),
+    };
+    sync.session.on("error", (error) => this.emit("error", error));
+    this.phase = "open";
+    this.hasUntrackedChanges = false;
+    queueMicrotask(handleChange);
+  }
+
+  /** Closes the session until `connect`. Meanwhile, changes are only in the Y.Doc, and not in the store. */
+  disconnect(): void {
+    if (this.phase !== "open") return;
+    // The changes of subdocuments would go unnoticed.
+    this.hasUntrackedChanges = this.doc.subdocs.size > 0;
+    this.doc.on("update", this.recordUntrackedChange);
+    this.closeBinding("disconnected");
   }
 
   /** Closes the session and detaches from the Y.Doc. The client sends what is in its store. */
   readonly destroy = (): void => {
     this.doc.off("destroy", this.destroy);
-    this.sync.destroy();
-    this.subdocuments?.destroy();
-    this.awarenessBinding.destroy();
+    this.doc.off("update", this.recordUntrackedChange);
+    this.closeBinding("destroyed");
     if (!this.options.awareness) this.awareness.destroy();
   };
+
+  protected computeState(): SessionState {
+    const isTracked = !this.hasUntrackedChanges;
+    if (!this.binding) return { isSynced: false, isSaved: isTracked, pendingCount: 0 };
+    const { sync, subdocuments } = this.binding;
+    const state = subdocuments?.mergeState(sync.state) ?? sync.state;
+    state.isSaved &&= isTracked;
+    if (this.phase === "disconnected") state.error = undefined;
+    return state;
+  }
+
+  private closeBinding(nextPhase: typeof this.phase): void {
+    const binding = this.phase === "open" ? this.binding : undefined;
+    this.phase = nextPhase;
+    binding?.sync.destroy();
+    binding?.subdocuments?.destroy();
+    binding?.awareness.destroy();
+    this.emitChanges();
+  }
+
+  private readonly recordUntrackedChange = (): void => {
+    this.hasUntrackedChanges = true;
+    this.emitState();
+  };
+
+  private emitChanges(): void {
+    this.emitState();
+    const { state, status: previousStatus } = this;
+    const isOpen = this.phase === "open" && !state.error;
+    const status = !isOpen ? "disconnected" : state.isSynced ? "connected" : "connecting";
+    if (status === previousStatus) return;
+    this.status = status;
+    this.emit("status", { status });
+    if ([status, previousStatus].includes("connected")) this.emit("sync", status === "connected");
+  }
 }

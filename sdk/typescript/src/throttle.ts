@@ -1,0 +1,56 @@
+import type * as protocol from "./protocol.ts";
+
+/** Holds back the Opens and Requests of a connection while its node is busy. */
+export class RequestThrottle {
+  /** The streams whose Open or Request has no answer. */
+  readonly unansweredIds = new Set<number>();
+  private busyUntil = 0;
+  private maxRequests = 1;
+  private timer?: ReturnType<typeof setTimeout>;
+  /** Each function sends at most one Open or Request. Those of sessions with pending edits go first. */
+  private readonly heldForEdits = new Set<() => void>();
+  private readonly heldOthers = new Set<() => void>();
+
+  /** The time until the last Busy notice expires, which is negative afterwards. */
+  get remainingMs(): number {
+    return this.busyUntil - performance.now();
+  }
+
+  get isBusy(): boolean {
+    return this.busyUntil > 0 && this.remainingMs > 0;
+  }
+
+  recordBusy({ durationMs, maxRequests }: protocol.Busy): void {
+    this.busyUntil = performance.now() + durationMs;
+    this.maxRequests = Math.max(1, maxRequests);
+    clearTimeout(this.timer);
+    this.timer = setTimeout(() => this.endNotice(), durationMs);
+  }
+
+  endNotice(): void {
+    clearTimeout(this.timer);
+    this.busyUntil = 0;
+    this.sendHeldRequests();
+  }
+
+  /** Calls `send` once the node takes another request, which is usually at once. */
+  scheduleRequest(send: () => void, hasEdits = false): void {
+    (hasEdits ? this.heldForEdits : this.heldOthers).add(send);
+    this.sendHeldRequests();
+  }
+
+  /** Gives `send`, if it is still held, the priority of a session with pending edits. */
+  expediteRequest(send: () => void): void {
+    if (this.heldOthers.delete(send)) this.heldForEdits.add(send);
+  }
+
+  sendHeldRequests(): void {
+    for (const queue of [this.heldForEdits, this.heldOthers]) {
+      for (const send of queue) {
+        if (this.isBusy && this.unansweredIds.size >= this.maxRequests) return;
+        queue.delete(send);
+        send();
+      }
+    }
+  }
+}
