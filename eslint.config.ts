@@ -6,7 +6,7 @@ export default defineConfig(
   globalIgnores(["**/dist", "web/*/assets", "**/generated", "bin", "out", ".bivane-dev"]),
   eslint.configs.recommended,
   {
-    files: ["**/*.ts"],
+    files: ["**/*.ts", "**/*.tsx"],
     extends: [typescriptEslint.configs.recommendedTypeChecked],
     languageOptions: { parserOptions: { projectService: true } },
   },

@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/discovery"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
@@ -16,15 +17,11 @@ func TestEditorMovesFromSeedToNodeOfItsDocument(t *testing.T) {
 	service := servicetest.New(t)
 	nodeNames := []string{"paris-1", "paris-2"}
 	urls := make([]string, 2)
-	started := make(chan struct{})
-	listSites := func() []gateway.SiteInfo {
-		<-started
-		return []gateway.SiteInfo{{Name: "paris", URLs: urls}}
-	}
+	var catalog discovery.Catalog
 	for index, name := range nodeNames {
-		urls[index] = gatewaytest.Start(t, gateway.Config{Service: service, Site: "paris", Node: name, ListSites: listSites}).URL
+		urls[index] = gatewaytest.Start(t, gateway.Config{Service: service, Site: "paris", Node: name, Sites: &catalog}).URL
 	}
-	close(started)
+	catalog.SetNearbySites([]*protocol.Site{{Name: "paris", Urls: urls}})
 	index, connects := protocol.SelectNodeIndex("notes", len(urls)), make(chan string, 100)
 	c, err := client.New(client.Config{
 		URLs: []string{urls[1-index]}, ReturnInterval: testTimeout / 100, OnConnect: func(_, node string) { connects <- node },

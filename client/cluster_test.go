@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/discovery"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
@@ -34,6 +37,7 @@ type testNode struct {
 	*gatewaytest.Server
 	health        atomic.Pointer[wire.Error]
 	healthChanges chan struct{}
+	catalog       discovery.Catalog
 
 	mutex       sync.Mutex
 	crashed     bool
@@ -44,9 +48,7 @@ type testNode struct {
 
 func startCluster(t testing.TB, config gateway.Config, siteNames ...string) *testCluster {
 	cluster := &testCluster{Service: servicetest.New(t), t: t, nodes: map[string]*testNode{}}
-	started := make(chan struct{})
-	defer close(started)
-	for index, name := range siteNames {
+	for _, name := range siteNames {
 		node := &testNode{}
 		config.Service = cluster.Service
 		config.Site = name
@@ -54,17 +56,17 @@ func startCluster(t testing.TB, config gateway.Config, siteNames ...string) *tes
 		config.CheckHealth = node.health.Load
 		node.healthChanges = make(chan struct{}, 1)
 		config.HealthChanges = node.healthChanges
-		config.ListSites = func() (sites []gateway.SiteInfo) {
-			<-started
-			for offset := range cluster.sites {
-				site := cluster.sites[(index+offset)%len(cluster.sites)]
-				sites = append(sites, gateway.SiteInfo{Name: site.Name, FailureDomain: site.FailureDomain, URLs: site.URLs})
-			}
-			return sites
-		}
+		config.Sites = &node.catalog
 		node.Server = gatewaytest.Start(t, config)
 		cluster.nodes[name] = node
 		cluster.sites = append(cluster.sites, client.Site{Name: name, FailureDomain: name, URLs: []string{node.URL}})
+	}
+	for index, name := range siteNames {
+		var listed []*protocol.Site
+		for _, site := range slices.Concat(cluster.sites[index:], cluster.sites[:index]) {
+			listed = append(listed, &protocol.Site{Name: site.Name, FailureDomain: site.FailureDomain, Urls: site.URLs, RttMs: 1000 * float64(len(listed))})
+		}
+		cluster.nodes[name].catalog.SetNearbySites(listed)
 	}
 	return cluster
 }

@@ -159,6 +159,9 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	if readClock()-conn.adoptedAt > stableLifetime {
 		c.unstableCount = 0
 	}
+	if c.unstableCount > 1 {
+		next.preference = nil // A site that accepts connections and then drops them must not hold the Client.
+	}
 	if c.unstableCount > maxUnstableCount {
 		next.delay = getBackoff(c.unstableCount - maxUnstableCount)
 	} else if idle {

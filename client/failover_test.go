@@ -47,6 +47,7 @@ func TestFailoverResendsOnceAndReturnsToNearestSite(t *testing.T) {
 			submitEdit(t, session, "before")
 			require.False(t, receiveValue(t, acks).Resent)
 			require.Equal(t, "paris", receiveValue(t, connects))
+			require.Eventually(t, func() bool { return c.SiteHint() != nil }, testTimeout, time.Millisecond)
 
 			held := holdAppends(cluster)
 			submitEdit(t, session, "during")

@@ -23,7 +23,8 @@ func NewRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newInitCommand(),
 		newStatusCommand(),
-		newCommandGroup("site", "Drain or remove a site", newDrainCommand(siteTarget), newRemoveCommand(siteTarget)),
+		newCommandGroup("site", "Drain or remove a site, or find the nearest one",
+newDrainCommand(siteTarget), newRemoveCommand(siteTarget), newNearestCommand()),
 		newVersionCommand(),
 	)
 }

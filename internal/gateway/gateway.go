@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/discovery"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/native"
 	"github.com/bivane/fabric/internal/gateway/origin"
@@ -26,8 +27,6 @@ import (
 )
 
 const (
-	// maxListedSites bounds the sites that a client is offered for failover.
-	maxListedSites         = 16
 	isolationCheckInterval = 250 * time.Millisecond
 	// turnTimeout is how long one turn of the event loop may take before connections are closed.
 	turnTimeout = 10 * time.Second
@@ -41,21 +40,12 @@ const (
 	sitesPath       = "/v1/sites"
 )
 
-// SiteInfo describes a site that clients may use.
-type SiteInfo struct {
-	Name, FailureDomain string
-	// URLs has the client URL of each node.
-	URLs []string
-	RTT  time.Duration
-}
-
 // Config connects a Gateway to its node. Service and Gate are required, and all parts are goroutine-safe.
 type Config struct {
 	Service    service.Service
 	Gate       *capacity.Gate
 	Site, Node string
-	// ListSites returns this site and then others, nearest first.
-	ListSites func() []SiteInfo
+	Sites      *discovery.Catalog
 	// CheckHealth returns why clients should use another node, or nil. It does not block.
 	CheckHealth func() *wire.Error
 	// HealthChanges receives a value after the result of CheckHealth has changed.
@@ -107,7 +97,7 @@ func New(config Config) (*Gateway, error) {
 	})
 	g.native = native.New(native.Config{
 		Service: g.yjs.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
-		Gate: config.Gate, ListSites: g.listSites, CheckHealth: g.checkHealth, CountError: countError,
+		Gate: config.Gate, Sites: config.Sites, CheckHealth: g.checkHealth, CountError: countError,
 		Yjs: g.yjs, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled,
 	})
 	if config.HealthChanges != nil {
@@ -159,7 +149,12 @@ func (g *Gateway) serveSites(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, failure)
 		return
 	}
-	httpapi.WriteSites(w, g.config.Site, g.config.Node, g.listSites())
+	sites, failure := g.config.Sites.GetNearbySites()
+	if failure != nil {
+		problem.Write(w, failure)
+		return
+	}
+	httpapi.WriteSites(w, g.config.Site, g.config.Node, sites)
 }
 
 func isYjsHandshake(r *http.Request) bool {
@@ -209,17 +204,4 @@ func (g *Gateway) checkHealth() *protocol.Error {
 		return nil
 	}
 	return problem.FromWire(g.config.CheckHealth())
-}
-
-func (g *Gateway) listSites() (sites []*protocol.Site) {
-	if g.config.ListSites == nil {
-		return nil
-	}
-	for _, site := range g.config.ListSites() {
-		if len(site.URLs) > 0 && len(sites) < maxListedSites {
-			rttMs := float64(site.RTT.Microseconds()) / 1000
-			sites = append(sites, &protocol.Site{Name: site.Name, FailureDomain: site.FailureDomain, Urls: site.URLs, RttMs: rttMs})
-		}
-	}
-	return sites
 }

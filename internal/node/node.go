@@ -73,6 +73,7 @@ func Run(ctx context.Context, config *config.Config, loadPlatform PlatformLoader
 	n := &node{config: config, logger: logger.Logger, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
 	n.memory = startMemoryBudget(n.loop.Admission(), config.GetRuntimeBytes())
 	n.state.healthChanges = make(chan struct{}, 1)
+	n.state.clientRefusal.Store(refusalStarting)
 	n.metrics.addCounter("bivane_dropped_log_lines_total", "Log lines that a slow or absent reader did not get.", logger.CountDroppedLines)
 	stopped := make(chan error, 1)
 	// A store operation that fails never returns, so this goroutine only waits for the outcome.
@@ -205,7 +206,7 @@ func (n *node) startGateway(context.Context) (err error) {
 		Service: &mailbox.Service{
 			Fabric: n.fabric.Service(), Admission: n.loop.Admission(), Now: n.loop.Now, ObserveAck: n.metrics.ackLatency.Observe,
 		},
-		Site: n.self.Site, Node: n.self.Name, ListSites: n.state.listSites, Turn: &n.turn, Gate: n.gate,
+		Site: n.self.Site, Node: n.self.Name, Sites: &n.state.sites, Turn: &n.turn, Gate: n.gate,
 		CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/gateway"
-	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/gateway/discovery"
 )
 
 const (
 	siteListMaxAge    = 500 * time.Millisecond
-	maxNearbySites    = 15
+	siteMapMaxAge     = 2 * time.Second
 	peerRefusalMaxAge = 30 * time.Second
 )
 
@@ -35,22 +34,15 @@ var (
 // the event loop. A refusal is nil while the node is ready.
 type publishedState struct {
 	clientRefusal, readinessRefusal atomic.Pointer[wire.Error]
-	sites                           atomic.Pointer[[]gateway.SiteInfo]
+	sites                           discovery.Catalog
 	// peerRefusal is why this node and its peers do not connect, or "".
 	peerRefusal atomic.Value
 	// recoveryProgress holds the details of refusalRecovering.
 	recoveryProgress atomic.Pointer[wire.Error]
 	// healthChanges has capacity 1, and receives a value after clientRefusal has changed.
 	healthChanges chan struct{}
-	// sitesExpireAt belongs to the event loop.
-	sitesExpireAt time.Duration
-}
-
-func (s *publishedState) listSites() []gateway.SiteInfo {
-	if sites := s.sites.Load(); sites != nil {
-		return *sites
-	}
-	return nil
+	// The expiry times belong to the event loop.
+	sitesExpireAt, siteMapExpiresAt time.Duration
 }
 
 func (s *publishedState) setClientRefusal(refusal *wire.Error) {
@@ -64,7 +56,7 @@ func (s *publishedState) setClientRefusal(refusal *wire.Error) {
 }
 
 // hasStarted reports whether the event loop runs.
-func (s *publishedState) hasStarted() bool { return s.sites.Load() != nil }
+func (s *publishedState) hasStarted() bool { return s.clientRefusal.Load() != refusalStarting }
 
 func (n *node) publishState() {
 	clientRefusal, readinessRefusal := n.findRefusals()
@@ -72,8 +64,7 @@ func (n *node) publishState() {
 	if readinessRefusal == n.state.readinessRefusal.Load() && now < n.state.sitesExpireAt {
 		return
 	}
-	sites := n.describeNearbySites()
-	n.state.sites.Store(&sites)
+	n.publishSites(now)
 	n.state.sitesExpireAt = now + siteListMaxAge
 	n.state.peerRefusal.Store(n.describePeerRefusal())
 	if readinessRefusal == refusalRecovering {
@@ -115,26 +106,16 @@ func (n *node) findRefusals() (client, readiness *wire.Error) {
 	}
 }
 
-func (n *node) describeNearbySites() []gateway.SiteInfo {
-	sites := []gateway.SiteInfo{n.describeSite(n.fabric.Overlay().LocalSite())}
-	for _, site := range n.fabric.Overlay().NearestSites() {
-		if len(sites) > maxNearbySites {
-			break
-		}
-		if description := n.describeSite(site); len(description.URLs) > 0 {
-			sites = append(sites, description)
-		}
+// publishSites withholds the list of a node that knows only itself because it is still joining. Its
+// clients would have no site to fail over to.
+func (n *node) publishSites(now time.Duration) {
+	sites := discovery.ListNearbySites(n.fabric.Overlay())
+	if len(sites) <= 1 && !n.fabric.IsReady() {
+		return
 	}
-	return sites
-}
-
-func (n *node) describeSite(site *overlay.Site) gateway.SiteInfo {
-	ring := n.fabric.Overlay()
-	description := gateway.SiteInfo{Name: site.Name(), FailureDomain: site.FailureDomain(), RTT: ring.EstimateRTT(ring.LocalSite(), site)}
-	for _, member := range site.Nodes() {
-		if !member.Draining {
-			description.URLs = append(description.URLs, member.ClientURL)
-		}
+	if now >= n.state.siteMapExpiresAt {
+		n.state.sites.SetKnownSites(discovery.ListKnownSites(n.fabric.Overlay()))
+		n.state.siteMapExpiresAt = now + siteMapMaxAge
 	}
-	return description
+	n.state.sites.SetNearbySites(sites)
 }

@@ -440,7 +440,9 @@ type SiteQuery struct {
 	// Digests of the node lists that the sender already has.
 	KnownDigests []uint32 `protobuf:"fixed32,6,rep,packed,name=known_digests,json=knownDigests,proto3" json:"known_digests,omitempty"`
 	// The sites with these digests whose coordinates the receiver has heard most recently.
-	StaleDigests  []uint32 `protobuf:"fixed32,7,rep,packed,name=stale_digests,json=staleDigests,proto3" json:"stale_digests,omitempty"`
+	StaleDigests []uint32 `protobuf:"fixed32,7,rep,packed,name=stale_digests,json=staleDigests,proto3" json:"stale_digests,omitempty"`
+	// Up to this many live sites whose digests are not in known_digests.
+	MissingCount  uint32 `protobuf:"varint,8,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,13 @@ func (x *SiteQuery) GetStaleDigests() []uint32 {
 		return x.StaleDigests
 	}
 	return nil
+}
+
+func (x *SiteQuery) GetMissingCount() uint32 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
 }
 
 // OverlayMessage is a message between the overlays of two nodes, or the reply to one.
@@ -729,7 +738,7 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"\x0ereplica_rtt_us\x18\x02 \x01(\rR\freplicaRttUs\x12\x1f\n" +
 	"\vsite_digest\x18\x03 \x01(\aR\n" +
 	"siteDigest\x12\x1b\n" +
-	"\tnode_list\x18\x04 \x01(\fR\bnodeList\"\xa0\x02\n" +
+	"\tnode_list\x18\x04 \x01(\fR\bnodeList\"\xc5\x02\n" +
 	"\tSiteQuery\x12(\n" +
 	"\rring_position\x18\x01 \x01(\x06H\x00R\fringPosition\x88\x01\x01\x12/\n" +
 	"\x13include_unreachable\x18\x02 \x01(\bR\x12includeUnreachable\x12\x18\n" +
@@ -739,7 +748,8 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"successors\x18\x05 \x01(\bR\n" +
 	"successors\x12#\n" +
 	"\rknown_digests\x18\x06 \x03(\aR\fknownDigests\x12#\n" +
-	"\rstale_digests\x18\a \x03(\aR\fstaleDigestsB\x10\n" +
+	"\rstale_digests\x18\a \x03(\aR\fstaleDigests\x12#\n" +
+	"\rmissing_count\x18\b \x01(\rR\fmissingCountB\x10\n" +
 	"\x0e_ring_position\"\xb5\x01\n" +
 	"\x0eOverlayMessage\x12@\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x1c.bivane.wire.v1.AnnouncementR\fannouncement\x12/\n" +

@@ -153,6 +153,7 @@ func (m *SiteQuery) CloneVT() *SiteQuery {
 	r.IncludeUnreachable = m.IncludeUnreachable
 	r.Nearest = m.Nearest
 	r.Successors = m.Successors
+	r.MissingCount = m.MissingCount
 	if rhs := m.RingPosition; rhs != nil {
 		tmpVal := *rhs
 		r.RingPosition = &tmpVal
@@ -641,6 +642,11 @@ func (m *SiteQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.StaleDigests) > 0 {
 		for iNdEx := len(m.StaleDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -1039,6 +1045,9 @@ func (m *SiteQuery) SizeVT() (n int) {
 	}
 	if len(m.StaleDigests) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StaleDigests)*4)) + len(m.StaleDigests)*4
+	}
+	if m.MissingCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2279,6 +2288,25 @@ func (m *SiteQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StaleDigests", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCount", wireType)
+			}
+			m.MissingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

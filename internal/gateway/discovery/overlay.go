@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxNearbySites bounds the sites that a client is offered for failover, the local one included.
-	maxNearbySites = 16
+	maxNearbySites       = 16
 	coordinateUnitsPerMs = 10
 )
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/discovery"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
@@ -26,7 +27,7 @@ const maxSessions = 1 << 16
 const partBytes = 8 << 10
 
 // Parameters are those of the handshake's URL.
-var Parameters = []string{"sites", "parts"}
+var Parameters = []string{"sites", "map", "parts"}
 
 var limits = &protocol.Limits{
 	MaxEditBytes:           protocol.MaxEditBytes,
@@ -45,7 +46,7 @@ type Config struct {
 	Hub        *socket.Hub
 	Gate       *capacity.Gate
 	Site, Node string
-	ListSites  func() []*protocol.Site
+	Sites      *discovery.Catalog
 	// CheckHealth returns why clients should use another node, or nil.
 	CheckHealth func() *protocol.Error
 	// IsSpilled, unless it is nil, reports whether the client that has drawn ticket should use another site.
@@ -111,8 +112,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	hello := &protocol.Hello{Site: h.config.Site, Node: h.config.Node, Limits: limits}
-	if r.URL.Query().Get("sites") != "0" {
-		hello.Sites = h.config.ListSites()
+	if failure := h.config.Sites.FillHello(hello, r); failure != nil {
+		c.goAway(failure)
+		return
 	}
 	c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Hello{Hello: hello}})
 	c.socket.FlushUnlessHung()

@@ -136,6 +136,8 @@ export class Connector {
         else if (connection.wasIdle) await this.delayIdleReconnect();
       }
       const plan = this.ranking.planFailover(connection, connection.closeReason!.code);
+      // A site that accepts connections and then drops them must not hold the client.
+      if (unstableCount > 1) plan.preference = undefined;
       connection = replacement ?? (await this.dialWithRetries(plan, signal));
     }
     connection.close();

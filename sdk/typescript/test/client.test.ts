@@ -31,7 +31,7 @@ test("reaches the nearest site from a distant seed by measurement, and closes it
 
   const sites: string[] = [];
   createClient({ urls: seed.describeSite().urls }).on("connect", ({ site }) => sites.push(site));
-  await expect.poll(() => sites).toEqual(["seed", "middle", "nearest"]);
+  await expect.poll(() => sites).toEqual(["seed", "nearest"]);
   await expect
     .poll(() => [seed, middle, opposite, nearest].map(({ server }) => server.clients.size))
     .toEqual([0, 0, 0, 1]);
