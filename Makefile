@@ -56,6 +56,7 @@ lint-web: $(NODE_MODULES)
 	npx tsx web/build.ts --check
 
 test-web: $(NODE_MODULES) chromium
+	command -v "$${NGINX:-/usr/sbin/nginx}" || { $(APT_GET) update && $(APT_GET) install --yes nginx openssl; }
 	npx vitest run
 
 # Browser tests use the executable that CHROMIUM names, by default Debian's package.

@@ -30,30 +30,29 @@ func (c *Client) avoidSite(conn *connection) {
 
 func (c *Client) moveToAlternative(current *connection, sites []Site) {
 	for _, index := range rand.Perm(len(sites)) {
-		next, result, err := c.measureSite(current.ctx, sites[index])
-		if err != nil {
-			continue
-		}
-		c.mutex.Lock()
-		isNear := result.rtt <= current.rtt+maxAlternativeExcess
-		c.unlock()
-		if next.isMeasured = true; isNear {
+		if next := c.dialAlternative(current, sites[index]); next != nil {
 			c.replaceConnection(current, next, func() {})
 			return
 		}
-		next.stream.Close()
 	}
 }
 
-func (c *Client) measureSite(ctx context.Context, site Site) (*connection, measurement, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// dialAlternative returns nil unless site works and is near enough.
+func (c *Client) dialAlternative(current *connection, site Site) *connection {
+	ctx, cancel := context.WithTimeout(current.ctx, probeTimeout)
 	defer cancel()
-	conn, err := c.dialSite(ctx, site)
+	conn, err := c.dialProbe(ctx, site)
 	if err != nil {
-		return nil, measurement{}, err
+		return nil
 	}
-	result, err := conn.measureProbe(ctx)
-	return conn, result, err
+	result, err := conn.measureRTT(ctx, measurement.isReliable)
+	c.mutex.Lock()
+	defer c.unlock()
+	if err != nil || result.rtt > current.rtt+maxAlternativeExcess {
+		conn.close(errProbeEnded)
+		return nil
+	}
+	return conn
 }
 
 // getAvoidanceDelay returns the time until the Client may return to every site that has sent it away.

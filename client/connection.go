@@ -63,6 +63,19 @@ type connection struct {
 }
 
 func (c *connection) startReader() {
+	if c.ctx == nil {
+		c.ctx, c.cancel = context.WithCancelCause(c.client.ctx)
+		go c.runReader()
+	}
+}
+
+func (c *connection) close(cause error) {
+	c.cancel(cause)
+	go c.stream.Close() // With TLS it writes, and so may block.
+}
+
+// activate prepares the connection for sessions and requests.
+func (c *connection) activate() {
 	c.adoptedAt = readClock()
 	c.sessions, c.requests = map[uint32]*Session{}, map[uint32]chan<- *protocol.Response{}
 	c.timer = time.AfterFunc(c.client.config.KeepaliveInterval, c.checkLiveness)
@@ -70,7 +83,7 @@ func (c *connection) startReader() {
 		c.sendPing() // The handshake gives only an upper bound of the RTT.
 	}
 	time.AfterFunc(addJitter(remeasureDelay), c.remeasureRTT)
-	go c.runReader()
+	c.startReader()
 }
 
 func (c *connection) allocateID() uint32 {
@@ -87,6 +100,8 @@ func (c *connection) runReader() {
 		for _, message := range messages {
 			if client.connection == c {
 				c.handleMessage(message)
+			} else {
+				c.handleProbeMessage(message)
 			}
 		}
 		if err == nil && c.lastID > math.MaxInt32 {
@@ -94,6 +109,7 @@ func (c *connection) runReader() {
 		}
 		if err != nil {
 			client.failConnection(c, err)
+			c.cancel(err)
 		} else if client.connection == c {
 			c.handleInput()
 		}

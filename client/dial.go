@@ -51,7 +51,7 @@ func (c *Client) dialNode(ctx context.Context, baseURL, query string) (*connecti
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", baseURL, cmp.Or(overload, err))
 	}
-	conn := &connection{client: c, stream: stream, baseURL: strings.TrimSuffix(baseURL, "/"), rttSamples: make(chan time.Duration, rttSampleCount)}
+	conn := &connection{client: c, stream: stream, baseURL: strings.TrimSuffix(baseURL, "/"), rttSamples: make(chan time.Duration, maxSampleCount)}
 	conn.initializeReader(buffered)
 	stop := context.AfterFunc(ctx, func() { stream.Close() })
 	conn.hello, err = conn.readHello()

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -228,8 +227,7 @@ func (c *Client) adoptConnection(conn *connection, cause error) {
 	if c.config.OnConnect != nil {
 		c.queueCallback(func() { c.config.OnConnect(conn.hello.Site, conn.hello.Node) })
 	}
-	conn.ctx, conn.cancel = context.WithCancelCause(c.ctx)
-	conn.startReader()
+	conn.activate()
 	for session := range c.sessions {
 		session.sendOpen()
 	}
@@ -274,9 +272,8 @@ func (c *Client) dropConnection(cause error) {
 	}
 	c.connection, c.connected = nil, make(chan struct{})
 	c.hasFailed = c.hasFailed || !errors.Is(cause, errNearerSite)
-	conn.cancel(cause)
+	conn.close(cause)
 	conn.timer.Stop()
-	go conn.stream.Close() // With TLS it writes, and so may block.
 	for _, session := range conn.sessions {
 		session.detachConnection()
 	}

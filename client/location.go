@@ -14,8 +14,9 @@ const (
 	searchInterval = 10 * time.Minute
 	// rttTolerance is the change of an RTT, beyond its jitter, that shows a change of location.
 	rttTolerance = 3 * time.Millisecond
-	// A measurement that is off by less than maxRecheckedError is repeated before the client acts on it.
-	maxRecheckedError = 50 * time.Millisecond
+	// A measurement that is off by less than maxRecheckedError continues for recheckSampleCount samples.
+	maxRecheckedError  = 50 * time.Millisecond
+	recheckSampleCount = 6
 	// A busy node delays a search by one to two times maxBusyWait at most, because it may be everyone's seed.
 	maxBusyWait = 5 * time.Second
 )
@@ -134,16 +135,12 @@ func (l *location) hasChanged(conn *connection) bool {
 	} else if conn.hello.GetNetworkId() != l.networkID {
 		return true
 	}
-	for isRepeated := false; ; isRepeated = true {
-		result, err := conn.measureRTT(conn.ctx)
-		excess := (result.rtt - l.rtt).Abs() - tolerance - result.jitter
-		if err != nil || excess <= 0 {
-			return false
-		}
-		if isRepeated || excess > maxRecheckedError {
-			return true
-		}
-	}
+	computeExcess := func(result measurement) time.Duration { return (result.rtt - l.rtt).Abs() - tolerance - result.jitter }
+	result, err := conn.measureRTT(conn.ctx, func(result measurement) bool {
+		excess := computeExcess(result)
+		return excess <= 0 || result.isReliable() && excess > maxRecheckedError || result.sampleCount == recheckSampleCount
+	})
+	return err == nil && computeExcess(result) > 0
 }
 
 // setHome records the result of a search. If a nearer site may have been missed, the next search

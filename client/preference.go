@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -42,27 +43,18 @@ type preference struct {
 
 // preferredAttempts tracks a race's attempts at its preferred site. It is safe for concurrent use.
 type preferredAttempts struct {
-	dialedAt atomic.Int64
+	last atomic.Pointer[preferredAttempt]
 	// hasAnswered is set once the site has refused an attempt, which shows that the network works.
 	hasAnswered atomic.Bool
-	// failed holds a value if an attempt has failed since dialedAt.
+}
+
+type preferredAttempt struct {
+	dialedAt time.Duration
 	failed chan struct{}
 }
 
-func newPreferredAttempts() *preferredAttempts {
-	return &preferredAttempts{failed: make(chan struct{}, 1)}
-}
-
-func (a *preferredAttempts) recordDial() {
-	a.dialedAt.Store(int64(readClock()))
-	select {
-	case <-a.failed:
-	default:
-	}
-}
-
 func (a *preferredAttempts) getIdleDuration() time.Duration {
-	return readClock() - time.Duration(a.dialedAt.Load())
+	return readClock() - cmp.Or(a.last.Load(), &preferredAttempt{}).dialedAt
 }
 
 // retryPreferredSite runs beside runRace.
@@ -110,7 +102,7 @@ func (c *Client) waitForPreferredSite(ctx context.Context, r *race, conn *connec
 	if lag := conn.handshakeDuration - r.preferred.getIdleDuration(); lag < -maxSimultaneousGap {
 		attemptCount++
 	} else {
-		waitFor(ctx, lag+preferenceGrace, r.preferred.failed)
+		waitFor(ctx, lag+preferenceGrace, r.preferred.last.Load().failed)
 	}
 	for range attemptCount {
 		c.dialPreferredSite(ctx, r, conn.handshakeDuration+preferenceGrace)

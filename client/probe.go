@@ -12,19 +12,29 @@ import (
 )
 
 const (
-	// A measurement sends its pings without waiting for the answers, so it takes little more than one RTT.
-	rttSampleCount    = 3
-	rttSampleInterval = 10 * time.Millisecond
+	// A measurement sends its pings without waiting for the answers, at intervals that double. So it has a
+	// result after one RTT, and no single stall of the client or its network delays them all.
+	maxSampleCount      = 8
+	firstSampleInterval = 5 * time.Millisecond
+	// reliableSampleCount samples show the jitter, of which maxJitter is believed.
+	reliableSampleCount = 4
+	maxJitter           = 10 * time.Millisecond
 	// The nonce of such a ping has timedNonceBit, and the low bits of the microsecond at which it was sent.
 	timedNonceBit = 1 << 31
 	// maxRequestWait bounds how long unanswered Requests delay a voluntary change of node.
-	maxRequestWait = 2 * time.Second
+	maxRequestWait      = 2 * time.Second
+	requestPollInterval = 10 * time.Millisecond
 )
 
-var errUnsuitable = errors.New("the node is busy or is closing the connection")
+var errProbeEnded = errors.New("the probe has ended")
 
 // measurement is the least of several RTT samples. jitter is its distance from the second least.
-type measurement struct{ rtt, jitter time.Duration }
+type measurement struct {
+	rtt, jitter time.Duration
+	sampleCount int
+}
+
+func (m measurement) isReliable() bool { return m.sampleCount >= reliableSampleCount }
 
 func newTimedNonce() uint32 { return timedNonceBit | uint32(readClock().Microseconds()) }
 
@@ -36,58 +46,62 @@ func (c *connection) recordTimedPong(nonce uint32) {
 	}
 }
 
-// measureRTT runs without Client.mutex, while another goroutine reads the connection.
-func (c *connection) measureRTT(ctx context.Context) (measurement, error) {
-	for index := 0; index < rttSampleCount && (index == 0 || waitFor(ctx, rttSampleInterval, nil)); index++ {
+// measureRTT passes the result so far to isSufficient after each sample, until that returns true or the
+// samples end. It runs without Client.mutex.
+func (c *connection) measureRTT(ctx context.Context, isSufficient func(measurement) bool) (result measurement, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for len(c.rttSamples) > 0 {
+		<-c.rttSamples
+	}
+	go c.sendTimedPings(ctx)
+	for samples := []time.Duration(nil); len(samples) == 0 || !isSufficient(result) && len(samples) < maxSampleCount; {
+		select {
+		case sample := <-c.rttSamples:
+			samples = append(samples, sample)
+		case <-ctx.Done():
+			return result, ctx.Err()
+		case <-c.ctx.Done():
+			return result, c.ctx.Err()
+		}
+		slices.Sort(samples)
+		if result.rtt, result.sampleCount = samples[0], len(samples); result.isReliable() {
+			result.jitter = min(samples[1]-samples[0], maxJitter)
+		}
+	}
+	return result, nil
+}
+
+func (c *connection) sendTimedPings(ctx context.Context) {
+	for index := 0; index < maxSampleCount && ctx.Err() == nil; index++ {
 		ping := &protocol.ClientMessage{Body: &protocol.ClientMessage_Ping{Ping: &protocol.Ping{Nonce: newTimedNonce()}}}
 		_ = c.writeFrame(protocol.AppendToFrame(make([]byte, ws.MaxHeaderSize), ping)) // The reader reports a failure.
+		waitFor(ctx, firstSampleInterval<<index, nil)
 	}
-	var samples [rttSampleCount]time.Duration
-	for index := range samples {
-		select {
-		case samples[index] = <-c.rttSamples:
-		case <-ctx.Done():
-			return measurement{}, context.Cause(ctx)
-		}
-	}
-	slices.Sort(samples[:])
-	return measurement{samples[0], samples[1] - samples[0]}, nil
 }
 
-// measureProbe is measureRTT for a connection that has no reader yet. It closes the connection after an error.
-func (c *connection) measureProbe(ctx context.Context) (measurement, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		if err := c.readTimedPongs(); err != nil {
-			cancel(err)
-		}
-	}()
-	result, err := c.measureRTT(ctx)
+// handleProbeMessage takes the messages of a connection that the Client has not adopted. Any but a Pong
+// says that the node is busy or is closing the connection.
+func (c *connection) handleProbeMessage(message *protocol.ServerMessage) {
+	if nonce := message.GetPong().GetNonce(); nonce&timedNonceBit != 0 {
+		c.recordTimedPong(nonce)
+	} else if message.Body != nil {
+		c.close(errProbeEnded)
+	}
+}
+
+// dialProbe returns a connection to site on which measureRTT works. It runs without c.mutex.
+func (c *Client) dialProbe(ctx context.Context, site Site) (*connection, error) {
+	conn, err := c.dialSite(ctx, site)
 	if err != nil {
-		go c.stream.Close()
+		return nil, err
 	}
-	return result, err
-}
-
-func (c *connection) readTimedPongs() error {
-	if c.isBusy() || c.avoidDuration > 0 {
-		return errUnsuitable
+	conn.isMeasured = true
+	isBusy := conn.isBusy() || conn.avoidDuration > 0
+	if conn.startReader(); isBusy {
+		conn.close(errProbeEnded)
 	}
-	for count := 0; count < rttSampleCount; {
-		messages, _, err := c.readMessages(nil)
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(messages, func(message *protocol.ServerMessage) bool { return message.GetPong().GetNonce() == 0 }) {
-			return errUnsuitable
-		}
-		for _, message := range messages {
-			c.recordTimedPong(message.GetPong().Nonce)
-			count++
-		}
-	}
-	return nil
+	return conn, nil
 }
 
 // dialSite connects to one node of site. It runs without c.mutex.
@@ -104,9 +118,10 @@ func (c *Client) dialSite(ctx context.Context, site Site) (*connection, error) {
 // replaceConnection adopts next in place of current, which works, once that repeats no transfer or
 // Request. prepare runs before that, with c.mutex held. replaceConnection runs without it.
 func (c *Client) replaceConnection(current, next *connection, prepare func()) {
-	for deadline := readClock() + maxRequestWait; current.ctx.Err() == nil; waitFor(current.ctx, rttSampleInterval, nil) {
+	for deadline := readClock() + maxRequestWait; current.ctx.Err() == nil && next.ctx.Err() == nil; time.Sleep(requestPollInterval) {
 		c.mutex.Lock()
-		if c.connection == current && !c.isTransferring() && (len(current.requests) == 0 || readClock() > deadline) {
+		isIdle := !c.isTransferring() && (len(current.requests) == 0 || readClock() > deadline)
+		if isIdle && c.connection == current && next.ctx.Err() == nil {
 			prepare()
 			c.adoptConnection(next, errNearerSite)
 			c.unlock()
@@ -114,5 +129,5 @@ func (c *Client) replaceConnection(current, next *connection, prepare func()) {
 		}
 		c.unlock()
 	}
-	next.stream.Close()
+	next.close(errProbeEnded)
 }

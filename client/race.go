@@ -67,7 +67,7 @@ type race struct {
 	racePlan
 	query     string
 	cancel    context.CancelFunc
-	preferred *preferredAttempts
+	preferred preferredAttempts
 
 	// The goroutine of runRace owns the remaining fields.
 	failures     chan failedAttempt
@@ -119,7 +119,7 @@ func (c *Client) startRace(plan racePlan) {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	c.race = &race{
-		racePlan: plan, query: c.buildQuery(false), cancel: cancel, preferred: newPreferredAttempts(),
+		racePlan: plan, query: c.buildQuery(false), cancel: cancel,
 		failures: make(chan failedAttempt, len(plan.candidates)), timeout: dialTimeout,
 	}
 	go c.runRace(ctx, c.race)
@@ -228,14 +228,15 @@ func (c *Client) dialForRace(ctx context.Context, r *race, baseURL string, timeo
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	isPreferred := r.preference != nil && slices.Contains(r.preference.urls, baseURL)
-	if isPreferred {
-		r.preferred.recordDial()
+	if r.preference == nil || !slices.Contains(r.preference.urls, baseURL) {
+		return c.dialNode(ctx, baseURL, r.query)
 	}
+	attempt := &preferredAttempt{readClock(), make(chan struct{})}
+	r.preferred.last.Store(attempt)
 	conn, err := c.dialNode(ctx, baseURL, r.query)
-	if isPreferred && err != nil {
+	if err != nil {
 		r.preferred.hasAnswered.CompareAndSwap(false, GetErrorCode(err) != "")
-		signalWithoutBlocking(r.preferred.failed)
+		close(attempt.failed)
 	}
 	return conn, err
 }

@@ -5,7 +5,6 @@ import (
 	"compress/gzip"
 	"context"
 	"io"
-	"math"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +18,8 @@ const (
 	searchTickInterval = 100 * time.Millisecond
 	// A search that follows a slower handshake than minDistantHandshake starts before the first pings return.
 	minDistantHandshake = 200 * time.Millisecond
+	// A search that has finished within maxSettleTime of its first dial takes samples for settleDuration more.
+	maxSettleTime, settleDuration = 1500 * time.Millisecond, 150 * time.Millisecond
 	// Another site must be nearer by switchMargin, and in a routine search also by this fraction of the RTT.
 	switchMargin         = nearest.MarginMs * time.Millisecond
 	routineMarginDivisor = 10
@@ -39,15 +40,13 @@ type searchOptions struct {
 
 // siteSearch runs the probes of a nearest.Search. One goroutine owns it, and runs the events of the others.
 type siteSearch struct {
-	ctx           context.Context
-	current       *connection
-	rule          *nearest.Search
-	events        chan func()
-	startedAt     time.Duration
-	currentResult measurement
-	// best is the nearest of the probes, or nil.
-	best       *connection
-	bestResult measurement
+	ctx       context.Context
+	current   *connection
+	rule      *nearest.Search
+	events    chan func()
+	startedAt time.Duration
+	// results holds the open connections that have an RTT, current included.
+	results map[*connection]measurement
 }
 
 // searchSites moves to the nearest site, and makes it the preferred one. It runs without c.mutex.
@@ -55,22 +54,20 @@ func (c *Client) searchSites(current *connection, options searchOptions) {
 	if searchBudget.Acquire(current.ctx, 1) != nil {
 		return
 	}
-	s := &siteSearch{current: current, events: make(chan func()), bestResult: measurement{rtt: math.MaxInt64}}
+	s := &siteSearch{current: current, events: make(chan func()), results: map[*connection]measurement{}}
 	s.runProbes(options.trustsHandshake && current.handshakeDuration > minDistantHandshake)
 	isIncomplete := options.isIncomplete || s.rule.HasMissedSite()
 	searchBudget.Release(1)
-	if s.isBestNearer(options.isRoutine) {
-		s.best.isMeasured = true
-		c.replaceConnection(current, s.best, func() { c.setHome(newLocation(s.best, s.bestResult), isIncomplete) })
+	best := s.takeBest(options.isRoutine)
+	home := newLocation(best, s.results[best])
+	if best != current {
+		c.replaceConnection(current, best, func() { c.setHome(home, isIncomplete) })
 		return
-	}
-	if s.best != nil {
-		s.best.stream.Close()
 	}
 	c.mutex.Lock()
 	defer c.unlock()
 	if c.connection == current {
-		c.setHome(newLocation(current, s.currentResult), isIncomplete)
+		c.setHome(home, isIncomplete)
 		c.learnSites(current)
 		if c.race == nil || c.race.probeInterval > 0 {
 			c.seekNearerSite()
@@ -83,35 +80,35 @@ func (s *siteSearch) runProbes(startsEarly bool) {
 	var cancel context.CancelFunc
 	s.ctx, cancel = context.WithCancel(current.ctx)
 	defer cancel()
-	isCurrentMeasured := false
-	go func() {
-		if result, err := current.measureRTT(current.ctx); err == nil {
-			s.postEvent(func() {
-				s.currentResult, isCurrentMeasured = result, true
-				s.rule.RecordRTT(current.hello.Site, convertToMilliseconds(result.rtt))
-			})
-		}
-	}()
+	go s.measureConnection(s.ctx, current)
 	client.mutex.Lock()
 	siteMap := client.siteMap
 	client.unlock()
 	s.rule = nearest.NewSearch(decodeSiteMap(siteMap), current.hello, convertToMilliseconds(current.handshakeDuration))
-	for s.startedAt = readClock(); s.ctx.Err() == nil; {
-		if isCurrentMeasured || startsEarly {
-			sites, isFinished := s.rule.TakeProbes(s.getElapsedMs())
-			if isFinished && isCurrentMeasured {
-				return
-			}
-			for _, site := range sites {
-				go s.probeSite(convertSite(site, current.baseURL))
-			}
+	s.startedAt = readClock()
+	for activeAt := s.startedAt; s.ctx.Err() == nil; s.runNextEvent() {
+		result, isCurrentMeasured := s.results[current]
+		if !isCurrentMeasured && !startsEarly {
+			continue
 		}
-		select {
-		case event := <-s.events:
-			event()
-		case <-time.After(searchTickInterval):
-		case <-s.ctx.Done():
+		sites, isFinished := s.rule.TakeProbes(s.getElapsedMs())
+		for _, site := range sites {
+			go s.probeSite(convertSite(site, current.baseURL))
 		}
+		if now := readClock(); !isFinished || !isCurrentMeasured {
+			activeAt = now
+		} else if now-activeAt >= settleDuration || current.handshakeDuration+now-s.startedAt > maxSettleTime || result.rtt <= switchMargin {
+			return
+		}
+	}
+}
+
+func (s *siteSearch) runNextEvent() {
+	select {
+	case event := <-s.events:
+		event()
+	case <-time.After(searchTickInterval):
+	case <-s.ctx.Done():
 	}
 }
 
@@ -128,50 +125,57 @@ func (s *siteSearch) postEvent(event func()) bool {
 }
 
 func (s *siteSearch) probeSite(site Site) {
-	client := s.current.client
 	ctx, cancel := context.WithTimeout(s.ctx, dialTimeout)
 	defer cancel()
-	var result measurement
-	conn, err := client.dialSite(ctx, site)
-	if err == nil && conn.hello.Site != site.Name {
-		// The sites share a URL, and DNS or anycast has chosen among them.
-		conn.stream.Close()
-		err = errUnsuitable
-	}
-	if err == nil {
+	conn, err := s.current.client.dialProbe(ctx, site)
+	// If sites share a URL, DNS or anycast chooses among them.
+	if err == nil && conn.hello.Site == site.Name {
 		elapsedMs := s.getElapsedMs()
 		s.postEvent(func() { s.rule.RecordHello(site.Name, conn.hello.Sites, elapsedMs) })
-		result, err = conn.measureProbe(ctx)
-	}
-	if err != nil {
-		s.postEvent(func() { s.rule.RecordFailure(site.Name) })
-	} else if !s.postEvent(func() { s.recordProbe(conn, result) }) {
-		conn.stream.Close()
-	}
-}
-
-func (s *siteSearch) recordProbe(conn *connection, result measurement) {
-	s.rule.RecordRTT(conn.hello.Site, convertToMilliseconds(result.rtt))
-	if result.rtt < s.bestResult.rtt {
-		conn, s.best, s.bestResult = s.best, conn, result
-	}
-	if conn != nil {
-		go conn.stream.Close()
-	}
-}
-
-func (s *siteSearch) isBestNearer(isRoutine bool) bool {
-	margin := switchMargin
-	if isRoutine {
-		margin = max(margin, s.currentResult.rtt/routineMarginDivisor) + s.currentResult.jitter
-	}
-	// The first pings may have waited behind the pages of a document that was opening.
-	if gain := s.currentResult.rtt - s.bestResult.rtt; gain > margin && s.current.handshakeDuration < 2*s.best.handshakeDuration+maxRecheckedError {
-		if result, err := s.current.measureRTT(s.current.ctx); err == nil && result.rtt < s.currentResult.rtt {
-			s.currentResult = result
+		if s.measureConnection(ctx, conn) && conn.ctx.Err() == nil {
+			return
 		}
 	}
-	return s.currentResult.rtt-s.bestResult.rtt > margin
+	if err == nil {
+		conn.close(errProbeEnded)
+	}
+	s.postEvent(func() {
+		delete(s.results, conn)
+		s.rule.RecordFailure(site.Name)
+	})
+}
+
+// measureConnection updates the result of conn with each sample, and reports whether there is one.
+func (s *siteSearch) measureConnection(ctx context.Context, conn *connection) (hasResult bool) {
+	_, _ = conn.measureRTT(ctx, func(result measurement) bool {
+		isPosted := s.postEvent(func() {
+			s.results[conn] = result
+			s.rule.RecordRTT(conn.hello.Site, convertToMilliseconds(result.rtt))
+		})
+		hasResult = hasResult || isPosted
+		return !isPosted
+	})
+	return hasResult
+}
+
+// takeBest returns the connection to use, and closes the other probes.
+func (s *siteSearch) takeBest(isRoutine bool) *connection {
+	best, currentResult, margin := s.current, s.results[s.current], switchMargin
+	if isRoutine {
+		margin = max(margin, currentResult.rtt/routineMarginDivisor) + currentResult.jitter
+	}
+	maxRTT := currentResult.rtt - margin
+	for conn, result := range s.results {
+		if result.rtt < maxRTT {
+			best, maxRTT = conn, result.rtt
+		}
+	}
+	for conn := range s.results {
+		if conn != best && conn != s.current {
+			conn.close(errProbeEnded)
+		}
+	}
+	return best
 }
 
 // decodeSiteMap returns no sites for a missing or malformed map. The search then follows the lists in each Hello.

@@ -41,7 +41,8 @@ func (c *Client) initializeLocator() error {
 	if time.Since(hint.SearchedAt) < maxSiteHintAge && len(hint.Site.URLs) > 0 {
 		c.sites = []Site{hint.Site}
 		c.setHome(location{
-			site: hint.Site.Name, networkID: hint.NetworkID, measurement: measurement{hint.RTT, hint.Jitter}, searchedAt: hint.SearchedAt,
+			site: hint.Site.Name, networkID: hint.NetworkID, measurement: measurement{rtt: hint.RTT, jitter: hint.Jitter},
+			searchedAt: hint.SearchedAt,
 		}, hint.IsIncomplete)
 	}
 	return nil

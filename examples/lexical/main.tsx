@@ -47,7 +47,13 @@ createRoot(document.querySelector("main")!).render(
   <StrictMode>
     <SaveStatus />
     <LexicalCollaboration>
-      <LexicalComposer initialConfig={{ namespace: "example", editorState: null, onError: reportError.bind(window) }}>
+      <LexicalComposer
+        initialConfig={{
+          namespace: "example",
+          editorState: null,
+          onError: reportError.bind(window),
+        }}
+      >
         <RichTextPlugin
           contentEditable={<ContentEditable aria-label="Document" />}
           ErrorBoundary={LexicalErrorBoundary}

@@ -33,7 +33,10 @@ export async function startNginx(
   );
   const [configPath, pidPath] = [join(directory, "nginx.conf"), join(directory, "nginx.pid")];
   const main = `daemon off; master_process off; pid ${pidPath}; error_log stderr; events {}`;
-  await writeFile(configPath, `${main} http { ${temporaryPaths.join(" ")} access_log off;\n${site}}`);
+  await writeFile(
+    configPath,
+    `${main} http { ${temporaryPaths.join(" ")} access_log off;\n${site}}`,
+  );
   const child = spawn(process.env.NGINX ?? "/usr/sbin/nginx", ["-e", "stderr", "-c", configPath], {
     stdio: "inherit",
   });

@@ -11,7 +11,9 @@ test("Lexical editors share text and cursors, and React shows what is saved", as
   const pageUrl = await serveBundle(join(import.meta.dirname, ".."), "main.tsx");
   const openEditor = async (user: string) => {
     const page = await (await createBrowserContext(browser)).newPage();
-    await page.goto(`${pageUrl}?${new URLSearchParams({ url: cluster.nodes[0]!.client_url, user })}`);
+    await page.goto(
+      `${pageUrl}?${new URLSearchParams({ url: cluster.nodes[0]!.client_url, user })}`,
+    );
     const textbox = page.getByRole("textbox");
     const pollStatus = () => expect.poll(() => page.getByRole("status").textContent());
     await pollStatus().toBe("Saved");

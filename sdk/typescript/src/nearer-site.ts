@@ -4,7 +4,7 @@ import { drawSpreadDelayMs, MIN_DELAY_FRACTION } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
 import { dialSite } from "./dialer.ts";
 import type { Locator } from "./discovery/locator.ts";
-import { measureProbe } from "./discovery/search.ts";
+import { measureProbe, RELIABLE_SAMPLE_COUNT } from "./discovery/measurement.ts";
 import type { Site, SiteRanking } from "./sites.ts";
 
 export const DEFAULT_RETURN_INTERVAL_MS = 30_000;
@@ -77,7 +77,12 @@ export async function waitForAlternativeSite(
     const [site] = sites.splice(Math.floor(Math.random() * sites.length), 1);
     const next = await dialSite(site!, ranking, PROBE_TIMEOUT_MS, current.signal).catch(() => {});
     if (!next) continue;
-    const { rttMs } = await measureProbe(next).catch(() => ({ rttMs: Infinity }));
+    const measured = measureProbe(
+      next,
+      current.signal,
+      (_, count) => count >= RELIABLE_SAMPLE_COUNT,
+    );
+    const { rttMs } = await measured.catch(() => ({ rttMs: Infinity }));
     if (rttMs <= current.liveness!.rttMs + MAX_ALTERNATIVE_EXCESS_MS) return next;
     next.close();
   }

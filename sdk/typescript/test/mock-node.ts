@@ -1,4 +1,5 @@
 import { once } from "node:events";
+import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { onTestFinished } from "vitest";
 import { WebSocketServer, type WebSocket } from "ws";
@@ -18,7 +19,10 @@ export class MockNode {
   /** Returns the answers to a message other than Ping. */
   answerMessage: (message: protocol.ClientMessage) => Partial<protocol.ServerMessage>[] = () => [];
   readonly opens: protocol.Open[] = [];
-  readonly server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  private readonly httpServer = createServer((_, response) =>
+    response.writeHead(200, { "Access-Control-Allow-Origin": "*" }).end(),
+  ).listen(0, "127.0.0.1");
+  readonly server = new WebSocketServer({ server: this.httpServer });
 
   private constructor(
     readonly name: string,
@@ -30,7 +34,7 @@ export class MockNode {
   /** Starts a node that stops when the current test ends. */
   static async start(name: string, pongDelayMs = 0): Promise<MockNode> {
     const node = new MockNode(name, pongDelayMs);
-    onTestFinished(() => node.server.close());
+    onTestFinished(() => void node.httpServer.close());
     await once(node.server, "listening");
     return node;
   }

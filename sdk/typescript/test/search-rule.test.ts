@@ -16,7 +16,11 @@ interface Step {
 
 const path = join(repositoryDirectory, "client/internal/nearest/testdata/searches.json");
 const { sites, searches } = JSON.parse(readFileSync(path, "utf8")) as {
-  sites: { name: string; coordinate: Pick<Coordinate, "vector">; neighbourRttsMs: Record<string, number> }[];
+  sites: {
+    name: string;
+    coordinate: Pick<Coordinate, "vector">;
+    neighbourRttsMs: Record<string, number>;
+  }[];
   searches: { seed: string; handshakeMs: number; steps: Step[]; hasMissedSite: boolean }[];
 };
 
@@ -30,7 +34,9 @@ function listNeighbours(siteName: string): Site[] {
 }
 
 test.each(searches)("search %# probes the same sites as in the Go library", (expected) => {
-  const siteMap = sites.map(({ name, coordinate }) => createSite(name, 0, { height: 0, ...coordinate }));
+  const siteMap = sites.map(({ name, coordinate }) =>
+    createSite(name, 0, { height: 0, ...coordinate }),
+  );
   const hello = { site: expected.seed, sites: listNeighbours(expected.seed) };
   const rule = new SearchRule(siteMap, hello, expected.handshakeMs);
   for (const { timeMs, event, site, rttMs, probes = [], isFinished = false } of expected.steps) {
@@ -38,7 +44,10 @@ test.each(searches)("search %# probes the same sites as in the Go library", (exp
     if (event === "rtt") rule.recordRtt(site, rttMs);
     if (event === "failure") rule.recordFailure(site);
     const actual = rule.takeProbes(timeMs);
-    expect([actual.probes.map(({ name }) => name), actual.isFinished]).toEqual([probes, isFinished]);
+    expect([actual.probes.map(({ name }) => name), actual.isFinished]).toEqual([
+      probes,
+      isFinished,
+    ]);
   }
   expect(rule.hasMissedSite).toBe(expected.hasMissedSite);
 });

@@ -3,13 +3,15 @@ import { addJitter, drawSpreadDelayMs } from "../backoff.ts";
 import type { Connection } from "../connection.ts";
 import { restrictUrls, SEARCH_INTERVAL_MS, type Site, type SiteRanking } from "../sites.ts";
 import { normalizeSite } from "../validation.ts";
+import { measureConnection, RELIABLE_SAMPLE_COUNT, type Measurement } from "./measurement.ts";
 import { MARGIN_MS } from "./search-rule.ts";
-import { measureConnection, searchSites, type Measurement } from "./search.ts";
+import { searchSites } from "./search.ts";
 
 /** The change of an RTT, beyond its jitter, that shows a change of location. */
 const RTT_TOLERANCE_MS = 3;
-/** A measurement that is off by less is repeated before the client acts on it. */
+/** A measurement that is off by less continues for RECHECK_SAMPLE_COUNT samples. */
 const MAX_RECHECKED_ERROR_MS = 50;
+const RECHECK_SAMPLE_COUNT = 6;
 /** In a routine search, another site must also be nearer by this fraction of the RTT. */
 const ROUTINE_MARGIN_FRACTION = 0.1;
 /** A busy node delays a search by one to two times this at most, because it may be everyone's seed. */
@@ -70,25 +72,20 @@ export class Locator {
   }
 
   private async findNearerSite(
-    connection: Connection,
+    current: Connection,
     hasMoved: boolean,
     wasBusy: boolean,
   ): Promise<Connection | undefined> {
-    const { best, hasMissedSite, current } = await searchSites(connection, this.ranking, !wasBusy);
-    const marginMs = hasMoved
-      ? MARGIN_MS
-      : Math.max(MARGIN_MS, ROUTINE_MARGIN_FRACTION * current.rttMs) + current.jitterMs;
-    const isBestNearer = () => current.rttMs - (best?.rttMs ?? Infinity) > marginMs;
-    // The first pings may have waited behind the pages of a document that was opening.
-    const maxSimilarHandshakeMs = 2 * (best?.connection.handshakeMs ?? 0) + MAX_RECHECKED_ERROR_MS;
-    if (isBestNearer() && connection.handshakeMs < maxSimilarHandshakeMs) {
-      const repeated = await measureConnection(connection).catch(() => current);
-      if (repeated.rttMs < current.rttMs) Object.assign(current, repeated);
+    const { measurements, hasMissedSite } = await searchSites(current, this.ranking, !wasBusy);
+    const { rttMs, jitterMs } = measurements.get(current)!;
+    const routineMarginMs = Math.max(MARGIN_MS, ROUTINE_MARGIN_FRACTION * rttMs) + jitterMs;
+    let [best, maxRttMs] = [current, rttMs - (hasMoved ? MARGIN_MS : routineMarginMs)];
+    for (const [probe, result] of measurements) {
+      if (result.rttMs < maxRttMs && !probe.closeReason) [best, maxRttMs] = [probe, result.rttMs];
     }
-    const nearer = isBestNearer() ? best : undefined;
-    if (!nearer) best?.connection.close();
-    this.storeHome(nearer?.connection ?? connection, nearer ?? current, hasMissedSite || wasBusy);
-    return nearer?.connection;
+    for (const probe of measurements.keys()) if (probe !== best && probe !== current) probe.close();
+    this.storeHome(best, measurements.get(best)!, hasMissedSite || wasBusy);
+    return best === current ? undefined : best;
   }
 
   private storeHome({ hello, url }: Connection, result: Measurement, isIncomplete: boolean): void {
@@ -126,11 +123,13 @@ async function contradictsHome(connection: Connection, home: Home): Promise<bool
   const isAtHome = site === home.site.name;
   const distanceMs = isAtHome ? 0 : sites.find(({ name }) => name === home.site.name)?.rttMs;
   if (distanceMs === undefined || (isAtHome && networkId !== home.networkId)) return true;
-  const measureExcessMs = async () => {
-    await connection.waitForTransfers();
-    const { rttMs, jitterMs } = await measureConnection(connection);
-    return Math.abs(rttMs - home.rttMs) - RTT_TOLERANCE_MS - distanceMs - home.jitterMs - jitterMs;
-  };
-  const excessMs = await measureExcessMs();
-  return excessMs > MAX_RECHECKED_ERROR_MS || (excessMs > 0 && (await measureExcessMs()) > 0);
+  const computeExcessMs = ({ rttMs, jitterMs }: Measurement) =>
+    Math.abs(rttMs - home.rttMs) - RTT_TOLERANCE_MS - distanceMs - home.jitterMs - jitterMs;
+  await connection.waitForTransfers();
+  const result = await measureConnection(connection, connection.signal, (partial, sampleCount) => {
+    const excessMs = computeExcessMs(partial);
+    const isLarge = excessMs > MAX_RECHECKED_ERROR_MS;
+    return excessMs <= 0 || sampleCount >= (isLarge ? RELIABLE_SAMPLE_COUNT : RECHECK_SAMPLE_COUNT);
+  });
+  return computeExcessMs(result) > 0;
 }

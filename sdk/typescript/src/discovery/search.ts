@@ -1,41 +1,28 @@
-import { Deferred, raceAbort, sleep } from "../async.ts";
+import { Deferred, raceAbort } from "../async.ts";
 import type { Connection } from "../connection.ts";
 import { dialSite } from "../dialer.ts";
 import * as protocol from "../protocol.ts";
 import { restrictUrls, type SiteRanking } from "../sites.ts";
-import { SearchRule } from "./search-rule.ts";
+import {
+  measureConnection,
+  measureProbe,
+  PROBE_TIMEOUT_MS,
+  type Measurement,
+} from "./measurement.ts";
+import { MARGIN_MS, SearchRule } from "./search-rule.ts";
 
-const RTT_SAMPLE_DELAYS_MS = [0, 10, 20];
 const TICK_INTERVAL_MS = 100;
-const PROBE_TIMEOUT_MS = 5000;
+/** A search that has finished this soon after its first dial takes samples for SETTLE_DURATION_MS more. */
+const MAX_SETTLE_TIME_MS = 1500;
+const SETTLE_DURATION_MS = 150;
 /** A search that follows a slower handshake starts before the first pings return. */
 const MIN_DISTANT_HANDSHAKE_MS = 200;
 
-/** The least of several RTT samples, and its distance from the second least. */
-export interface Measurement {
-  rttMs: number;
-  jitterMs: number;
-}
-
 /** The result of searchSites. */
 export interface SearchResult {
-  current: Measurement;
-  /** The nearest of the probes, which is still open. */
-  best?: Measurement & { connection: Connection };
+  /** The open connections that have an RTT, the current one included. */
+  measurements: Map<Connection, Measurement>;
   hasMissedSite: boolean;
-}
-
-/** Sends several pings without waiting for their answers. Rejects if `connection` closes. */
-export async function measureConnection(connection: Connection): Promise<Measurement> {
-  const samplesMs = await Promise.all(
-    RTT_SAMPLE_DELAYS_MS.map(async (delayMs) => {
-      await sleep(delayMs, connection.signal);
-      return connection.measureRtt();
-    }),
-  );
-  connection.signal.throwIfAborted();
-  const [rttMs, secondRttMs] = samplesMs.sort((first, second) => first - second);
-  return { rttMs: rttMs!, jitterMs: secondRttMs! - rttMs! };
 }
 
 /** Probes the sites that a SearchRule selects. Rejects if `current` closes. */
@@ -47,7 +34,7 @@ export async function searchSites(
   const siteMap = await decodeSiteMap(ranking.siteMap).catch(() => []);
   const rule = new SearchRule(siteMap, current.hello, current.handshakeMs);
   const startsEarly = trustsHandshake && current.handshakeMs > MIN_DISTANT_HANDSHAKE_MS;
-  return new Search(current, ranking, rule).runProbes(startsEarly);
+  return new Search(current, ranking, rule, startsEarly).runProbes();
 }
 
 /** Without a map, a search follows the lists in each Hello. */
@@ -60,27 +47,28 @@ async function decodeSiteMap(compressed?: Uint8Array<ArrayBuffer>): Promise<prot
 class Search {
   private readonly controller = new AbortController();
   private readonly finished = new Deferred();
+  private readonly measurements = new Map<Connection, Measurement>();
   private readonly startedAt = performance.now();
-  private best?: SearchResult["best"];
+  /** When the rule was last unfinished. */
+  private activeAt = this.startedAt;
 
   constructor(
     private readonly current: Connection,
     private readonly ranking: SiteRanking,
     private readonly rule: SearchRule,
+    private readonly startsEarly: boolean,
   ) {}
 
-  async runProbes(startsEarly: boolean): Promise<SearchResult> {
-    let timer: ReturnType<typeof setInterval> | undefined;
+  async runProbes(): Promise<SearchResult> {
+    const { current, measurements } = this;
+    const timer = setInterval(() => this.startProbes(), TICK_INTERVAL_MS);
     try {
-      if (startsEarly) this.startProbes();
-      const current = await measureConnection(this.current);
-      this.rule.recordRtt(this.current.hello.site, current.rttMs);
+      this.measureConnection(current).catch(() => {});
       this.startProbes();
-      timer = setInterval(() => this.startProbes(), TICK_INTERVAL_MS);
-      await raceAbort(this.finished.promise, this.current.signal);
-      return { current, best: this.best, hasMissedSite: this.rule.hasMissedSite };
+      await raceAbort(this.finished.promise, current.signal);
+      return { measurements, hasMissedSite: this.rule.hasMissedSite };
     } catch (error) {
-      this.best?.connection.close();
+      for (const connection of measurements.keys()) connection.close();
       throw error;
     } finally {
       clearInterval(timer);
@@ -89,10 +77,16 @@ class Search {
   }
 
   private startProbes(): void {
-    if (this.controller.signal.aborted) return;
-    const { probes, isFinished } = this.rule.takeProbes(performance.now() - this.startedAt);
-    if (isFinished) this.finished.resolve();
-    for (const site of probes) void this.probeSite(restrictUrls(site, this.current.url));
+    const { current } = this;
+    const currentRttMs = this.measurements.get(current)?.rttMs;
+    if (this.controller.signal.aborted || (currentRttMs === undefined && !this.startsEarly)) return;
+    const now = performance.now();
+    const { probes, isFinished } = this.rule.takeProbes(now - this.startedAt);
+    for (const site of probes) void this.probeSite(restrictUrls(site, current.url));
+    if (!isFinished || currentRttMs === undefined) return void (this.activeAt = now);
+    const isSettled = now - this.activeAt >= SETTLE_DURATION_MS || currentRttMs <= MARGIN_MS;
+    const isLate = current.handshakeMs + now - this.startedAt > MAX_SETTLE_TIME_MS;
+    if (isSettled || isLate) this.finished.resolve();
   }
 
   private async probeSite(site: protocol.Site): Promise<void> {
@@ -102,27 +96,26 @@ class Search {
       connection = await dialSite(site, this.ranking, PROBE_TIMEOUT_MS, signal);
       if (connection.hello.site !== site.name) throw new Error("the URL leads to another site");
       this.rule.recordHello(site.name, connection.hello.sites, performance.now() - this.startedAt);
+      const measured = this.measureConnection(connection);
       this.startProbes();
-      const probe = { connection, ...(await raceAbort(measureProbe(connection), signal)) };
-      this.rule.recordRtt(site.name, probe.rttMs);
-      if (probe.rttMs < (this.best?.rttMs ?? Infinity)) {
-        connection = this.best?.connection;
-        this.best = probe;
-      }
+      await measured;
     } catch {
+      if (signal.aborted && this.measurements.has(connection!)) return;
+      connection?.close();
+      this.measurements.delete(connection!);
       this.rule.recordFailure(site.name);
+      this.startProbes();
     }
-    connection?.close();
-    this.startProbes();
   }
-}
 
-/** Like measureConnection, but also rejects if the node is silent or busy. */
-export async function measureProbe(connection: Connection): Promise<Measurement> {
-  const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
-  const result =
-    !connection.throttle.isBusy && (await raceAbort(measureConnection(connection), signal));
-  if (!result || connection.avoidSiteMs > 0) throw new Error(`${connection.url} is busy`);
-  connection.isMeasured = true;
-  return result;
+  private measureConnection(connection: Connection): Promise<Measurement> {
+    const measure = connection === this.current ? measureConnection : measureProbe;
+    return measure(connection, this.controller.signal, (result) => {
+      const hasChanged = result.rttMs !== this.measurements.get(connection)?.rttMs;
+      this.measurements.set(connection, result);
+      this.rule.recordRtt(connection.hello.site, result.rttMs);
+      if (hasChanged) this.startProbes();
+      return false;
+    });
+  }
 }

@@ -1,5 +1,6 @@
+import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
-import { Client, type ClientOptions } from "../../src/index.ts";
+import { Client, findNearestUrl, type ClientOptions } from "../../src/index.ts";
 import { YjsProvider } from "../../src/yjs/index.ts";
 
 /** An application whose every step a test decides. */
@@ -27,6 +28,22 @@ class Application {
     doc.getText().insert(0, initialText);
     this.provider = new YjsProvider(this.client, documentId, doc);
     this.provider.on("warning", ({ code }) => this.warningCodes.push(code));
+  }
+
+  /** Returns the text of `documentId` as a y-websocket client of the nearest site gets it. */
+  async readThroughNearestSite(urls: string[], documentId: string): Promise<string> {
+    const url = await findNearestUrl(urls, { documentId });
+    const serverUrl = `${url.replace("http", "ws")}/yjs`;
+    const options = { params: { token: this.token! }, disableBc: true };
+    const provider = new WebsocketProvider(
+      serverUrl,
+      encodeURIComponent(documentId),
+      new Y.Doc(),
+      options,
+    );
+    await new Promise((resolve) => provider.once("sync", resolve));
+    provider.destroy();
+    return provider.doc.getText().toJSON();
   }
 
   /** Opens the default store's database as the first release does. */
