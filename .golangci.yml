@@ -43,7 +43,7 @@ linters:
             - go.etcd.io/raft/v3/tracker
             - github.com/bivane/fabric/internal/format
         client:
-          files: ["**/client/*.go", "**/client/protocol/*.go", "!$test"]
+          files: ["**/client/*.go", "**/client/protocol/*.go", "**/client/internal/**", "!$test"]
           deny:
             - { pkg: github.com/bivane/fabric/internal, desc: the client library imports no server package }
         audit:

@@ -50,7 +50,7 @@ type preferredAttempts struct {
 
 type preferredAttempt struct {
 	dialedAt time.Duration
-	failed chan struct{}
+	failed   chan struct{}
 }
 
 func (a *preferredAttempts) getIdleDuration() time.Duration {

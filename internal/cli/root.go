@@ -24,7 +24,7 @@ func NewRootCommand() *cobra.Command {
 		newInitCommand(),
 		newStatusCommand(),
 		newCommandGroup("site", "Drain or remove a site, or find the nearest one",
-newDrainCommand(siteTarget), newRemoveCommand(siteTarget), newNearestCommand()),
+			newDrainCommand(siteTarget), newRemoveCommand(siteTarget), newNearestCommand()),
 		newVersionCommand(),
 	)
 }

@@ -1,4 +1,3 @@
-import { setTimeout } from "node:timers/promises";
 import { expect, test } from "vitest";
 import { BivaneError } from "../src/index.ts";
 import * as protocol from "../src/protocol.ts";
