@@ -16,7 +16,7 @@ linters:
             - "**/internal/{consensus,directory,document,placement}/**"
             - "**/internal/{host,operations,operations/maintenance,node/fabric}/*.go"
             - "**/internal/format/{disk,location}/*.go"
-            - "**/internal/network/{clusterstate,coordinate,link,liveness,membership,overlay}/*.go"
+            - "**/internal/network/{clusterstate,coordinate,link,membership,overlay,reachability}/*.go"
             - "**/internal/serving/{cache,routing,service,session}/*.go"
             - "!$test"
           deny:

@@ -11,13 +11,16 @@ type Statistics struct {
 	MaintenanceBytes          uint64
 	DialCount, SuspicionCount uint64
 	// Each connected or suspected peer is in one of these counts.
-	HealthyLinks, OverdueLinks, SuspectedLinks, DiskStalledLinks int
-	ConnectionCount                                              int
+	HealthyLinks, BusyLinks, OverdueLinks, SuspectedLinks, DiskStalledLinks int
+	// UplinkBytesPerSecond is the present limit for large messages to other sites.
+	UplinkBytesPerSecond int
+	ConnectionCount      int
 }
 
 // Statistics returns the current statistics.
 func (m *Manager) Statistics() Statistics {
 	statistics := m.statistics
+	statistics.UplinkBytesPerSecond = int(m.uplink.meter.rate.bytesPerSecond)
 	statistics.ConnectionCount = len(m.connections)
 	for _, p := range m.peers {
 		switch {
@@ -28,6 +31,8 @@ func (m *Manager) Statistics() Statistics {
 			statistics.DiskStalledLinks++
 		case p.IsOverdue():
 			statistics.OverdueLinks++
+		case p.IsBusy():
+			statistics.BusyLinks++
 		case p.IsConnected():
 			statistics.HealthyLinks++
 		}

@@ -14,11 +14,6 @@ func (p *Peer) CallBulk(request *wire.Message, timeout time.Duration, done func(
 	return p.Call(request, timeout, done)
 }
 
-// BulkBacklogBytes is superseded by SendQueue.EstimateWait.
-func (p *Peer) BulkBacklogBytes() int {
-	return p.bulk.connection.getBacklogBytes() + p.queues[admission.Read].queuedBytes
-}
-
 // IsSaturated is superseded by SendQueue.IsFull.
 func (p *Peer) IsSaturated(sizeBytes int) bool {
 	q := p.GetQueue(admission.Read)
@@ -29,9 +24,6 @@ func (p *Peer) IsSaturated(sizeBytes int) bool {
 func (p *Peer) AwaitCapacity(sizeBytes int, resume func()) {
 	p.GetQueue(admission.Read).AwaitCapacity(sizeBytes, resume)
 }
-
-// IsBacklogged is superseded by SendQueue.IsFull.
-func (p *Peer) IsBacklogged(sizeBytes int) bool { return p.GetQueue(admission.Edit).IsFull(sizeBytes) }
 
 // IsCongested is superseded by ShouldDeferDials.
 func (m *Manager) IsCongested() bool { return m.ShouldDeferDials() }

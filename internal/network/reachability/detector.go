@@ -130,6 +130,10 @@ func (d *Detector) runStep() {
 	case d.step == 0:
 		d.sendFirstProbe()
 	case d.step == 1:
+		// A probe gets no busy notice if it arrives just after a burst, when nothing has waited yet.
+		if m.IsUnderLoad() && m.tracker.GetNetworkDelay() == 0 {
+			m.link.SendProbe()
+		}
 		d.scheduleNextStep()
 		m.setState(Overdue, m.isDiskStalled)
 		m.tracker.StartIsolationCheck(m)

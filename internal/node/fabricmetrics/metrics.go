@@ -108,12 +108,13 @@ func (l *metricList) addMoveMetrics(s snapshot) {
 func (l *metricList) addLinkMetrics(s snapshot) {
 	for state, count := range map[string]int{
 		"healthy": s.links.HealthyLinks, "overdue": s.links.OverdueLinks,
-		"suspected": s.links.SuspectedLinks, "disk_stalled": s.links.DiskStalledLinks,
+		"busy": s.links.BusyLinks, "suspected": s.links.SuspectedLinks, "disk_stalled": s.links.DiskStalledLinks,
 	} {
 		l.addMetric(prometheus.GaugeValue, "links", prometheus.Labels{"state": state}, float64(count),
 			"Links to other nodes, by the peer's health.")
 	}
 	l.addCounter("link_suspicions_total", s.links.SuspicionCount, "Times that a peer became suspected.")
+	l.addGauge("uplink_rate_bytes_per_second", s.links.UplinkBytesPerSecond, "Measured limit for large messages to other sites.")
 	l.addCounter("link_dials_total", s.links.DialCount, "Connections dialled to other nodes.")
 	l.addCounter("inter_site_sent_bytes_total", s.links.InterSiteBytes, "Bytes of frames sent to other sites.")
 	l.addCounter("maintenance_sent_bytes_total", s.links.MaintenanceBytes,

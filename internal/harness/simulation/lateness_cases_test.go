@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+func TestSlowAppendCausesNoHeartbeats(t *testing.T) {
+	s := newScript(t, func(config *clusterConfig) { config.world.BytesPerSecond = 500_000 })
+	heartbeatCount := s.countSteps(stepHeartbeat, "A", anySite)
+	writer := s.connectClient(httpClient, "A")
+	writer.submitEdits(1, 1<<20)
+	s.runFor(1500 * time.Millisecond)
+	require.Zero(t, writer.AckedCount())
+	s.runFor(2 * time.Second)
+	require.EqualValues(t, 1, writer.AckedCount())
+	require.Zero(t, *heartbeatCount)
+}
+
+func TestCatchUpIsSentAsARepair(t *testing.T) {
+	const editCount = 20
+	s := newScript(t)
+	s.getNode("C").Crash()
+	writer := s.connectClient(httpClient, "A")
+	for index := range uint64(editCount) {
+		writer.submitEdits(1, 400_000)
+		s.runUntil(func() bool { return writer.AckedCount() > index })
+	}
+	s.getNode("C").Start()
+	s.runUntil(func() bool { return s.getNode("A").Environment().Admission.GetReservedBytes(admission.Repair) > 0 })
+	s.healAndVerify()
+	require.Equal(t, "ABC", s.getMemberSites())
+}
