@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -60,7 +61,7 @@ func (s *lossSearch) readNextPage() {
 			return
 		}
 		s.handleListing(page, response.Listing)
-		s.env.Clock.AfterFunc(s.env.Clock.BackgroundPause(), s.readNextPage)
+		s.env.Admission.Defer(admission.Repair, time.Millisecond, s.readNextPage)
 	})
 }
 

@@ -2,20 +2,14 @@ package operations
 
 import (
 	"slices"
-	"time"
-
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/placement/repair"
 )
 
-// A step reads at most auditStepSize records, which takes about auditStepCost. The steps are small so that a
-// node with hundreds of nearly empty shards does not spend a millisecond on each.
-const (
-	auditStepSize = 32
-	auditStepCost = 125 * time.Microsecond
-)
+// auditStepSize is the number of records that one event reads.
+const auditStepSize = 64
 
 // shardAuditor answers one AuditQuery from this node's replicas of home shards, one after the other.
 type shardAuditor struct {
@@ -60,7 +54,7 @@ func makeSet(names []string) map[string]bool {
 
 func (a *shardAuditor) scheduleStep() {
 	if len(a.remaining) > 0 {
-		a.manager.Env.Admission.Defer(admission.Background, auditStepCost, a.auditNextRecords)
+		a.manager.Env.Admission.Post(admission.Repair, a.auditNextRecords)
 		return
 	}
 	a.result.Unavailable = repair.SelectWorst(a.result.Unavailable)
