@@ -14,11 +14,6 @@ type Clock struct {
 	wallStart time.Time
 	timers    timerHeap
 	sequence  uint64
-	// lag is a moving average of how late timers run.
-	lag, laggedAt time.Duration
-	// meanStall is the lateness beyond idleLag at laggedAt, averaged over time and not over turns: a
-	// long stall delays more events than a short one.
-	meanStall time.Duration
 }
 
 // NewClock returns a clock at time 0, which corresponds to wallStart.
@@ -40,9 +35,6 @@ func (c *Clock) SetNow(now time.Duration) { c.now = max(c.now, now) }
 
 // RunTimers runs every timer that is due, in deadline order and then in scheduling order.
 func (c *Clock) RunTimers() {
-	if len(c.timers) > 0 && c.timers[0].deadline < c.now {
-		c.recordLateness(c.now - c.timers[0].deadline)
-	}
 	for len(c.timers) > 0 && c.timers[0].deadline <= c.now {
 		heap.Pop(&c.timers).(*Timer).callback()
 	}

@@ -18,7 +18,7 @@ func (f fixture) getStore() *memory.Store { return f.engine.env.Disk.Store.(*mem
 func (f fixture) scrubRange(bounds disk.KeyRange) {
 	f.getStore().InjectDamage(bounds)
 	f.getStore().Scrub()
-	for clock := f.engine.env.Clock; len(f.getStore().ListDamage()) > 0; clock.RunTimers() {
+	for clock := f.engine.env.Clock; len(f.getStore().ListDamage()) > 0; f.engine.env.Admission.RunTurn(func() {}) {
 		f.endTurn()
 		clock.SetNow(clock.Now() + time.Millisecond)
 	}

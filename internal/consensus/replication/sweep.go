@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// sweepSliceSize replicas take about a millisecond of one turn.
-	sweepSliceSize = 128
+	// sweepSliceSize replicas take about half a millisecond of one turn.
+	sweepSliceSize = 64
 	sweepPause     = 500 * time.Microsecond
 	// passDelayPerReplica is about 20 times the CPU time of reading one replica's metadata.
 	passDelayPerReplica = 100 * time.Microsecond
@@ -106,7 +106,11 @@ func (s *Sweep) visitSlice() {
 	for index, key := range keys {
 		s.handler.VisitReplica(key, states[index], s.endVisit)
 	}
-	s.endVisit()
+	if s.endVisit(); s.activeCount == 0 {
+		// No visit has left work behind, so the scheduler has seen the slice's whole cost, and it needs no pacing.
+		s.stepTimer.Stop()
+		s.engine.env.Admission.Post(admission.Repair, s.visitSlice)
+	}
 }
 
 // resolveState decodes value only if the metadata of key is not in memory.
