@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -20,14 +21,27 @@ type Arrival struct {
 func (g *Gate) AdmitHandshake(wait time.Duration) Arrival {
 	arrivedAt, isAdmitted := time.Now().Add(-wait), false
 	if !g.IsHung() && g.WaitForAdmission(context.Background(), Arrival{Wait: wait}, admission.Read, 0) == nil {
-		isAdmitted = g.waitForStart(func(start func()) { g.QueueHandshake(sliceDuration, start) })
+		var hasExpired atomic.Bool
+		isAdmitted = g.waitForStart(func(start func()) {
+			g.QueueHandshake(sliceDuration, start, func() {
+				hasExpired.Store(true)
+				start()
+			})
+		}) && !hasExpired.Load()
 	}
 	return Arrival{time.Since(arrivedAt), isAdmitted}
 }
 
 // QueueHandshake lends cost of CPU time to an admitted handshake after the reads that were admitted before it.
-func (g *Gate) QueueHandshake(cost time.Duration, start func()) {
-	g.Post(admission.Read, func() { g.Lend(admission.Read, cost, start) })
+// After MaxAdmissionWait it calls expire instead, because a burst is admitted before the delay shows its cost.
+func (g *Gate) QueueHandshake(cost time.Duration, start, expire func()) {
+	g.Post(admission.Read, func() {
+		if g.GetEventWait() >= MaxAdmissionWait {
+			expire()
+		} else {
+			g.Lend(admission.Read, cost, start)
+		}
+	})
 }
 
 // WaitForAdmission repeats AdmitRequest until it succeeds, ctx ends, or the request has waited for MaxAdmissionWait.

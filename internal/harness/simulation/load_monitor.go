@@ -86,11 +86,7 @@ func (r *overloadRun) watchLoad(probe *client) (finish func()) {
 		if r.failedSite == "" {
 			report.RepairCount = r.countRepairs() - repairCount
 		}
-		demand := report.Capacity
-		if r.load.factor < 1 {
-			demand = report.Goodput + float64(report.Backlog)/r.duration.Seconds()
-		}
-		if broken := report.listBrokenBounds(demand); len(broken) > 0 {
+		if broken := r.listBrokenBounds(); len(broken) > 0 {
 			r.reportf("I10 overload", "%s", strings.Join(broken, ", "))
 		}
 	}
@@ -111,8 +107,11 @@ func (r *overloadRun) sampleNodes() {
 	}
 }
 
-// listBrokenBounds takes the rate of operations that the users ask for, up to the capacity.
-func (l *LoadReport) listBrokenBounds(demand float64) (broken []string) {
+func (r *overloadRun) listBrokenBounds() (broken []string) {
+	l, demand := &r.report, r.report.Capacity
+	if r.load.factor < 1 {
+		demand = l.Goodput + float64(l.Backlog)/r.duration.Seconds()
+	}
 	for _, bound := range []struct {
 		name     string
 		isBroken bool
@@ -120,8 +119,8 @@ func (l *LoadReport) listBrokenBounds(demand float64) (broken []string) {
 		{"low goodput", l.Goodput < minGoodputFraction*demand},
 		{"false failover", l.FailoverCount > 0},
 		{"false repair", l.RepairCount > 0},
-		{"long queue", l.MaxQueueDelay > service.RequestTimeout},
-		{"late answer", l.MaxAnswerDelay > maxAnswerDelay},
+		{"long queue", l.MaxQueueDelay > service.RequestTimeout+r.pauseDuration},
+		{"late answer", l.MaxAnswerDelay > maxAnswerDelay+r.pauseDuration},
 		{"memory above the budget", l.MaxHeldBytes > memoryBudgetBytes},
 		{"slow drain", l.DrainDuration >= drainTimeout || (l.DrainDuration-checker.MaxRecoveryTime).Seconds() > float64(l.Backlog)/(minGoodputFraction*l.Capacity)},
 		{"high latency afterwards", l.FinalLatency > 2*l.NormalLatency+5*time.Millisecond},

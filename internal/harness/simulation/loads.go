@@ -145,7 +145,7 @@ func (r *overloadRun) addCreator() func() {
 func (r *overloadRun) addCaller(chooseDocument func() *document, request *wire.Request) func() {
 	var through testbed.Connection
 	home := drawOne(r.cluster, r.homes...)
-	r.Dial(home, home, func(connection testbed.Connection) { through = connection })
+	r.Dial(home, home, func() bool { return false }, func(connection testbed.Connection) { through = connection })
 	var sendRequest func(d *document, done func())
 	sendRequest = func(d *document, done func()) {
 		through.Submit(d.id, request.CloneVT(), d.wrapCallback(home, false, func(response *wire.Response) {
@@ -164,6 +164,7 @@ func (r *overloadRun) prepareStorm() func() {
 	r.homes = r.Nodes()[len(r.targets):]
 	return func() {
 		r.homes = r.targets
+		r.extendForReconnects()
 		for _, editor := range r.editors.clients {
 			r.AfterFunc(r.DrawDuration(0, 2*time.Second), func() {
 				editor.Nodes = r.drawKnownNodes()
@@ -222,11 +223,21 @@ func (r *overloadRun) prepareMassRepair() func() {
 func (r *overloadRun) prepareReturn() func() {
 	r.addIdleDocuments()
 	return func() {
-		r.failSite(r.targets[0].Self.Site, drawOne(r.cluster, powerLossFault, pauseFault), r.DrawDuration(time.Second, 8*time.Second))
+		outageDuration := r.DrawDuration(time.Second, 8*time.Second)
+		r.duration += outageDuration
+		r.extendForReconnects()
+		r.failSite(r.targets[0].Self.Site, drawOne(r.cluster, powerLossFault, pauseFault), outageDuration)
 	}
 }
 
+// extendForReconnects lengthens the load by the time that one handshake for each editor takes.
+func (r *overloadRun) extendForReconnects() {
+	r.duration += time.Duration(len(r.editors.clients)) * r.targets[0].ScaleCost(world.HandshakeCost)
+}
+
 func (r *overloadRun) failSite(site string, outage fault, duration time.Duration) {
-	r.failedSite = site
+	if r.failedSite = site; outage.name == pauseFault.name {
+		r.pauseDuration = duration
+	}
 	r.healAfter(duration, r.injectFault(outage, r.listNodes(func(node *world.Node) bool { return node.Self.Site == site })))
 }

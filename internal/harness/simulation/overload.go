@@ -43,6 +43,8 @@ type overloadRun struct {
 	targets, homes []*world.Node
 	// failedSite is that of the incident's outage, if there is one.
 	failedSite string
+	// pauseDuration is that of the outage if it is a pause, which lengthens every wait at the site.
+	pauseDuration time.Duration
 
 	userStarts                   []func()
 	editors                      workload
@@ -62,7 +64,7 @@ func (config OverloadConfig) RunSeed(seed uint64, trace io.Writer) Result {
 	c := newCluster(layout)
 	r := &overloadRun{
 		injector: newInjector(c), load: loads[index], duration: config.Duration, editors: workload{cluster: c},
-		cpuSlowdown: cmp.Or(config.CPUSlowdown, drawOne(c, 20.0, 30, 40)), uplinkBytesPerSecond: drawOne(c, 1, 2, 4) << 20,
+		cpuSlowdown: cmp.Or(config.CPUSlowdown, drawOne(c, 10.0, 20, 20)), uplinkBytesPerSecond: drawOne(c, 1, 2, 4) << 20,
 		targets: c.Nodes()[:layout.nodeCounts[0]], homes: c.Nodes()[:layout.nodeCounts[0]],
 	}
 	r.report = LoadReport{Load: r.load.name, CPUSlowdown: r.cpuSlowdown, MayLeaveSite: c.DrawBool(0.5)}
@@ -105,14 +107,16 @@ func (r *overloadRun) runPhases() {
 	undoLimit()
 
 	saturatingCount, startIncident := r.measureCapacity(), func() {}
+	// The first seconds go into operations that are still unfinished at the end. An incident counts from its start.
+	warmUp := 5 * time.Second
 	if r.load.prepareIncident != nil {
-		startIncident = r.load.prepareIncident(r)
+		startIncident, warmUp = r.load.prepareIncident(r), 0
 	}
 	r.setUserCount(int(math.Ceil(min(r.load.factor*saturatingCount, maxConnectionCount/r.cpuSlowdown))))
 	undoLimit = r.load.limit(r)
 	finishReport := r.watchLoad(probe)
 	startIncident()
-	r.report.Goodput, r.report.DrainDuration = r.runUsers(0, r.duration)
+	r.report.Goodput, r.report.DrainDuration = r.runUsers(warmUp, r.duration)
 	r.advanceTime(latencyRecoveryTime)
 	r.report.FinalLatency = r.measureLatency(probe)
 	finishReport()

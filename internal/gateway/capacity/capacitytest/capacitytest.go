@@ -12,7 +12,7 @@ import (
 )
 
 // Loop runs the events of its Gate, and has a goroutine only while there are any. Its clock advances only
-// in Stall, so a slow machine never makes it busy.
+// on request, so a slow machine never makes it busy.
 type Loop struct {
 	*capacity.Gate
 	now atomic.Int64
@@ -32,12 +32,15 @@ func NewLoop() *Loop {
 // Now returns the time of the loop's clock.
 func (l *Loop) Now() time.Duration { return time.Duration(l.now.Load()) }
 
+// AdvanceClock moves the loop's clock forward.
+func (l *Loop) AdvanceClock(duration time.Duration) { l.now.Add(int64(duration)) }
+
 // Stall runs no event until resume is called. Meanwhile a read has waited for duration.
 func (l *Loop) Stall(duration time.Duration) (resume func()) {
 	l.mutex.Lock()
 	resumed := make(chan struct{})
 	l.Post(admission.Read, func() { close(resumed) })
-	l.now.Add(int64(duration))
+	l.AdvanceClock(duration)
 	return sync.OnceFunc(func() {
 		l.mutex.Unlock()
 		<-resumed

@@ -27,8 +27,8 @@ type gateway struct {
 	mailbox *mailbox.Service
 
 	listener *world.Goroutine
-	// backlog holds the handlers of the connections that the kernel has accepted.
-	backlog       []func()
+	// backlog holds the connections that the kernel has accepted.
+	backlog       []*handshake
 	acceptedCount int
 }
 
@@ -45,42 +45,61 @@ func (c *Cluster) getGateway(node *world.Node) *gateway {
 	return g
 }
 
-// Dial connects a client at the site of home to the gateway of node, which costs that node CPU time. done is
-// not called if the node is stopped, or stops first.
-func (c *Cluster) Dial(home, node *world.Node, done func(Connection)) {
+// Dial connects a client at the site of home to the gateway of node, which costs that node CPU time. done gets
+// a connection that is not open after a refusal, and is not called if the node is stopped or stops first.
+// isAbandoned reports whether the client has closed the connection meanwhile.
+func (c *Cluster) Dial(home, node *world.Node, isAbandoned func() bool, done func(Connection)) {
 	if !node.IsRunning() {
 		return
 	}
 	g := c.getGateway(node)
 	s := &socket{gateway: g, goroutine: node.NewGoroutine(), rtt: lastMileRTT + c.GetRTT(home, node)}
-	sendHello := func() { s.sendToClient(0, func() { done(Connection{node, g.env, s}) }) }
 	c.AfterFunc(s.rtt*3/2, func() {
-		arrivedAt := c.Now()
-		g.backlog = append(g.backlog, func() { s.admitHandshake(arrivedAt, func() { c.AfterFunc(s.rtt, sendHello) }) })
-		if len(g.backlog) == 1 {
+		if g.backlog = append(g.backlog, &handshake{s, c.Now(), isAbandoned, done}); len(g.backlog) == 1 {
 			g.acceptConnection()
 		}
 	})
 }
 
-// admitHandshake is capacity.Gate.AdmitHandshake on simulated time. The client of a refused one times out.
-func (s *socket) admitHandshake(arrivedAt time.Duration, done func()) {
-	g := s.gateway
-	refusal := g.gate.AdmitRequest(admission.Read, 0)
-	if refusal == nil {
-		g.gate.QueueHandshake(s.Node.ScaleCost(world.HandshakeCost), func() { s.goroutine.Run(world.HandshakeCost, done) })
+// handshake is a dial that has reached the node.
+type handshake struct {
+	*socket
+	arrivedAt   time.Duration
+	isAbandoned func() bool
+	done        func(Connection)
+}
+
+// requestAdmission is capacity.Gate.AdmitHandshake on simulated time.
+func (h *handshake) requestAdmission() {
+	if h.isAbandoned() {
 		return
 	}
-	if delay := time.Duration(refusal.RetryAfterMs) * time.Millisecond / 2; g.cluster.Now()+delay < arrivedAt+capacity.MaxAdmissionWait {
-		g.cluster.AfterFunc(delay, func() { s.admitHandshake(arrivedAt, done) })
+	refusal := h.gate.AdmitRequest(admission.Read, 0)
+	switch delay := time.Duration(refusal.GetRetryAfterMs()) * time.Millisecond / 2; {
+	case refusal == nil:
+		h.gate.QueueHandshake(h.Node.ScaleCost(world.HandshakeCost), h.sendHello, h.closeConnection)
+	case h.cluster.Now()+delay < h.arrivedAt+capacity.MaxAdmissionWait:
+		h.cluster.AfterFunc(delay, h.requestAdmission)
+	default:
+		h.closeConnection()
 	}
 }
+
+func (h *handshake) sendHello() {
+	if !h.isAbandoned() {
+		h.goroutine.Run(world.HandshakeCost, func() {
+			h.cluster.AfterFunc(h.rtt, func() { h.sendToClient(0, func() { h.done(Connection{h.Node, h.env, h.socket}) }) })
+		})
+	}
+}
+
+func (h *handshake) closeConnection() { h.sendToClient(0, func() { h.done(Connection{Node: h.Node}) }) }
 
 func (g *gateway) acceptConnection() {
 	g.listener.Run(world.WriteCost, func() {
 		g.acceptedCount++
 		g.cluster.Traffic.ConnectionCount++
-		g.backlog[0]()
+		g.backlog[0].requestAdmission()
 		if g.backlog = g.backlog[1:]; len(g.backlog) == 0 {
 			return
 		}

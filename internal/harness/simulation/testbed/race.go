@@ -53,11 +53,19 @@ func (r *race) dialCandidate(index int) {
 	if r.isDialling[index] {
 		return
 	}
-	c, startedAt, timeout := r.cluster, r.cluster.Now(), r.timeout
-	r.isDialling[index] = r.candidates[index].IsRunning()
-	c.AfterFunc(r.timeout, func() { r.isDialling[index], r.timeout = false, min(2*r.timeout, maxDialTimeout) })
-	c.Dial(r.candidates[0], r.candidates[index], func(connection Connection) {
-		if r.race == r && c.Now()-startedAt < timeout {
+	c, startedAt, hasEnded := r.cluster, r.cluster.Now(), !r.candidates[index].IsRunning()
+	isAbandoned := func() bool { return hasEnded || r.race != r }
+	r.isDialling[index] = !hasEnded
+	c.AfterFunc(r.timeout, func() {
+		if !hasEnded {
+			hasEnded, r.isDialling[index], r.timeout = true, false, min(2*r.timeout, maxDialTimeout)
+		}
+	})
+	c.Dial(r.candidates[0], r.candidates[index], isAbandoned, func(connection Connection) {
+		if isAbandoned() {
+			return
+		}
+		if hasEnded, r.isDialling[index] = true, false; connection.IsOpen() {
 			r.adoptConnection(connection, c.Now()-startedAt)
 		}
 	})
