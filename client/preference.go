@@ -19,7 +19,10 @@ const (
 	// began during an outage of the client's network may never finish. An idle client waits maxBackoff.
 	retryInterval = 400 * time.Millisecond
 	// maxFirstRetryCount bounds those attempts before the first connection, when a busy node is the likelier cause.
-	maxFirstRetryCount = 3
+	maxFirstRetryCount = 4
+	// They start once a handshake with the most distant site would have finished, and get past a load
+	// balancer's choice of a node that hangs.
+	maxHandshakeDuration, firstRetryInterval = 1280 * time.Millisecond, 150 * time.Millisecond
 	// balancedAttemptCount is the usual preference.extraAttemptCount behind a load balancer.
 	balancedAttemptCount = 3
 	// handshakeRoundTrips allows for TLS 1.2.
@@ -60,6 +63,10 @@ func (a *preferredAttempts) getIdleDuration() time.Duration {
 // retryPreferredSite runs beside runRace.
 func (c *Client) retryPreferredSite(ctx context.Context, r *race) {
 	interval := max(retryInterval+rand.N(retryInterval/4), (handshakeRoundTrips+1)*r.preference.rtt)
+	if r.preference.rtt == 0 {
+		interval = firstRetryInterval
+		waitFor(ctx, maxHandshakeDuration, nil)
+	}
 	for count := 0; waitFor(ctx, max(interval/4, interval-r.preferred.getIdleDuration()), nil) && !r.preferred.hasAnswered.Load(); {
 		idleDuration := r.preferred.getIdleDuration()
 		isUrgent := count < maxFirstRetryCount || r.preference.rtt > 0 && c.isAwaitingConnection()

@@ -1,8 +1,7 @@
-import { checkReachability } from "#platform";
 import { Deferred, raceAbort, sleep } from "./async.ts";
 import { Backoff } from "./backoff.ts";
-import { Connection } from "./connection.ts";
-import { finishHandshake } from "./dialer.ts";
+import type { Connection } from "./connection.ts";
+import { DialAttempts, HANDSHAKE_ROUND_TRIPS } from "./dial-attempts.ts";
 import { BivaneError } from "./errors.ts";
 import type { DialPlan, Preference, SiteRanking } from "./sites.ts";
 
@@ -12,8 +11,6 @@ const MAX_HEDGE_DELAY_MS = 3000;
 /** It doubles after each pass over the nodes that reaches it. */
 const DIAL_TIMEOUT_MS = 5000;
 const MAX_DIAL_TIMEOUT_MS = 20_000;
-/** An attempt is slow after this many round trips. */
-const HANDSHAKE_ROUND_TRIPS = 5;
 
 /** By this much must another site answer earlier than the preferred one. */
 const PREFERENCE_GRACE_MS = 50;
@@ -24,17 +21,18 @@ const MAX_SIMULTANEOUS_GAP_MS = 5;
  * during an outage of the client's network may never finish.
  */
 const RETRY_INTERVAL_MS = 300;
-const FIRST_RETRY_INTERVAL_MS = 450;
+/**
+ * Before the first connection, the attempts start once a handshake with the most distant site would have
+ * finished. They get past a load balancer's choice of a node that hangs.
+ */
+const MAX_HANDSHAKE_MS = 1280;
+const FIRST_RETRY_INTERVAL_MS = 150;
 const IDLE_RETRY_INTERVAL_MS = 3000;
 const RETRY_TIMEOUT_MS = 1500;
 /** Bounds the quick retries before the first connection, when a busy node is the likelier cause. */
-const MAX_FIRST_RETRY_COUNT = 3;
+const MAX_FIRST_RETRY_COUNT = 4;
 /** Bounds the concurrent retries of a process whose many clients wait for one slow node. */
 let retryBudget = 64;
-
-/** Later attempts call checkReachability first, except one in each interval, in case only that is blocked. */
-const UNCHECKED_ATTEMPT_COUNT = 4;
-const UNCHECKED_ATTEMPT_INTERVAL_MS = 30_000;
 
 /** The client that a DialRace works for. */
 export interface DialListener {
@@ -52,9 +50,7 @@ export class DialRace {
   private readonly controller = new AbortController();
   private readonly signal = this.controller.signal;
   private readonly winner = new Deferred<Connection>();
-  private readonly attempts = new Set<Connection>();
-  private readonly startedAt = performance.now();
-  private uncheckedCount = 0;
+  private readonly attempts: DialAttempts;
   /** The last attempt at the preferred site. */
   private preferred = { dialedAt: -Infinity, failed: new Deferred() };
   /** The preferred site has refused an attempt, which shows that the network works. */
@@ -64,7 +60,9 @@ export class DialRace {
     private readonly ranking: SiteRanking,
     private readonly plan: DialPlan,
     private readonly listener?: DialListener,
-  ) {}
+  ) {
+    this.attempts = new DialAttempts(ranking, plan.firstCount, this.signal);
+  }
 
   /** Returns the winner, and closes all other attempts. Rejects only if `signal` aborts. */
   async run(signal: AbortSignal): Promise<Connection> {
@@ -73,11 +71,11 @@ export class DialRace {
     if (this.plan.preference) this.retryPreferredSite(this.plan.preference).catch(() => {});
     try {
       const connection = await raceAbort(this.winner.promise, signal);
-      this.attempts.delete(connection);
+      this.attempts.connections.delete(connection);
       return connection;
     } finally {
       this.controller.abort();
-      for (const connection of this.attempts) connection.close();
+      for (const connection of this.attempts.connections.keys()) connection.close();
     }
   }
 
@@ -138,7 +136,7 @@ export class DialRace {
     const { preference } = this.plan;
     if (preference?.urls.includes(url)) return this.dialPreferredNode(url, timeoutMs);
     const startedAt = performance.now();
-    const connection = await this.dialNode(url, timeoutMs);
+    const connection = await this.attempts.dialNode(url, timeoutMs);
     if (preference?.site && preference.site !== connection.hello.site) {
       await this.waitForPreferredSite(preference, startedAt);
     }
@@ -165,17 +163,22 @@ export class DialRace {
   }
 
   private async retryPreferredSite(preference: Preference): Promise<void> {
-    const intervalMs = preference.site
-      ? RETRY_INTERVAL_MS * (1 + Math.random() / 4)
+    const { firstRttMs } = this.plan;
+    if (!preference.site) {
+      const expectedMs = firstRttMs ? HANDSHAKE_ROUND_TRIPS * firstRttMs : MAX_HANDSHAKE_MS;
+      await sleep(Math.max(expectedMs, 2 * RETRY_INTERVAL_MS), this.signal);
+    }
+    const urgentIntervalMs = preference.site
+      ? RETRY_INTERVAL_MS * (1 + Math.random() / 8)
       : FIRST_RETRY_INTERVAL_MS;
+    const getIdleMs = () => performance.now() - this.preferred.dialedAt;
     for (let count = 0; ;) {
-      const getIdleMs = () => performance.now() - this.preferred.dialedAt;
-      await sleep(Math.ceil(Math.max(intervalMs / 8, intervalMs - getIdleMs() + 1)), this.signal);
+      await sleep(Math.max(urgentIntervalMs / 8, urgentIntervalMs - getIdleMs() + 2), this.signal);
       if (this.hasPreferredAnswered) return;
       const isUrgent =
         count < MAX_FIRST_RETRY_COUNT || (preference.site && this.listener?.isUrgent());
-      if (getIdleMs() < (isUrgent ? intervalMs : IDLE_RETRY_INTERVAL_MS)) continue;
-      if (retryBudget === 0) continue;
+      if (getIdleMs() < (isUrgent ? urgentIntervalMs : IDLE_RETRY_INTERVAL_MS) || retryBudget === 0)
+        continue;
       count++;
       retryBudget--;
       void this.dialPreferredSite(preference, RETRY_TIMEOUT_MS).then(() => retryBudget++);
@@ -190,32 +193,12 @@ export class DialRace {
   private async dialPreferredNode(url: string, timeoutMs: number): Promise<void> {
     const { failed } = (this.preferred = { dialedAt: performance.now(), failed: new Deferred() });
     try {
-      this.winner.resolve(await this.dialNode(url, timeoutMs));
+      this.winner.resolve(await this.attempts.dialNode(url, timeoutMs));
       this.controller.abort();
     } catch (error) {
       this.hasPreferredAnswered ||= error instanceof BivaneError && error.retryAfterMs > 0;
       failed.resolve();
       throw error;
     }
-  }
-
-  private async dialNode(url: string, timeoutMs: number): Promise<Connection> {
-    this.signal.throwIfAborted();
-    const earlier = [...this.attempts].filter((attempt) => attempt.url === url);
-    const elapsedIntervals = (performance.now() - this.startedAt) / UNCHECKED_ATTEMPT_INTERVAL_MS;
-    const maxUncheckedCount =
-      Math.max(UNCHECKED_ATTEMPT_COUNT, this.plan.firstCount) + elapsedIntervals;
-    if (earlier.length === 0 && this.uncheckedCount + 1 <= maxUncheckedCount) {
-      this.uncheckedCount++;
-    } else if (checkReachability) {
-      await checkReachability(url, timeoutMs, this.signal);
-      this.signal.throwIfAborted();
-      // A later request has overtaken these attempts, and a browser would queue the new one behind them.
-      for (const attempt of earlier) attempt.close();
-    }
-    const connection = new Connection(url, timeoutMs, this.ranking.buildQuery(false));
-    this.attempts.add(connection);
-    void connection.closed.promise.then(() => this.attempts.delete(connection));
-    return finishHandshake(connection, this.ranking, this.signal);
   }
 }

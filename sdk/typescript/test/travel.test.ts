@@ -85,6 +85,8 @@ test("a tab that wakes elsewhere finds its nearest site, whether or not its conn
 
 test("after a black hole, a tab reconnects to its site, and has failed few WebSockets", async () => {
   const { page, proxies, socketUrls, expectConnects } = await startTraveller();
+  // A handshake now outlasts the interval between two attempts, which must not cancel it.
+  for (const proxy of proxies) proxy.rttMs += 400;
   const { connectionTimes } = proxies.at(-1)!;
   socketUrls.length = connectionTimes.length = 0;
   for (const proxy of proxies) proxy.mode = "drop-all";
