@@ -14,7 +14,8 @@ func newReplayCommand() *cobra.Command {
 		Use:   "replay SCENARIO.toml --out DIR",
 		Short: "Run a scenario's editors and moves in simulated time",
 		Long: "Run a scenario's editors and moves on the simulator, and write a report as \"run\" does. Use it for placement\n" +
-			"over hours or on hundreds of sites. It has no faults and no reads, and does not model CPU time or a node's bandwidth.",
+			"over hours or on hundreds of sites. It has no reads and no fault that stops a node, and does not model\n" +
+			"CPU time or a node's bandwidth.",
 		Example: "  bivane-bench replay scenarios/ping-pong-long.toml --out out/ping-pong-long",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

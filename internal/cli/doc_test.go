@@ -145,6 +145,11 @@ func TestTokenCommandGrantsAccess(t *testing.T) {
 	captureOutput(t, "", "doc", "append", "team/notes", "x")
 	requireCommandError(t, "permission_denied", "", "doc", "append", "notes", "x")
 	requireCommandError(t, "permission_denied", "", "doc", "delete", "team/notes")
+
+	botToken := captureOutput(t, "", "token", "--key", keyFile, "--all", "--placement=false")
+	grant, failure := verifier.Authorize(strings.TrimSpace(botToken), "notes", auth.Read)
+	require.Nil(t, failure)
+	require.True(t, grant.IsBot())
 }
 
 func TestUsageErrorsNameWhatIsExpected(t *testing.T) {

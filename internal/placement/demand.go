@@ -11,6 +11,8 @@ import (
 const (
 	// maxTypingPause is the most typing time that one pause adds, unless it is a whole collaborationTimeout.
 	maxTypingPause = 15 * time.Second
+	// maxFluentPause is the most fluent time that one pause adds.
+	maxFluentPause = 5 * time.Second
 	// alternationMemory is the silence that ends a site's typing interval.
 	alternationMemory = 30 * time.Minute
 	// gatheringPeriod is the most time between the opens of people who arrive together.
@@ -35,10 +37,10 @@ const (
 	maxPersonCount = 3 * wire.MaxReportedPeople
 )
 
-// instant is a time on the node's clock and on the document's typing clock. That one omits most of each
+// instant is a time on the node's clock and on two clocks of the document. Those omit most of each long
 // pause, because in real time the silences of people who type rarely would look like departures.
 type instant struct {
-	real, typing time.Duration
+	real, typing, fluent time.Duration
 }
 
 // attendance is how a person is connected at an entry site.
@@ -64,6 +66,8 @@ type person struct {
 	// isSuperseded is set while the person's later session at another site has typed last. isShared is set
 	// once this one has typed nevertheless, so that the ID is in use at both sites.
 	isSuperseded, isShared bool
+	// Until reportDeadline, a new session explains the edit that has set isShared.
+	reportDeadline time.Duration
 	// activeAt is the time of the last edit, or of the open before the first.
 	activeAt instant
 	// skippedTime is how long others at this site have typed since the open. It ends at the first edit.
@@ -139,6 +143,9 @@ type demand struct {
 	arrivalDeadline time.Duration
 	// changedAt is when an attendance last changed, or a site resumed after alternationMemory.
 	changedAt time.Duration
+	// outageDeadline is outagePeriod after the last failure. Until then, a close may be that of a displaced
+	// client that returns to a site which is about to fail again.
+	outageDeadline time.Duration
 	// Until omittedDeadline, an unknown person is one whom the previous owner's history had no room for,
 	// and who was therefore last active no later than omittedActiveAt.
 	omittedActiveAt instant
@@ -164,15 +171,14 @@ func (d *demand) getInstant(now time.Duration) instant {
 	if pause < collaborationTimeout {
 		pause = min(pause, maxTypingPause)
 	}
-	return instant{now, d.typedAt.typing + pause}
+	return instant{now, d.typedAt.typing + pause, d.typedAt.fluent + min(pause, maxFluentPause)}
 }
 
-// setEditors applies the report of e's site, and returns whether an attendance has changed.
+// setEditors applies the report of e's site, and returns whether that may have changed who has weight.
 func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) (hasChanged bool) {
 	if int(report.GetEditorCount()) > e.sessionCount {
-		// A traveller may be back before its old session here has ended.
-		e.people = slices.DeleteFunc(e.people, func(p *person) bool { return p.isSuperseded && p.hasSession() })
-		e.isCutOff, e.returnDeadline = false, min(e.returnDeadline, now+reconnectPeriod)
+		d.recordNewSession(e, now)
+		hasChanged = len(d.entries) > 1
 	}
 	e.sessionCount = int(report.GetEditorCount())
 	visible, hidden := report.GetVisiblePeople(), report.GetHiddenPeople()
@@ -183,6 +189,7 @@ func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) 
 			// A session's first edits may overtake its subscription.
 			e.requestCount = 0
 			d.recordArrival(e, p, slices.Contains(visible, id), now)
+			d.supersedeSessions(e, id)
 		}
 	}
 	for _, p := range e.people {
@@ -193,14 +200,28 @@ func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) 
 		case slices.Contains(hidden, p.id):
 			p.attendance, p.hiddenAt = attendanceHidden, cmp.Or(p.hiddenAt, now)
 		case p.hasSession():
-			p.attendance = attendanceDeparted
-			e.departedAt, e.returnDeadline = now, max(e.returnDeadline, now+reconnectPeriod)
+			p.attendance, p.isSuperseded = attendanceDeparted, false
+			e.departedAt, e.returnDeadline = now, max(e.returnDeadline, now+reconnectPeriod, d.outageDeadline)
+			e.isCutOff = e.isCutOff || now < d.outageDeadline
 		}
 		if p.attendance != previous {
 			hasChanged, d.changedAt = true, now
 		}
 	}
 	return hasChanged
+}
+
+// recordNewSession allows for a traveller who is back before its old session at e has ended. The first
+// edit of the new session may have overtaken its report.
+func (d *demand) recordNewSession(e *entry, now time.Duration) {
+	e.isCutOff, e.returnDeadline = false, min(e.returnDeadline, now+reconnectPeriod)
+	e.people = slices.DeleteFunc(e.people, func(p *person) bool { return p.isSuperseded && p.hasSession() })
+	for _, p := range e.people {
+		if p.isShared && now < p.reportDeadline {
+			p.isShared = false
+			d.supersedeSessions(e, p.id)
+		}
+	}
 }
 
 func (d *demand) recordArrival(e *entry, arrived *person, isVisible bool, now time.Duration) {
@@ -212,7 +233,15 @@ func (d *demand) recordArrival(e *entry, arrived *person, isVisible bool, now ti
 	if !isVisible {
 		return
 	}
-	d.activeAt, d.arrivalDeadline = now, now+reconnectPeriod
+	d.activeAt = now
+	for _, other := range d.entries {
+		// Somebody who changes sites is no newcomer, and no extra tab if that person has typed.
+		if p := other.findPerson(arrived.id); p != nil && other != e {
+			arrived.isGathered, arrived.gatheringDeadline = p.isGathered || p.hasTyped, p.gatheringDeadline
+			return
+		}
+	}
+	d.arrivalDeadline = now + reconnectPeriod
 	for _, other := range d.entries {
 		for _, p := range other.people {
 			if other != e && p.id != arrived.id && now < p.gatheringDeadline {
@@ -268,11 +297,14 @@ func (d *demand) recordEdits(site string, edits *wire.Append, now time.Duration)
 		e.startedAt, d.changedAt = d.typedAt, now
 	}
 	e.recordTyping(d.typedAt)
-	if typist.isSuperseded {
-		typist.isSuperseded, typist.isShared, hasChanged = false, true, true
-	}
-	if !typist.hasTyped {
-		typist.hasTyped = true
+	isFirstEdit := !typist.hasTyped
+	typist.hasTyped = true
+	switch {
+	case !typist.hasSession():
+		// A site that was cut off still delivers the edits of clients that have since gone elsewhere.
+	case typist.isSuperseded:
+		typist.isSuperseded, typist.isShared, typist.reportDeadline, hasChanged = false, true, now+inFlightPeriod, true
+	case isFirstEdit:
 		d.supersedeSessions(e, id)
 	}
 	return hasChanged
@@ -295,8 +327,9 @@ func (e *entry) recordTyping(at instant) {
 func (d *demand) supersedeSessions(e *entry, id uint32) {
 	for _, other := range d.entries {
 		if p := other.findPerson(id); p != nil && other != e && id != anonymousID && !p.isShared {
-			p.isSuperseded = true
-			if p.hasTyped && e.typedAt.real-p.activeAt.real < alternationMemory && other.startedAt.real < e.startedAt.real {
+			// After an outage, the session at e may be the stale one.
+			p.isSuperseded = d.activeAt >= d.outageDeadline
+			if p.hasTyped && e.hasTyped && e.typedAt.real-p.activeAt.real < alternationMemory && other.startedAt.real < e.startedAt.real {
 				e.startedAt = other.startedAt
 			}
 		}

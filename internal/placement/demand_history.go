@@ -19,11 +19,17 @@ func encodeMilliseconds(duration time.Duration) uint32 {
 func decodeMilliseconds(count uint32) time.Duration { return time.Duration(count) * time.Millisecond }
 
 func (i instant) encodeAge(event instant) *wire.Age {
-	return &wire.Age{RealMilliseconds: encodeMilliseconds(i.real - event.real), TypingMilliseconds: encodeMilliseconds(i.typing - event.typing)}
+	return &wire.Age{
+		RealMilliseconds: encodeMilliseconds(i.real - event.real), TypingMilliseconds: encodeMilliseconds(i.typing - event.typing),
+		FluentMilliseconds: encodeMilliseconds(i.fluent - event.fluent),
+	}
 }
 
 func (i instant) subtractAge(age *wire.Age) instant {
-	return instant{i.real - decodeMilliseconds(age.GetRealMilliseconds()), i.typing - decodeMilliseconds(age.GetTypingMilliseconds())}
+	return instant{
+		i.real - decodeMilliseconds(age.GetRealMilliseconds()), i.typing - decodeMilliseconds(age.GetTypingMilliseconds()),
+		i.fluent - decodeMilliseconds(age.GetFluentMilliseconds()),
+	}
 }
 
 // describeEntries returns what the next owner must know of the entry sites. Unless isComplete is set, it
@@ -41,7 +47,7 @@ func (d *demand) describeEntries(now time.Duration, isComplete bool) (entries []
 		slices.SortStableFunc(people, func(a, b *person) int { return cmp.Compare(b.activeAt.real, a.activeAt.real) })
 		people = people[:min(len(people), maxPersonHistoryCount)]
 	}
-	at := instant{now, d.typedAt.typing}
+	at := instant{now, d.typedAt.typing, d.typedAt.fluent}
 	for _, e := range d.entries {
 		known := &wire.EntryHistory{Site: e.site}
 		if e.hasTyped {

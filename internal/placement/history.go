@@ -46,14 +46,18 @@ func (t *tracker) restoreHistory() {
 	now, age := clock.Now(), computeAge(history, clock.WallTime())
 	if history.Reason == wire.MoveReason_MOVE_REASON_OPERATOR {
 		t.heldUntil = now + operatorHold - age
+	} else if t.notBefore > 0 {
+		t.settledDigest = history.PeopleDigest
 	}
 	switch {
 	case len(t.entries) > 0:
 	case t.isFailover:
 		// What the failed owner saw since is lost. The same people probably still work together.
 		t.restoreEntries(history.Entries, now, now, true)
+		t.regroupDeadline, t.outageDeadline = now+handoffPeriod, now+outagePeriod
 	case age <= maxEntryHistoryAge:
 		t.restoreEntries(history.Entries, now-age, now, false)
+		t.outageDeadline = now - age + decodeMilliseconds(history.OutageMilliseconds)
 	}
 }
 
@@ -64,7 +68,8 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 	next := &wire.PlacementHistory{
 		Reason: reason, SourceSite: p.env.Self.Site, TargetSite: target.Name(),
 		UnixSeconds: wallTime.Unix(), ReversalCount: float32(countReversals(previous, wallTime)),
-		EntryDigest: t.computeEntryDigest(entries),
+		EntryDigest: t.computeEntryDigest(entries), PeopleDigest: t.peopleDigest,
+		OutageMilliseconds: encodeMilliseconds(t.outageDeadline - p.env.Clock.Now()),
 	}
 	// After an operator's move, a person whom the next owner took for new would end the operatorHold.
 	isComplete := reason == wire.MoveReason_MOVE_REASON_OPERATOR

@@ -22,7 +22,7 @@ const (
 
 // OfferOwnership prepares for the move that may follow when this site's editors subscribe at owner.
 func (p *Placer) OfferOwnership(key string, owner *link.Peer) {
-	if !p.followsEditors() || p.links.QueueingDelay() > 0 {
+	if !p.followsEditors() || p.links.IsBusy() {
 		return
 	}
 	if site := p.overlay.PeekSite(owner.Node().Site); site == nil || p.overlay.EstimateRTT(p.overlay.LocalSite(), site) > localRadius {

@@ -169,3 +169,13 @@ func TestTurnsSettleWhileLinksFlap(t *testing.T) {
 		})
 	}
 }
+
+func TestIdleEditorsDoNotTakeADocument(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	typist := c.openSession(west, true)
+	for range 3 {
+		c.openSession(east, true)
+	}
+	typist.typeFor(time.Minute)
+	require.Zero(t, c.moveCount)
+}

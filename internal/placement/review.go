@@ -28,10 +28,6 @@ const (
 	// A gain below minGain, or below minRelativeGain of the cost, is measurement noise.
 	minGain         = 750 * time.Microsecond
 	minRelativeGain = 0.03
-	// Once the editors have been the same for settledPeriod, every real gain has had time to pay for
-	// its move. A new one below minSettledGain of the cost comes from drifting RTTs.
-	settledPeriod  = 30 * time.Minute
-	minSettledGain = 0.25
 	// minEditCount edits precede any survey or move that is not immediate.
 	minEditCount = 8
 	// An editor that has opened a document is expected to send expectedEditsPerEditor edits, once the
@@ -58,7 +54,7 @@ func (t *tracker) reviewPlacement() {
 	case t.replica.Configuration().Deleted || t.deferUntil(max(t.notBefore, t.heldUntil)):
 	case !p.migrator.CanMove(t.replica):
 		t.scheduleReview(busyRetryDelay)
-	case p.links.QueueingDelay() > maxQueueingDelay:
+	case p.links.GetDelay() > maxQueueingDelay:
 		t.scheduleReview(reviewInterval)
 	case !p.followsEditors():
 		t.returnToRequiredSite()
@@ -84,15 +80,16 @@ func (t *tracker) reviewOwner() {
 	}
 	candidates, isHandoffPending := t.listCandidates(entries)
 	localCost := p.scoreSite(entries, p.overlay.LocalSite())
+	candidates, needsPersistence := t.restrictCandidates(entries, candidates, localCost)
 	target := p.chooseTarget(entries, candidates, localCost)
-	if target != nil && target.cost < localCost && t.deferUntil(t.getReturnDeadline(target.site)) {
+	if target != nil && target.cost < localCost && t.deferUntil(t.getReturnDeadline(target.site, localCost-target.cost)) {
 		return
 	}
 	// The document will move again when the entry site has recovered, so a small gain would not last.
 	if target != nil && localCost-target.cost < localRadius && slices.ContainsFunc(entries, weightedSite.isUnfit) {
 		target = nil
 	}
-	if target != nil && t.haveEditorsLeft(entries, *target, localCost) {
+	if target != nil && !needsPersistence && t.haveEditorsLeft(entries, *target, localCost) {
 		if !t.deferUntil(t.computeFollowTime(localCost - target.cost)) {
 			t.startMove(target.site, wire.MoveReason_MOVE_REASON_EDITORS_LEFT, localCost-target.cost)
 		}
@@ -104,12 +101,18 @@ func (t *tracker) reviewOwner() {
 		t.startSurvey(entries, candidates)
 	}
 	t.isStable = t.editCount >= minEditCount && !isHandoffPending
-	if target == nil || !t.justifiesOwnerMove(localCost-target.cost, localCost) {
+	if target == nil || !t.justifiesOwnerMove(localCost-target.cost, localCost, needsPersistence) {
 		t.ownerSaving = 0
+		if t.surveyCount == 0 && t.isStable {
+			t.settledDigest, t.gainSince = t.peopleDigest, 0
+		}
 		return
 	}
 	t.isStable = false
 	gain := localCost - target.cost
+	if needsPersistence && !t.hasGainPersisted() {
+		return
+	}
 	t.ownerSaving += gain * time.Duration(t.countGainingEdits(entries, target.site))
 	if t.surveyCount == 0 && hasDemand && t.ownerSaving+gain*time.Duration(expectedEditCount) >= t.computeMoveCost(target.site) {
 		t.startMove(target.site, wire.MoveReason_MOVE_REASON_SAVING, gain)
@@ -118,11 +121,11 @@ func (t *tracker) reviewOwner() {
 
 // listCandidates returns the sites that the document may move to, the best first. While some entry sites
 // may have handed off to others, a site between them would be right only if they have not. So the
-// only candidate is then the one that is best for the others.
+// only candidate is then the one that is best for the others, unless the document has to escape an impairment.
 func (t *tracker) listCandidates(entries []weightedSite) (candidates []candidate, isHandoffPending bool) {
 	p, w := t.placer, t.newWeigher(0)
 	remaining := slices.DeleteFunc(slices.Clone(entries), func(entry weightedSite) bool { return w.mayHaveHandedOff(entry.demand) })
-	if len(remaining) == len(entries) || len(remaining) == 0 {
+	if len(remaining) == len(entries) || len(remaining) == 0 || p.overlay.LocalSite().HasImpairedNode() {
 		isSilent := func(entry weightedSite) bool { return !entry.demand.hasTyped }
 		return t.rankCandidates(entries), slices.ContainsFunc(entries, isSilent) && slices.ContainsFunc(entries, p.isDistant)
 	}
@@ -134,11 +137,16 @@ func (t *tracker) listCandidates(entries []weightedSite) (candidates []candidate
 }
 
 // getReturnDeadline returns until when a move to target waits for people who may be reconnecting. Those
-// of a site that is cut off may return anywhere in its region, so only a move out of that waits for them.
-func (t *tracker) getReturnDeadline(target *overlay.Site) (deadline time.Duration) {
+// of a site that is cut off may return anywhere in its region, so a move waits for them only if it leaves
+// that region, or if it is elsewhere and gains little.
+func (t *tracker) getReturnDeadline(target *overlay.Site, gain time.Duration) (deadline time.Duration) {
 	p, w := t.placer, t.newWeigher(0)
 	for _, e := range t.entries {
-		if site := p.overlay.PeekSite(e.site); w.isAwaited(e) && (!e.isCutOff || site != nil && p.estimateGain(site, target) < -localRadius) {
+		site := p.overlay.PeekSite(e.site)
+		if site == nil || !w.isAwaited(e) {
+			continue
+		}
+		if !e.isCutOff || p.estimateGain(site, target) < -localRadius || gain < localRadius && !p.areNear(e.site, target.Name()) {
 			deadline = max(deadline, e.returnDeadline)
 		}
 	}
@@ -203,7 +211,7 @@ func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, loca
 // waits while the links are congested, and if the gain is small, while the node is short of CPU.
 func (t *tracker) computeFollowTime(gain time.Duration) time.Duration {
 	clock := t.placer.env.Clock
-	if t.placer.links.IsCongested() {
+	if t.placer.links.IsBusy() {
 		return min(clock.Now()+busyRetryDelay, t.changedAt+maxCongestedDelay)
 	}
 	if gain < minDisplacedGain && t.placer.env.Admission.GetDelay(admission.Move) > minFollowGain {
@@ -222,12 +230,6 @@ func (t *tracker) canReturnTo(site *overlay.Site) bool {
 		t.scheduleReview(reviewInterval)
 	}
 	return !isRecovering
-}
-
-// justifiesOwnerMove reports whether gain is large enough to count toward the cost of a move.
-func (t *tracker) justifiesOwnerMove(gain, cost time.Duration) bool {
-	isSettled := t.hasSessions() && t.placer.env.Clock.Now()-t.changedAt > settledPeriod
-	return t.isSignificant(gain, cost) && (!isSettled || float64(gain) >= minSettledGain*float64(cost))
 }
 
 func (t *tracker) isSignificant(gain, cost time.Duration) bool {

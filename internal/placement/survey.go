@@ -19,6 +19,7 @@ const (
 	maxSurveyedEntries = 6
 	// reportedNeighbourCount of its nearest sites are added by an entry site, for spill-over.
 	reportedNeighbourCount = 4
+	maxPingCount           = 3
 	surveyTimeout          = 2 * time.Second
 	measurementCacheSize   = 16384
 	measurementLifetime    = 30 * time.Minute
@@ -26,7 +27,7 @@ const (
 	unreachableRTT  = 2 * time.Second
 	failureLifetime = 10 * time.Second
 	// doubtfulLifetime is that of a measurement far above its estimate, which may be from a spike.
-	doubtfulLifetime = 30 * time.Second
+	doubtfulLifetime = 15 * time.Second
 	// confirmationLifetime is how recent a ping must be for a follower to move to its site.
 	confirmationLifetime = 10 * time.Second
 )
@@ -78,23 +79,15 @@ func (t *tracker) confirmRTTs(nodes []*wire.Node) (areRecent bool) {
 		areRecent = false
 		if peer := p.links.GetPeer(node); !p.pingedSites[node.Site] {
 			p.pingedSites[node.Site] = true
-			p.pingPeer(peer, surveyTimeout, p.env.Clock.Now()+surveyTimeout, func(err error) {
+			p.measureRTT(peer, func(rtt time.Duration, err error) {
 				delete(p.pingedSites, node.Site)
-				if rtt, isMeasured := p.getUsualRTT(peer); isMeasured && err == nil {
+				if err == nil {
 					p.measurements.Add(pair, measurement{rtt: rtt, expiresAt: p.env.Clock.Now() + confirmationLifetime})
 				}
 			})
 		}
 	}
 	return areRecent
-}
-
-// getUsualRTT returns the RTT of the link to peer, or the earlier estimate while an uplink is impaired.
-func (p *Placer) getUsualRTT(peer *link.Peer) (rtt time.Duration, isMeasured bool) {
-	if site := p.overlay.PeekSite(peer.Node().Site); site != nil && p.overlay.HasUplinkDelay(site) {
-		return p.overlay.EstimateRTT(p.overlay.LocalSite(), site), true
-	}
-	return peer.RTT()
 }
 
 func (p *Placer) isMeasured(entries []weightedSite, site *overlay.Site) bool {
@@ -160,20 +153,13 @@ func (p *Placer) storeSurvey(surveyor *overlay.Site, nodes []*wire.Node, result 
 // HandleSurvey measures the RTTs that a Survey asks for. One without nodes serves as the ping.
 func (p *Placer) HandleSurvey(from *link.Peer, message *wire.Message) {
 	nodes, result := message.GetSurvey().Nodes, &wire.SurveyResult{SyncMicroseconds: uint32(p.Impairments.GetSyncDuration().Microseconds())}
-	addSite := func(name string, rtt time.Duration) {
-		result.Sites = append(result.Sites, &wire.SiteRTT{Site: name, Microseconds: uint32(rtt.Microseconds())})
-	}
 	if len(nodes) > 0 {
-		neighbours := slices.DeleteFunc(slices.Clone(p.overlay.NearestSites()), func(site *overlay.Site) bool { return !site.CanHost() })
-		for _, site := range neighbours[:min(len(neighbours), reportedNeighbourCount)] {
-			addSite(site.Name(), p.overlay.EstimateRTT(p.overlay.LocalSite(), site))
-		}
+		nodes = p.addNeighbours(nodes)
 	}
 	host.RunForEach(nodes, func(node *wire.Node, finish func()) {
-		peer := p.links.GetPeer(node)
-		p.pingPeer(peer, surveyTimeout, p.env.Clock.Now()+surveyTimeout, func(err error) {
-			if rtt, isMeasured := p.getUsualRTT(peer); isMeasured && err == nil {
-				addSite(node.Site, rtt)
+		p.measureRTT(p.links.GetPeer(node), func(rtt time.Duration, err error) {
+			if err == nil {
+				result.Sites = append(result.Sites, &wire.SiteRTT{Site: node.Site, Microseconds: uint32(rtt.Microseconds())})
 			}
 			finish()
 		})
@@ -182,19 +168,42 @@ func (p *Placer) HandleSurvey(from *link.Peer, message *wire.Message) {
 	})
 }
 
-// pingPeer refreshes the link's RTT. It repeats a ping that needed a dial, because its sample includes
-// handshake work. Until refreshDeadline it also repeats one that contradicts the link's RTT, which on
-// an idle link may predate a change of the path.
-func (p *Placer) pingPeer(peer *link.Peer, timeout, refreshDeadline time.Duration, done func(error)) {
-	wasConnected, sentAt := peer.IsConnected(), p.env.Clock.Now()
-	peer.Call(newSurvey(nil), timeout, func(_ *wire.Message, err error) {
-		rtt, _ := peer.RTT()
-		now := p.env.Clock.Now()
-		isStale := haveDiverged(now-sentAt, rtt)
-		if err == nil && now < refreshDeadline && (isStale || !wasConnected) {
-			p.pingPeer(peer, surveyTimeout/2, refreshDeadline, done)
-		} else {
-			done(err)
+// addNeighbours returns nodes and one node of each of the nearest sites that can host.
+func (p *Placer) addNeighbours(nodes []*wire.Node) []*wire.Node {
+	neighbours := slices.DeleteFunc(slices.Clone(p.overlay.NearestSites()), func(site *overlay.Site) bool { return !site.CanHost() })
+	for _, site := range neighbours[:min(len(neighbours), reportedNeighbourCount)] {
+		if !slices.ContainsFunc(nodes, func(node *wire.Node) bool { return node.Site == site.Name() }) {
+			nodes = append(slices.Clip(nodes), p.overlay.CounterpartPeer(site).Node())
 		}
-	})
+	}
+	return nodes
+}
+
+// measureRTT returns the link's RTT once a ping confirms it. On an idle link it may predate a change of the
+// path, so after maxPingCount pings that contradict it, the result is the fastest of those. A ping that
+// needed a dial includes handshakes, and is repeated. While an uplink is impaired, the earlier estimate applies.
+func (p *Placer) measureRTT(peer *link.Peer, done func(time.Duration, error)) {
+	clock, deadline := p.env.Clock, p.env.Clock.Now()+surveyTimeout
+	var samples []time.Duration
+	var sendPing func(timeout time.Duration)
+	sendPing = func(timeout time.Duration) {
+		wasConnected, sentAt := peer.IsConnected(), clock.Now()
+		peer.Call(newSurvey(nil), timeout, func(_ *wire.Message, err error) {
+			samples = append(samples, clock.Now()-sentAt)
+			linkRTT, _ := peer.RTT()
+			switch site := p.overlay.PeekSite(peer.Node().Site); {
+			case err != nil:
+				done(0, err)
+			case site != nil && p.overlay.HasUplinkDelay(site):
+				done(p.overlay.EstimateRTT(p.overlay.LocalSite(), site), nil)
+			case wasConnected && (peer.IsBusy() || !haveDiverged(clock.Now()-sentAt, linkRTT)):
+				done(linkRTT, nil)
+			case len(samples) < maxPingCount && clock.Now() < deadline:
+				sendPing(surveyTimeout / 2)
+			default:
+				done(slices.Min(samples), nil)
+			}
+		})
+	}
+	sendPing(surveyTimeout)
 }

@@ -26,6 +26,7 @@ const (
 // tracker decides the moves of one owned document.
 type tracker struct {
 	demand
+	settlement
 	placer  *Placer
 	replica *replication.Replica
 	timer   *host.Timer
@@ -127,7 +128,7 @@ func (p *Placer) HandleEditorChange(replica *replication.Replica) {
 func (p *Placer) HandleEditorLoss(replica *replication.Replica, site string) {
 	if t := p.trackers[replica]; t != nil {
 		if e := t.getEntry(site); e != nil && e.hasSessions() {
-			e.isCutOff, e.returnDeadline = true, p.env.Clock.Now()+outagePeriod
+			t.outageDeadline = p.env.Clock.Now() + outagePeriod
 		}
 	}
 }
@@ -162,7 +163,9 @@ func (t *tracker) weighEntries() []weightedSite { return t.weighEntriesAfter(t.c
 // weighEntriesAfter is weighEntries with the timeouts that follow reversalCount reversals.
 func (t *tracker) weighEntriesAfter(reversalCount float64) (weighted []weightedSite) {
 	w := t.newWeigher(reversalCount)
-	for index, weight := range w.weighEntries() {
+	weights, peopleDigest := w.weighEntries()
+	t.peopleDigest = peopleDigest
+	for index, weight := range weights {
 		e := t.entries[index]
 		if weight == 0 {
 			continue

@@ -1,8 +1,11 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (
@@ -29,8 +32,9 @@ type weigher struct {
 	areNear func(a, b string) bool
 }
 
-// weighEntries returns the weight of each of the demand's entries.
-func (w weigher) weighEntries() []float64 {
+// weighEntries returns the weight of each of the demand's entries, and a hash of the people who have
+// weight or are awaited. The hash does not depend on the sites at which people have sessions.
+func (w weigher) weighEntries() (weights []float64, peopleDigest uint32) {
 	counted := make([][]*person, len(w.entries))
 	siteCounts := map[uint32]int{}
 	for index, e := range w.entries {
@@ -44,13 +48,26 @@ func (w weigher) weighEntries() []float64 {
 		}
 	}
 	siteCounts[anonymousID] = 1
-	weights := make([]float64, len(w.entries))
+	var ids []uint32
+	weights = make([]float64, len(w.entries))
 	for index, people := range counted {
 		for _, p := range people {
 			weights[index] += 1 / float64(siteCounts[p.id])
+			ids = append(ids, cmp.Or(p.id, wire.ComputePersonID("", w.entries[index].site)))
+		}
+		if e := w.entries[index]; w.now < e.returnDeadline {
+			for _, p := range e.people {
+				if p.attendance == attendanceDeparted && w.isActive(e, p) {
+					ids = append(ids, p.id)
+				}
+			}
 		}
 	}
-	return weights
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		peopleDigest += id
+	}
+	return weights, peopleDigest
 }
 
 // listCountedSessions returns the people of e who have a session and weight. Those who have never typed
@@ -90,7 +107,7 @@ func (w weigher) listCountedWriters(e *entry, hasSessions bool) (counted []*pers
 		until = e.requestedAt
 	}
 	for _, p := range e.people {
-		if p.attendance == attendanceSessionless && !p.isSuperseded && until-p.activeAt.real < w.getSessionlessTimeout(e) {
+		if p.attendance == attendanceSessionless && until-p.activeAt.real < w.getSessionlessTimeout(e) {
 			counted = append(counted, p)
 		}
 	}
@@ -153,7 +170,7 @@ func (w weigher) measureSilence(e *entry, p *person) silence {
 		duration := successor.typedAt.real - max(start.real, result.start.real)
 		if p.isGathered && w.now-p.gatheringDeadline < idleTimeout {
 			// In a meeting, two bursts with a long pause between them do not show that the others have left.
-			duration = successor.typedAt.typing - max(start.typing, result.start.typing)
+			duration = successor.typedAt.fluent - max(start.fluent, result.start.fluent)
 		}
 		result.isInterrupted, result.soloDuration = true, max(result.soloDuration, duration)
 	}
@@ -180,6 +197,14 @@ func (w weigher) mayHaveHandedOff(e *entry) bool {
 // isAwaited reports whether an active person has left e and may be reconnecting. If others have arrived
 // at about that time or since, the departure is a handoff.
 func (w weigher) isAwaited(e *entry) bool {
-	return w.now < e.returnDeadline && w.arrivalDeadline <= e.departedAt &&
-		slices.ContainsFunc(e.people, func(p *person) bool { return p.attendance == attendanceDeparted && w.isActive(e, p) })
+	return w.now < e.returnDeadline && w.arrivalDeadline <= e.departedAt && slices.ContainsFunc(e.people, func(p *person) bool {
+		return p.attendance == attendanceDeparted && w.isActive(e, p) && !w.isConnected(p.id)
+	})
+}
+
+func (d *demand) isConnected(id uint32) bool {
+	return slices.ContainsFunc(d.entries, func(e *entry) bool {
+		p := e.findPerson(id)
+		return p != nil && p.hasSession()
+	})
 }

@@ -89,9 +89,13 @@ type PlacementHistory struct {
 	// What the source knew of the editors, so that the target does not count idle ones as new.
 	Entries []*EntryHistory `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Hash of the sites that had editors.
-	EntryDigest   uint32 `protobuf:"fixed32,15,opt,name=entry_digest,json=entryDigest,proto3" json:"entry_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EntryDigest uint32 `protobuf:"fixed32,15,opt,name=entry_digest,json=entryDigest,proto3" json:"entry_digest,omitempty"`
+	// Hash of the people who had weight, at whichever site.
+	PeopleDigest uint32 `protobuf:"fixed32,14,opt,name=people_digest,json=peopleDigest,proto3" json:"people_digest,omitempty"`
+	// For this long, a session that closes may be leaving the site to which a failure has displaced it.
+	OutageMilliseconds uint32 `protobuf:"varint,13,opt,name=outage_milliseconds,json=outageMilliseconds,proto3" json:"outage_milliseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PlacementHistory) Reset() {
@@ -169,6 +173,20 @@ func (x *PlacementHistory) GetEntries() []*EntryHistory {
 func (x *PlacementHistory) GetEntryDigest() uint32 {
 	if x != nil {
 		return x.EntryDigest
+	}
+	return 0
+}
+
+func (x *PlacementHistory) GetPeopleDigest() uint32 {
+	if x != nil {
+		return x.PeopleDigest
+	}
+	return 0
+}
+
+func (x *PlacementHistory) GetOutageMilliseconds() uint32 {
+	if x != nil {
+		return x.OutageMilliseconds
 	}
 	return 0
 }
@@ -371,11 +389,12 @@ func (x *PersonHistory) GetHiddenTimeoutMilliseconds() uint32 {
 	return 0
 }
 
-// Age is the time since an event, in real time and in the time that the document's editors have typed.
+// Age is the time since an event, in real time and on the two clocks that omit the pauses of the editors.
 type Age struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	RealMilliseconds   uint32                 `protobuf:"varint,1,opt,name=real_milliseconds,json=realMilliseconds,proto3" json:"real_milliseconds,omitempty"`
 	TypingMilliseconds uint32                 `protobuf:"varint,2,opt,name=typing_milliseconds,json=typingMilliseconds,proto3" json:"typing_milliseconds,omitempty"`
+	FluentMilliseconds uint32                 `protobuf:"varint,3,opt,name=fluent_milliseconds,json=fluentMilliseconds,proto3" json:"fluent_milliseconds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -420,6 +439,13 @@ func (x *Age) GetRealMilliseconds() uint32 {
 func (x *Age) GetTypingMilliseconds() uint32 {
 	if x != nil {
 		return x.TypingMilliseconds
+	}
+	return 0
+}
+
+func (x *Age) GetFluentMilliseconds() uint32 {
+	if x != nil {
+		return x.FluentMilliseconds
 	}
 	return 0
 }
@@ -580,7 +606,7 @@ var File_bivane_wire_v1_placement_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebivane/wire/v1/placement.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xad\x02\n" +
+	"\x1ebivane/wire/v1/placement.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x83\x03\n" +
 	"\x10PlacementHistory\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.MoveReasonR\x06reason\x12\x1f\n" +
 	"\vsource_site\x18\x02 \x01(\tR\n" +
@@ -590,7 +616,9 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\funix_seconds\x18\x04 \x01(\x03R\vunixSeconds\x12%\n" +
 	"\x0ereversal_count\x18\x05 \x01(\x02R\rreversalCount\x126\n" +
 	"\aentries\x18\x06 \x03(\v2\x1c.bivane.wire.v1.EntryHistoryR\aentries\x12!\n" +
-	"\fentry_digest\x18\x0f \x01(\aR\ventryDigest\"\x9d\x02\n" +
+	"\fentry_digest\x18\x0f \x01(\aR\ventryDigest\x12#\n" +
+	"\rpeople_digest\x18\x0e \x01(\aR\fpeopleDigest\x12/\n" +
+	"\x13outage_milliseconds\x18\r \x01(\rR\x12outageMilliseconds\"\x9d\x02\n" +
 	"\fEntryHistory\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x121\n" +
 	"\x14silence_milliseconds\x18\x04 \x01(\rR\x13silenceMilliseconds\x12)\n" +
@@ -609,10 +637,11 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\tis_shared\x18\a \x01(\bR\bisShared\x124\n" +
 	"\x13hidden_milliseconds\x18\b \x01(\rH\x00R\x12hiddenMilliseconds\x88\x01\x01\x12>\n" +
 	"\x1bhidden_timeout_milliseconds\x18\t \x01(\rR\x19hiddenTimeoutMillisecondsB\x16\n" +
-	"\x14_hidden_milliseconds\"c\n" +
+	"\x14_hidden_milliseconds\"\x94\x01\n" +
 	"\x03Age\x12+\n" +
 	"\x11real_milliseconds\x18\x01 \x01(\rR\x10realMilliseconds\x12/\n" +
-	"\x13typing_milliseconds\x18\x02 \x01(\rR\x12typingMilliseconds\"4\n" +
+	"\x13typing_milliseconds\x18\x02 \x01(\rR\x12typingMilliseconds\x12/\n" +
+	"\x13fluent_milliseconds\x18\x03 \x01(\rR\x12fluentMilliseconds\"4\n" +
 	"\x06Survey\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.bivane.wire.v1.NodeR\x05nodes\"j\n" +
 	"\fSurveyResult\x12-\n" +

@@ -32,6 +32,8 @@ func (m *PlacementHistory) CloneVT() *PlacementHistory {
 	r.UnixSeconds = m.UnixSeconds
 	r.ReversalCount = m.ReversalCount
 	r.EntryDigest = m.EntryDigest
+	r.PeopleDigest = m.PeopleDigest
+	r.OutageMilliseconds = m.OutageMilliseconds
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*EntryHistory, len(rhs))
 		for k, v := range rhs {
@@ -113,6 +115,7 @@ func (m *Age) CloneVT() *Age {
 	r := new(Age)
 	r.RealMilliseconds = m.RealMilliseconds
 	r.TypingMilliseconds = m.TypingMilliseconds
+	r.FluentMilliseconds = m.FluentMilliseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -224,6 +227,17 @@ func (m *PlacementHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.EntryDigest))
 		i--
 		dAtA[i] = 0x7d
+	}
+	if m.PeopleDigest != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PeopleDigest))
+		i--
+		dAtA[i] = 0x75
+	}
+	if m.OutageMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMilliseconds))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -491,6 +505,11 @@ func (m *Age) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FluentMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FluentMilliseconds))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.TypingMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TypingMilliseconds))
 		i--
@@ -673,6 +692,12 @@ func (m *PlacementHistory) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OutageMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageMilliseconds))
+	}
+	if m.PeopleDigest != 0 {
+		n += 5
+	}
 	if m.EntryDigest != 0 {
 		n += 5
 	}
@@ -763,6 +788,9 @@ func (m *Age) SizeVT() (n int) {
 	}
 	if m.TypingMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TypingMilliseconds))
+	}
+	if m.FluentMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FluentMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -996,6 +1024,35 @@ func (m *PlacementHistory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMilliseconds", wireType)
+			}
+			m.OutageMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeopleDigest", wireType)
+			}
+			m.PeopleDigest = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PeopleDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 15:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EntryDigest", wireType)
@@ -1554,6 +1611,25 @@ func (m *Age) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TypingMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FluentMilliseconds", wireType)
+			}
+			m.FluentMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FluentMilliseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

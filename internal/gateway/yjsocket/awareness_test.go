@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/stretchr/testify/require"
+
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
@@ -139,4 +141,9 @@ func TestStateBelongsToItsSubject(t *testing.T) {
 	newcomer := f.startGateway(gateway.Config{}).dialClient()
 	newcomer.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
 	newcomer.expectMessage(yjs.MessageAwareness, encodeState(2, 1, "[]"))
+}
+
+func TestYjsClientNamesASessionWithoutASubject(t *testing.T) {
+	f, _, _ := announceState(t)
+	require.Contains(t, f.service.ListClientNames(documentID), "1")
 }

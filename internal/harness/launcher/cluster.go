@@ -3,6 +3,7 @@ package launcher
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,8 @@ type Config struct {
 	HostRTT time.Duration
 	// Secret is equal on all hosts, which derive the certificate authority and the token key from it.
 	Secret string
+	// RequiresTokens makes the nodes verify tokens also without a Secret.
+	RequiresTokens bool
 
 	// Environment holds more variables for the nodes, as NAME=VALUE.
 	Environment []string
@@ -61,6 +64,7 @@ type Cluster struct {
 	nodes     []*Node
 	siteNodes [][]*Node
 	token     string
+	tokenKey  ed25519.PrivateKey
 	http      *http.Client
 	// resources holds the directory lock and the port reservations.
 	resources []io.Closer
@@ -165,7 +169,7 @@ func (c *Cluster) Nodes() []*Node { return c.nodes }
 // SiteNodes returns the nodes of a site.
 func (c *Cluster) SiteNodes(siteIndex int) []*Node { return c.siteNodes[siteIndex] }
 
-// Token returns a token with every permission, or "" on one host, where nodes need none.
+// Token returns a token with every permission, or "" if the nodes need none.
 func (c *Cluster) Token() string { return c.token }
 
 func (c *Cluster) filterNodes(matches func(*Node) bool) (nodes []*Node) {

@@ -32,8 +32,12 @@ func (c *Cluster) writeCredentials() error {
 	}
 	if secret == "" {
 		secret = rand.Text()
-	} else if err := c.createToken(deriveKey(secret, "token")); err != nil {
-		return err
+	}
+	if c.config.Secret != "" || c.config.RequiresTokens {
+		c.tokenKey = deriveKey(secret, "token")
+		if err := c.createToken(c.tokenKey); err != nil {
+			return err
+		}
 	}
 	if err := pki.CreateAuthorityWithKey(directory, deriveKey(secret, "authority")); err != nil {
 		return err
@@ -45,6 +49,9 @@ func (c *Cluster) writeCredentials() error {
 	}
 	return nil
 }
+
+// TokenKey returns the key that signs the cluster's tokens, or nil if its nodes need none.
+func (c *Cluster) TokenKey() ed25519.PrivateKey { return c.tokenKey }
 
 func deriveKey(secret, purpose string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(purpose + "\x00" + secret))

@@ -8,17 +8,24 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/harness/bench/faults"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
 	"github.com/bivane/fabric/internal/harness/emulation"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 // maxSharedConnections bounds the connections of all sites' shared clients.
 const maxSharedConnections = 1000
+
+// tokenMargin covers the parts of a run before and after its measured duration.
+const tokenMargin = 24 * time.Hour
 
 // anyNode is the destination.nodeIndex of a connection that prefers no node.
 const anyNode = -1
@@ -36,7 +43,9 @@ type connection struct {
 	siteRTT     time.Duration
 	destination destination
 	// memberCount is guarded by the pool's mutex.
-	memberCount int
+	memberCount, capacity int
+	// isLost drops all traffic without telling the node, as when a laptop sleeps.
+	isLost atomic.Bool
 	// getClient connects on first use, so that a generator does not dial everything at once.
 	getClient func() *client.Client
 }
@@ -99,12 +108,31 @@ func (p *connectionPool) listSites(origin int) []client.Site {
 	return sites
 }
 
-func (p *connectionPool) newConnection(user workload.User, documentID string) *connection {
-	c := &connection{pool: p, user: user, siteRTT: p.generator.world.GetUserRTT(user, user.Site)}
+// createToken returns the token of a client, or "" if the nodes require none.
+func (p *connectionPool) createToken(plan *workload.Member) (string, error) {
+	job := p.generator.job
+	if !plan.HasOwnToken() || job.Token == "" {
+		return job.Token, nil
+	}
+	claims := &auth.Claims{Prefix: new(""), Permissions: []auth.Permission{auth.Write}, Placement: new(!plan.IsBot)}
+	claims.Subject, claims.ExpiresAt = plan.Subject, jwt.NewNumericDate(time.Now().Add(job.Scenario.Duration.Duration+tokenMargin))
+	return auth.SignToken(job.TokenKey, claims)
+}
+
+func (p *connectionPool) newConnection(plan workload.Member, documentID string) *connection {
+	c := &connection{
+		pool: p, user: plan.User, siteRTT: p.generator.world.GetUserRTT(plan.User, plan.Site),
+		capacity: p.generator.job.Scenario.Topology.SessionsPerConnection,
+	}
 	c.getClient = sync.OnceValue(func() *client.Client {
-		config := client.Config{Sites: p.siteLists[user.Site](), DocumentID: documentID, Dial: c.dialNode}
-		if token := p.generator.job.Token; token != "" {
-			config.Token = func(context.Context, string) (string, error) { return token, nil }
+		config := client.Config{DocumentID: documentID, Dial: c.dialNode}
+		if plan.HasSeed {
+			config.URLs = p.sortedURLs[plan.SeedSite][:1]
+		} else {
+			config.Sites = p.siteLists[plan.Site]()
+		}
+		if token, err := p.createToken(&plan); token != "" || err != nil {
+			config.Token = func(context.Context, string) (string, error) { return token, err }
 		}
 		created, err := client.New(config)
 		if err != nil {
@@ -123,11 +151,17 @@ func (p *connectionPool) acquireConnection(m *member) *connection {
 		documentID = m.document.plan.ID
 		target.nodeIndex = protocol.SelectNodeIndex(documentID, len(p.sortedURLs[user.Site]))
 	}
+	if m.plan.HasOwnToken() || m.plan.HasSeed || m.plan.MayVanish {
+		c := p.newConnection(m.plan, documentID)
+		c.destination, c.capacity, c.memberCount = target, 1, 1
+		p.generator.recorder.addConnections(1)
+		return c
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	available := p.available[target]
 	if len(available) == 0 {
-		available = append(available, p.newConnection(user, documentID))
+		available = append(available, p.newConnection(m.plan, documentID))
 		available[0].destination = target
 		p.generator.recorder.addConnections(1)
 	}
@@ -166,14 +200,12 @@ func (p *connectionPool) getSharedClient(site int) *client.Client {
 	if index == len(p.shared[site]) {
 		// An arbitrary main document keeps the client on one node, whichever documents it writes.
 		user, documentID := world.DrawUser(p.random, site, 0), fmt.Sprint(rand.Int())
-		p.shared[site] = append(p.shared[site], p.newConnection(user, documentID))
+		p.shared[site] = append(p.shared[site], p.newConnection(workload.Member{User: user}, documentID))
 	}
 	return p.shared[site][index].getClient()
 }
 
-func (c *connection) isFull() bool {
-	return c.memberCount == c.pool.generator.job.Scenario.Topology.SessionsPerConnection
-}
+func (c *connection) isFull() bool { return c.memberCount == c.capacity }
 
 func (c *connection) getRTT(site int) time.Duration {
 	if site == c.user.Site {
@@ -189,10 +221,11 @@ func (c *connection) dialNode(ctx context.Context, _, address string) (net.Conn,
 		path.RTT = max(0, path.RTT-g.job.HostRTT)
 	}
 	isolations := slices.DeleteFunc(slices.Clone(g.faults.faults), func(f *trackedFault) bool { return !f.Clients || !f.targets[node.Node] })
+	path.IsBlocked = c.isLost.Load
 	if len(isolations) > 0 {
 		path.IsBlocked = func() bool {
 			now := g.getTime()
-			return slices.ContainsFunc(isolations, func(f *trackedFault) bool { return f.Start <= now && now < f.End })
+			return c.isLost.Load() || slices.ContainsFunc(isolations, func(f *trackedFault) bool { return f.Start <= now && now < f.End })
 		}
 	}
 	return emulation.DialClient(ctx, address, path)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,9 @@ type document struct {
 	phase  *phase
 	// members follows phase.Members, or is empty before the document opens.
 	members []*member
+	// background follows plan.Background once the document is open, and leftBehind holds the members
+	// whose sessions have outlasted a handoff.
+	background, leftBehind []*member
 	// authors holds every past and present editor, by the index of its checker.Writer.
 	authors     []*member
 	clientCount int
@@ -92,8 +96,11 @@ func (d *document) scheduleOnce(at time.Duration, action func(scheduled time.Dur
 	})
 }
 
-// addMembers creates the members of the current phase that do not exist yet, and returns them.
+// addMembers creates the members that do not exist yet, and returns those of the current phase.
 func (d *document) addMembers() []*member {
+	for _, plan := range d.plan.Background[len(d.background):] {
+		d.background = append(d.background, newMember(d, plan))
+	}
 	existingCount := len(d.members)
 	for _, plan := range d.phase.Members[existingCount:] {
 		d.members = append(d.members, newMember(d, plan))
@@ -106,7 +113,7 @@ func (d *document) openSessions(requested time.Duration) {
 	if !d.isOpen || !d.phase.hasArrived {
 		return
 	}
-	for _, member := range d.members {
+	for _, member := range slices.Concat(d.background, d.members) {
 		if member.session == nil && member.plan.OpenTime <= requested && (member.plan.IsEditor || d.doesExist) {
 			member.openSession(requested)
 		}
@@ -188,9 +195,14 @@ func (d *document) scheduleWorkload() {
 func (d *document) startTyping(start time.Duration) {
 	typings := d.plan.ListTypings(d.phase.Phase, d.generator.job.Scenario.Warmup.Duration)
 	for _, member := range d.members {
-		typing := typings[member.plan.TurnIndex]
+		typing := member.plan.SelectTyping(typings)
 		if member.plan.IsEditor && (member.typing == nil || *member.typing != typing) {
-			member.startTyping(&typing, start)
+			member.startTyping(&typing, max(start, d.phase.GetTypingStart()))
+		}
+	}
+	for _, member := range d.background {
+		if member.plan.IsBot && member.typing == nil {
+			member.startTyping(new(d.plan.GetBotTyping()), start)
 		}
 	}
 }

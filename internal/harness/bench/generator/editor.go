@@ -62,6 +62,9 @@ func (m *member) offerEdit(scheduled time.Duration) {
 	})
 	m.starts = append(m.starts, scheduled)
 	m.submitEdits()
+	if m.plan.IsBot {
+		return // Its edits are checked, but placement does not serve them, so they are not measured.
+	}
 	d.phase.firstEdit = min(d.phase.firstEdit, max(scheduled, d.phase.Arrival))
 	d.generator.recorder.recordOffer(d.plan.GroupIndex, scheduled, now)
 }
@@ -115,11 +118,11 @@ func (m *member) handleAck(ack client.Ack, now time.Duration) {
 	edit := m.pending[0]
 	edit.wasResent = edit.wasResent || ack.Resent
 	m.removeFirstPending()
-	if !d.isDrained {
+	if !d.isDrained && !m.plan.IsBot {
 		m.measureAck(&edit, &ack, now)
 	}
-	if m.isRetired && len(m.pending) == 0 {
-		m.closeSession()
+	if m.retirement != "" && len(m.pending) == 0 {
+		m.endSession(m.retirement)
 	}
 	m.submitEdits()
 }

@@ -214,3 +214,22 @@ func TestFaultHitsTheReplicasOnEveryNodeOfItsTarget(t *testing.T) {
 		require.Len(t, d.faultState.impacts, 1, node)
 	}
 }
+
+func TestTabsAndBotsHaveSessionsAndOnlyPeopleAreMeasured(t *testing.T) {
+	measured := runGenerator(t, "idle_tabs = 2\nbots = 1\nbot_rate = 20", nil)
+	require.Empty(t, measured.Violations)
+	require.Equal(t, 18, measured.Sessions)
+	require.EqualValues(t, 120, measured.Groups[0].Offered)
+	require.EqualValues(t, (120+60)*5, measured.Groups[0].Delivery.Count())
+}
+
+func TestHandoffLeavesSessionsBehind(t *testing.T) {
+	for _, end := range []string{"open", "hidden", "vanished"} {
+		t.Run(end, func(t *testing.T) {
+			measured := runGenerator(t,
+				"tabs = [2, 2]\n[[moves]]\ndocuments = 'teams'\ncount = 3\nover = '300ms'\nmode = 'handoff'\nold_sessions = '"+end+"'", nil)
+			require.Empty(t, measured.Violations)
+			require.Equal(t, 2*3*5, measured.Sessions)
+		})
+	}
+}

@@ -6,9 +6,13 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/internal/harness/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
 	"github.com/bivane/fabric/internal/harness/checker"
 )
+
+// lostConnectionLifetime exceeds the time that a node takes to notice a connection that has vanished.
+const lostConnectionLifetime = 3 * time.Minute
 
 // member is an editor or a viewer. It keeps its client ID, position and unacknowledged edits when it
 // travels, and has one session on each connection that it uses.
@@ -30,7 +34,8 @@ type member struct {
 	isOpening bool
 	// openResult receives the outcome of the open, if it is not nil.
 	openResult chan<- error
-	isRetired  bool
+	// retirement is empty until a handoff replaces the member.
+	retirement scenario.SessionEnd
 	hasFailed  bool
 
 	editor
@@ -107,20 +112,37 @@ func (m *member) closeSession() {
 	m.session, m.connection = nil, nil
 }
 
+// endSession leaves the session that the member had before a move.
+func (m *member) endSession(end scenario.SessionEnd) {
+	switch d := m.document; {
+	case m.session == nil || end == scenario.Closed:
+		m.closeSession()
+	case end == scenario.Vanished:
+		m.connection.isLost.Store(true)
+		lost := &member{document: d, session: m.session, connection: m.connection}
+		d.scheduleOnce(d.generator.getTime()+lostConnectionLifetime, func(time.Duration) { lost.closeSession() })
+		m.routeToken, m.session, m.connection = m.session.RouteToken(), nil, nil
+		m.sessionNumber++
+	default:
+		d.leftBehind = append(d.leftBehind, m)
+		m.session.SetHidden(end == scenario.Hidden)
+	}
+}
+
 // startTravel disconnects the member, which opens its next session as destination.
 func (m *member) startTravel(destination workload.Member) {
 	if m.session != nil {
 		m.suspendEdits(m.document.phase.Start)
 	}
-	m.closeSession()
+	m.endSession(m.document.phase.OldSessions)
 	m.plan = destination
 }
 
 // retireClient stops the member's typing, and closes its session once its edits are acknowledged.
 func (m *member) retireClient() {
-	m.isRetired, m.typing = true, nil
+	m.retirement, m.typing = m.document.phase.OldSessions, nil
 	if len(m.pending) == 0 {
-		m.closeSession()
+		m.endSession(m.retirement)
 	} else if m.session == nil {
 		m.openSession(m.document.phase.Start)
 	}

@@ -8,6 +8,7 @@ package generator
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -37,6 +38,8 @@ type Job struct {
 	IsUnreplicated bool
 	// Token grants access to every document, if the nodes require one.
 	Token string
+	// TokenKey signs the tokens of the clients that have claims of their own.
+	TokenKey ed25519.PrivateKey
 	// Index selects one of the host's Count generators.
 	Index, Count int
 	// DedicatedDocuments are the IDs of the documents that the last generators serve, one each.

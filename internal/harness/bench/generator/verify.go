@@ -63,7 +63,7 @@ func (d *document) countUndeliveredEdits() int {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	count := 0
-	for _, member := range d.members {
+	for _, member := range slices.Concat(d.members, d.background, d.leftBehind) {
 		if member.isSubscribed() {
 			count += max(0, int(d.history.LastSeq())-int(member.getReader().Position()))
 		}
@@ -74,7 +74,7 @@ func (d *document) countUndeliveredEdits() int {
 func (d *document) finishSubscriptions() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, member := range d.members {
+	for _, member := range slices.Concat(d.members, d.background, d.leftBehind) {
 		if member.isSubscribed() {
 			member.getReader().FinishSubscription()
 			member.finishOpening(workload.Never, nil)

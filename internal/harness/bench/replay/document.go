@@ -72,6 +72,16 @@ func (d *document) scheduleWorkload() {
 		next := &d.plan.Phases[index]
 		d.run.scheduleAt(max(next.Start, d.plan.OpenTime), func() { d.startPhase(next) })
 	}
+	for _, plan := range d.plan.Background {
+		d.run.scheduleAt(plan.OpenTime, func() {
+			m := d.newMember()
+			m.plan = plan
+			m.openSession()
+			if plan.IsBot {
+				m.startTyping(d.plan.GetBotTyping())
+			}
+		})
+	}
 }
 
 func (d *document) startPhase(next *workload.Phase) {
@@ -82,7 +92,7 @@ func (d *document) startPhase(next *workload.Phase) {
 	}
 	for _, m := range d.members {
 		if next.Mode != scenario.Join {
-			m.closeSession()
+			m.endSession(next.OldSessions)
 		}
 	}
 	if next.Mode == scenario.Handoff {
@@ -101,7 +111,7 @@ func (d *document) startPhase(next *workload.Phase) {
 			}
 		})
 		if plan.IsEditor {
-			m.startTyping(typings[plan.TurnIndex])
+			m.startTyping(plan.SelectTyping(typings))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/bench/result"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
@@ -15,8 +16,9 @@ import (
 // member is one user. Its client calls its node directly, so the user's own RTT is added to each latency.
 type member struct {
 	*testbed.Client
-	document *document
-	plan     workload.Member
+	document  *document
+	plan      workload.Member
+	entrySite int
 	// The member is offline while it has no session, and offlineEditCount edits then wait.
 	offlineEditCount int
 	openedAt         time.Duration
@@ -27,10 +29,14 @@ func (d *document) newMember() *member {
 	m := &member{document: d}
 	m.Client = d.run.NewClient(testbed.ClientConfig{
 		Options: service.OpenOptions{DocumentID: d.plan.ID, ClientID: fmt.Sprint("client-", d.clientCount), SkipHistory: true},
-		History: d.history, ChooseNode: func() *world.Node { return d.drawNode(m.plan.Site) },
+		History: d.history, ChooseNode: func() *world.Node {
+			m.entrySite = d.run.findEntrySite(m.plan.Site)
+			return d.drawNode(m.entrySite)
+		},
 		OnAppend: func(*wire.Append) func(*wire.Response) { return d.recordResponse },
 		OnOpened: m.recordOpen, OnError: func(*wire.Error) { d.run.measurements.ClientErrors++ },
 	})
+	d.run.members = append(d.run.members, m)
 	return m
 }
 
@@ -45,6 +51,7 @@ func (m *member) openSession() {
 	r := m.document.run
 	m.Disconnect()
 	m.HasSession, m.Options.Editor, m.openedAt = true, m.plan.IsEditor, r.getTime()
+	m.Options.Subject, m.Options.IsBot = m.plan.Subject, m.plan.IsBot
 	m.Connect()
 	r.sessionCount++
 	r.measurements.Sessions = max(r.measurements.Sessions, r.sessionCount)
@@ -53,8 +60,17 @@ func (m *member) openSession() {
 	}
 }
 
-func (m *member) closeSession() {
-	if m.HasSession {
+func (m *member) endSession(end scenario.SessionEnd) {
+	switch {
+	case !m.HasSession || end == scenario.LeftOpen:
+	case end == scenario.Hidden:
+		m.UseSession(func(session service.Session) { session.SetHidden(true) })
+	case end == scenario.Vanished:
+		// The next connection, which has no session, delivers the pending edits.
+		m.AbandonConnection()
+		m.HasSession = false
+		m.Connect()
+	default:
 		m.CloseSession()
 		m.document.run.sessionCount--
 	}
@@ -64,12 +80,13 @@ func (m *member) startTyping(typing workload.Typing) {
 	d, typedPhase := m.document, m.document.phase
 	var typeEdit func()
 	typeEdit = func() {
-		if d.phase == typedPhase {
+		if d.phase == typedPhase || m.plan.IsBot {
 			m.offerEdit()
 			d.run.scheduleAt(typing.DrawNextEdit(d.random, d.run.getTime()), typeEdit)
 		}
 	}
-	d.run.scheduleAt(typing.DrawFirstEdit(d.random, max(typing.Origin, d.run.getTime())), typeEdit)
+	start := max(-d.run.plan.Scenario.Warmup.Duration, d.run.getTime(), d.phase.GetTypingStart())
+	d.run.scheduleAt(typing.DrawFirstEdit(d.random, start), typeEdit)
 }
 
 // submitEdit sends an edit of sizeBytes, and calls done when it is acknowledged.
@@ -95,6 +112,10 @@ func (m *member) offerEdit() {
 		return
 	}
 	d := m.document
+	if m.plan.IsBot {
+		m.submitEdit(workload.DrawByteCount(d.random, d.plan.Group.EditBytes), func(*wire.Response) {})
+		return
+	}
 	r := m.document.run
 	editPhase := m.document.phase
 	start := r.getTime()

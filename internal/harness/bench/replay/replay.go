@@ -2,18 +2,18 @@
 // does over hours, or on hundreds of sites, without the noise of a shared machine.
 //
 // It models distance, syncs and handshakes, but not CPU time, and it limits bandwidth for each
-// connection and not for each node. It has no faults, no reads and no initial_edits.
+// connection and not for each node. It has no reads, no initial_edits and no fault that stops a node.
 package replay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/baseline"
+	"github.com/bivane/fabric/internal/harness/bench/faults"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
@@ -39,14 +39,18 @@ type run struct {
 	checker      *checker.Checker
 	measurements result.Measurements
 	sessionCount int
+	members      []*member
+	faults       []*activeFault
+	// isolationCounts is indexed by site.
+	isolationCounts map[int]int
 	// origin is the simulated time at which warmup ends.
 	origin time.Duration
 }
 
 // Run replays a valid scenario.
 func Run(ctx context.Context, s *scenario.Scenario, placementName string) (*result.Result, error) {
-	if len(s.Faults) > 0 {
-		return nil, errors.New("a replay cannot inject [[faults]]; use `bivane-bench run`")
+	if err := checkFaultKinds(s); err != nil {
+		return nil, err
 	}
 	plan, err := workload.NewPlan(s)
 	if err != nil {
@@ -65,6 +69,9 @@ func Run(ctx context.Context, s *scenario.Scenario, placementName string) (*resu
 	for _, d := range documents {
 		d.scheduleWorkload()
 	}
+	for _, injection := range faults.BuildSchedule(plan) {
+		r.scheduleAt(injection.Start, func() { r.injectFault(injection) })
+	}
 	r.scheduleAt(0, r.measureTraffic)
 	r.scheduleAt(s.Duration.Duration, r.measureTraffic)
 	if err := r.waitUntil(ctx, workload.Never, func() bool { return r.getTime() > s.Duration.Duration+drainTime }); err != nil {
@@ -79,7 +86,7 @@ func Run(ctx context.Context, s *scenario.Scenario, placementName string) (*resu
 
 func newRun(plan *workload.Plan, placementName string) *run {
 	s := plan.Scenario
-	r := &run{plan: plan, documents: map[string]*document{}, origin: workload.Never}
+	r := &run{plan: plan, documents: map[string]*document{}, isolationCounts: map[int]int{}, origin: workload.Never}
 	r.measurements.Groups = make([]result.Group, len(s.Documents))
 	if s.Duration.Duration <= maxTimelineDuration {
 		r.measurements.Timeline = result.NewTimeline(s.Duration.Duration)
@@ -92,7 +99,7 @@ func newRun(plan *workload.Plan, placementName string) *run {
 	config.Overlay.Seeds = []string{plan.Sites[0].FormatNodeName(0)}
 	r.Cluster = testbed.New(testbed.Config{
 		World: world.Config{Seed: uint64(s.Seed), Jitter: s.Topology.Jitter, BytesPerSecond: int(s.Topology.NodeMbit * 1e6 / 8)},
-		Sites: plan.Sites, SiteRTT: plan.RTT, NewProgram: testbed.NewFabricFactory(config),
+		Sites: plan.Sites, SiteRTT: plan.RTT, ExtraRTT: r.getLinkDelay, NewProgram: testbed.NewFabricFactory(config),
 	})
 	r.siteNodes = make([][]*world.Node, len(plan.Sites))
 	for index, site := range plan.Sites {

@@ -55,7 +55,8 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 		TCP:       emulation.TCP{Loss: topology.Loss, CongestionControl: emulation.CongestionControl(topology.CongestionControl)},
 		Placement: r.Placement, CentralSite: r.plan.Sites[0].Name, ReplicaCount: r.ReplicaCount, BasePort: basePort,
 		Hosts: r.Hosts, HostIndex: r.HostIndex, NodeHosts: r.nodeHosts, HostRTT: r.hostRTT, Secret: r.Secret,
-		OnProgress: func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,
+		RequiresTokens: r.plan.Scenario.NeedsTokens(),
+		OnProgress:     func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,
 	})
 	if err != nil {
 		return err

@@ -58,7 +58,7 @@ func newGeneratorSet(cancelRun context.CancelCauseFunc) *generatorSet {
 func (r *runner) startGenerators() error {
 	job := generator.Job{
 		Scenario: *r.plan.Scenario, Injections: r.injections, ClientURLs: make([][]string, len(r.plan.Sites)),
-		NodeHosts: r.nodeHosts, HostIndex: r.HostIndex, HostRTT: r.hostRTT, Token: r.cluster.Token(),
+		NodeHosts: r.nodeHosts, HostIndex: r.HostIndex, HostRTT: r.hostRTT, Token: r.cluster.Token(), TokenKey: r.cluster.TokenKey(),
 	}
 	for _, node := range r.cluster.Nodes() {
 		job.ClientURLs[node.SiteIndex] = append(job.ClientURLs[node.SiteIndex], node.ClientURL)

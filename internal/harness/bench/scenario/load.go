@@ -43,12 +43,17 @@ read_from = "editors"
 locations = ["any"]
 spread_km = 50
 created_at = "editors"
+tabs = [1, 1]
+bot_rate = 1
+background_at = "editors"
+seed_at = "editors"
 
 [[moves]]
 over = "60s"
 to = "any"
 distance_km = [0, 20000]
 mode = "travel"
+old_sessions = "closed"
 repeat = 1
 
 [[faults]]

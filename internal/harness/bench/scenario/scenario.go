@@ -4,6 +4,7 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -80,6 +81,17 @@ type Group struct {
 	OpenAt         Duration   `toml:"open_at"`
 	OpenOver       Duration   `toml:"open_over"`
 	Idle           bool       `toml:"idle"`
+	Tabs           Range[int] `toml:"tabs"`
+	IdleTabs       int        `toml:"idle_tabs"`
+	Bots           int        `toml:"bots"`
+	BotRate        float64    `toml:"bot_rate"`
+	BackgroundAt   Selector   `toml:"background_at"`
+	SeedAt         Selector   `toml:"seed_at"`
+}
+
+// NeedsTokens reports whether some clients differ from the others in the claims of their tokens.
+func (s *Scenario) NeedsTokens() bool {
+	return slices.ContainsFunc(s.Documents, func(group Group) bool { return group.Tabs.Max() > 1 || group.Bots > 0 })
 }
 
 // MoveMode says what happens to the clients of a document whose users move.
@@ -92,18 +104,30 @@ const (
 	Join    MoveMode = "join"
 )
 
+// SessionEnd says what becomes of the sessions that a move leaves behind.
+type SessionEnd string
+
+// The ends of a session.
+const (
+	Closed   SessionEnd = "closed"
+	LeftOpen SessionEnd = "open"
+	Hidden   SessionEnd = "hidden"
+	Vanished SessionEnd = "vanished"
+)
+
 // Move relocates the users of some documents.
 type Move struct {
-	Documents  string         `toml:"documents"`
-	Count      int            `toml:"count"`
-	At         Duration       `toml:"at"`
-	Over       Duration       `toml:"over"`
-	To         Selector       `toml:"to"`
-	DistanceKm Range[float64] `toml:"distance_km"`
-	Mode       MoveMode       `toml:"mode"`
-	Offline    Duration       `toml:"offline"`
-	Repeat     int            `toml:"repeat"`
-	Every      Duration       `toml:"every"`
+	Documents   string         `toml:"documents"`
+	Count       int            `toml:"count"`
+	At          Duration       `toml:"at"`
+	Over        Duration       `toml:"over"`
+	To          Selector       `toml:"to"`
+	DistanceKm  Range[float64] `toml:"distance_km"`
+	Mode        MoveMode       `toml:"mode"`
+	Offline     Duration       `toml:"offline"`
+	OldSessions SessionEnd     `toml:"old_sessions"`
+	Repeat      int            `toml:"repeat"`
+	Every       Duration       `toml:"every"`
 }
 
 // FaultKind is the effect of a fault.

@@ -13,6 +13,7 @@ import (
 
 // Limits on a scenario, far above what hardware can run.
 const (
+	maxTabCount       = 100
 	maxCount          = 100_000_000
 	maxSiteCount      = 3000
 	maxNodesPerSite   = 100
@@ -135,6 +136,12 @@ func (v *validator) checkGroup(group Group) {
 	v.requireCondition(group.Turn.Duration == 0 || group.Turn.Duration >= time.Millisecond, "turn", "is %v, expected 0s or at least 1ms", group.Turn)
 	v.checkSelector("created_at", group.CreatedAt, Editors, FirstEdit)
 	v.checkDuration("open_over", group.OpenOver)
+	checkRange(v, "tabs", group.Tabs, 1, maxTabCount)
+	checkBounds(v, "idle_tabs", group.IdleTabs, 0, maxSessionCount)
+	checkBounds(v, "bots", group.Bots, 0, maxSessionCount)
+	checkBounds(v, "bot_rate", group.BotRate, 0, maxRate)
+	v.checkSelector("background_at", group.BackgroundAt, Editors)
+	v.checkSelector("seed_at", group.SeedAt, Editors)
 }
 
 func (v *validator) checkMove(s *Scenario, move Move) {
@@ -148,7 +155,15 @@ func (v *validator) checkMove(s *Scenario, move Move) {
 	checkRange(v, "distance_km", move.DistanceKm, 0, maxDistanceKm)
 	checkChoice(v, "mode", move.Mode, Travel, Handoff, Join)
 	v.checkDuration("offline", move.Offline)
-	v.requireCondition(move.Offline.Duration == 0 || move.Mode == Travel, "offline", "applies to the mode travel, not to %q", move.Mode)
+	v.requireCondition(move.Offline.Duration == 0 || move.Mode != Join, "offline", "applies to the modes travel and handoff, not to %q", move.Mode)
+	switch move.Mode {
+	case Travel:
+		checkChoice(v, "old_sessions", move.OldSessions, Closed, Vanished)
+	case Handoff:
+		checkChoice(v, "old_sessions", move.OldSessions, Closed, LeftOpen, Hidden, Vanished)
+	case Join:
+		v.requireCondition(move.OldSessions == Closed, "old_sessions", "applies to the modes travel and handoff, not to %q", move.Mode)
+	}
 }
 
 func (v *validator) checkFault(s *Scenario, fault Fault) {

@@ -32,6 +32,8 @@ type Document struct {
 	OpenTime time.Duration
 	// Phases holds the initial users and then the users after each move.
 	Phases []Phase
+	// Background holds the idle tabs and the bots. They open with the editors, and stay where they are.
+	Background []Member
 }
 
 // Phase is a period in which a document's users stay where they are.
@@ -40,15 +42,16 @@ type Phase struct {
 	Start, Arrival time.Duration
 	// Mode is empty in the first phase. After a travel Members has the same clients as before, and
 	// after a join it starts with them.
-	Mode    scenario.MoveMode
-	Members []Member
+	Mode        scenario.MoveMode
+	OldSessions scenario.SessionEnd
+	Members     []Member
 	// Centre is the first centre of the initial users, or the destination of the move.
 	Centre int
 	// TurnCount is how many centres take turns, or 1.
 	TurnCount int
 }
 
-// Member is an editor or a viewer of a document.
+// Member is one client of a document.
 type Member struct {
 	User
 	IsEditor bool
@@ -56,22 +59,40 @@ type Member struct {
 	TurnIndex int
 	// OpenTime is the earliest time at which the member has a session.
 	OpenTime time.Duration
+	// TabCount is the number of clients that share the editor's edits. If it is above 1, they have the
+	// same Subject and follow each other, and the member is the one at TabIndex.
+	TabCount, TabIndex int
+	Subject            string
+	IsBot              bool
+	// If HasSeed is set, the client knows only SeedSite and must find its own.
+	HasSeed  bool
+	SeedSite int
+	// MayVanish is set if one of the document's moves cuts connections without a close.
+	MayVanish bool
 }
 
 func (p *Phase) countEditors() (count int) {
 	for _, member := range p.Members {
-		if member.IsEditor {
+		if member.IsEditor && member.TabIndex == 0 {
 			count++
 		}
 	}
 	return count
 }
 
+// GetTypingStart returns when the editors begin to type. Travellers also type while they are offline.
+func (p *Phase) GetTypingStart() time.Duration {
+	if p.Mode == scenario.Handoff {
+		return p.Arrival
+	}
+	return p.Start
+}
+
 // ListEditorSites returns the site of each editor.
 func (p *Phase) ListEditorSites() []int {
 	var sites []int
 	for _, member := range p.Members {
-		if member.IsEditor {
+		if member.IsEditor && member.TabIndex == 0 {
 			sites = append(sites, member.Site)
 		}
 	}
@@ -101,6 +122,7 @@ func (p *Plan) buildDocument(group *groupPlan, index, centre int, random *rand.R
 	} else if members := document.Phases[0].Members; len(members) > 0 {
 		document.CreationSite = members[0].Site
 	}
+	p.addClientTraits(document, index)
 	return document
 }
 
@@ -141,11 +163,12 @@ func (p *Plan) drawFirstPhase(group *groupPlan, index, centre int, random *rand.
 func (p *Plan) drawNextPhase(document *Document, move scheduledMove, random *rand.Rand) Phase {
 	previous := document.Phases[len(document.Phases)-1]
 	phase := Phase{
-		Start:     move.start,
-		Arrival:   min(move.start+move.Offline.Duration, p.Scenario.Duration.Duration),
-		Mode:      move.Mode,
-		Centre:    p.drawDestination(random, move.Move, previous.Centre),
-		TurnCount: 1,
+		Start:       move.start,
+		Arrival:     min(move.start+move.Offline.Duration, p.Scenario.Duration.Duration),
+		Mode:        move.Mode,
+		OldSessions: move.OldSessions,
+		Centre:      p.drawDestination(random, move.Move, previous.Centre),
+		TurnCount:   1,
 	}
 	arriving := previous.Members
 	if move.Mode == scenario.Join {
@@ -179,7 +202,7 @@ func (d *Document) addSiteRates(rates []float64, at, warmup time.Duration) {
 	}
 	rate := d.getTypingRate(phase)
 	for _, member := range phase.Members {
-		if member.IsEditor && member.TurnIndex == turnIndex {
+		if member.IsEditor && member.TabIndex == 0 && member.TurnIndex == turnIndex {
 			rates[member.Site] += rate
 		}
 	}

@@ -16,7 +16,7 @@ type Plan struct {
 	groups []*groupPlan
 	// DocumentCount is the number of documents, idle ones included.
 	DocumentCount int
-	// SessionCount is the number of sessions once every document is open and every join has happened.
+	// SessionCount bounds the number of sessions once every document is open and every move has happened.
 	SessionCount int
 	// EditsPerSecond is the total rate after the limit of max_editor_rate.
 	EditsPerSecond float64
@@ -71,7 +71,7 @@ func (p *Plan) drawUserCounts(group *groupPlan, random *rand.Rand) {
 		viewerCount := drawUniform(random, group.Viewers)
 		group.editorCounts[index], group.viewerCounts[index] = int32(editorCount), int32(viewerCount)
 		limits[index] = float64(editorCount) * group.MaxEditorRate / float64(countTurns(group.Group, editorCount))
-		p.SessionCount += editorCount + viewerCount
+		p.SessionCount += editorCount*group.Tabs.Max() + viewerCount + group.IdleTabs + group.Bots
 	}
 	group.editRates = distributeRate(group.EditsPerSecond, group.shares, limits)
 	for _, rate := range group.editRates {
@@ -103,8 +103,8 @@ func (p *Plan) scheduleMoves(group *groupPlan, order []int) {
 			for round := 0; round < move.Repeat && start < p.Scenario.Duration.Duration; round++ {
 				group.moves[index] = append(group.moves[index], scheduledMove{move, start})
 				start += move.Every.Duration
-				if move.Mode == scenario.Join {
-					p.SessionCount += int(group.editorCounts[index] + group.viewerCounts[index])
+				if move.Mode == scenario.Join || move.OldSessions != scenario.Closed {
+					p.SessionCount += int(group.editorCounts[index])*group.Tabs.Max() + int(group.viewerCounts[index])
 				}
 			}
 		}
