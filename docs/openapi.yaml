@@ -51,6 +51,7 @@ paths:
         - { name: client_id, in: query, description: The author. Without it a repeated request is a new edit., schema: { type: string, minLength: 1, maxLength: 256 } }
         - { name: client_seq, in: query, description: The author's number for the edit. It and client_id require each other., schema: { type: integer, minimum: 1 } }
         - { name: expected_seq, in: query, description: Append only if this is the last seq., schema: { $ref: "#/components/schemas/Number" } }
+        - { name: known_seq, in: query, description: The latest seq that the author had seen when it first sent the edit. It requires client_id., schema: { $ref: "#/components/schemas/Number" } }
       requestBody:
         description: The edit, of 0 bytes to 4 MiB.
         content: { application/octet-stream: {} }
@@ -278,6 +279,7 @@ components:
             - client_seq_gap
             - client_seq_reused
             - already_applied
+            - client_expired
             - expected_seq_mismatch
             - snapshot_beyond_end
             - snapshot_incomplete
