@@ -197,3 +197,17 @@ func TestRefusalInsideAMergedAppendAnswersOnlyItsOwnPart(t *testing.T) {
 	}
 	require.Len(t, p.requests[len(p.requests)-2].GetAppend().Edits, 4)
 }
+
+func TestRouteWithoutAQuorumWaitsForAVoterInsteadOfPolling(t *testing.T) {
+	p := newRequestPath(t)
+	partition := p.Isolate(p.listHolders()...)
+	waitForResponses := p.startRequests(newAppendRequest(newAppend(2, "second")))
+	p.RunFor(3500 * time.Millisecond)
+	require.LessOrEqual(t, getFabric(p.router).Statistics().Routing.Lookups, uint64(5))
+	partition.Heal()
+	owner := getFabric(p.router).Links().GetPeer(p.owner.Self)
+	require.True(t, p.RunUntil(time.Minute, func() bool { return !owner.IsOverdue() }))
+	returnedAt := p.Now()
+	require.Nil(t, waitForResponses()[0].Error)
+	require.Less(t, p.Now()-returnedAt, 5*farRTT)
+}

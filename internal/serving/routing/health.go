@@ -21,10 +21,10 @@ const (
 	dialMargin = 100 * time.Millisecond
 )
 
-// HandleHealthChange reviews the routes that depend on an overdue peer.
+// HandleHealthChange reviews the routes that depend on peer.
 func (r *Router) HandleHealthChange(peer *link.Peer) {
 	if !peer.IsOverdue() {
-		delete(r.blockingVoters, peer.Node().Name)
+		r.unblockRoutes(peer)
 		return
 	}
 	r.local.routeBlockedAppends()
@@ -33,6 +33,29 @@ func (r *Router) HandleHealthChange(peer *link.Peer) {
 			active.handleOverdueTarget()
 		}
 		active.checkQuorum()
+	}
+}
+
+// registerBlockingVoters reports whether a quorum of record needs an overdue voter, and then remembers them all.
+func (r *Router) registerBlockingVoters(record *wire.Record) bool {
+	names, neededCount := r.links.ListOverdueVoters(record)
+	if neededCount > 0 {
+		for _, name := range names {
+			r.blockingVoters[name] = true
+		}
+	}
+	return neededCount > 0
+}
+
+func (r *Router) unblockRoutes(returned *link.Peer) {
+	if !r.blockingVoters[returned.Node().Name] {
+		return
+	}
+	delete(r.blockingVoters, returned.Node().Name)
+	for _, active := range r.listRoutesThrough(returned) {
+		if active.phase == routeBlocked && !r.registerBlockingVoters(active.record) {
+			active.followRecord(active.record)
+		}
 	}
 }
 
@@ -58,10 +81,7 @@ func (t *route) checkQuorum() {
 	if state == reachability.QuorumReachable {
 		return
 	}
-	names, _ := router.links.ListOverdueVoters(t.record)
-	for _, name := range names {
-		router.blockingVoters[name] = true
-	}
+	router.registerBlockingVoters(t.record)
 	if state == reachability.QuorumIsolated {
 		t.failAsIsolated("site %q reaches no other site")
 	} else if state == reachability.QuorumPartitioned && !location.IsShardKey(t.key) {
@@ -106,8 +126,9 @@ func (t *route) reportOwner() {
 		owner.ConfirmSilence(timeouts.ClientSilence)
 		t.reportSilence(owner, timeouts.ClientSilence)
 	} else if node.Name != t.target.Node().Name {
-		owner := t.router.links.GetPeer(node)
-		t.reportSilence(owner, owner.SilenceDuration())
+		if owner := t.router.links.GetPeer(node); owner.IsOverdue() || !owner.IsConnected() {
+			t.reportSilence(owner, owner.SilenceDuration())
+		}
 	}
 }
 

@@ -112,6 +112,10 @@ func (t *route) expireRequests() {
 	}
 	t.router.statistics.Timeouts += uint64(len(expired))
 	t.failRequests(expired, failure)
+	if t.failures.avoided != nil && !t.failures.hasFailed() {
+		// The route has bypassed its owner, and the relay is no faster.
+		t.expireFailures()
+	}
 }
 
 // failRequests answers those of requests that are still pending.

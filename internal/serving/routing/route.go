@@ -7,15 +7,18 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
 const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
+	// blockedRetryDelay gives each request a second lookup.
+	blockedRetryDelay = timeouts.Request / 2
 )
 
-// routePhase is the state of a route. It alternates between the first two phases until it closes.
+// routePhase is the state of a route. It moves between the first three phases until it closes.
 type routePhase uint8
 
 const (
@@ -23,6 +26,9 @@ const (
 	routeWaiting routePhase = iota
 	// routeSending is one attempt: it sends each request to the target, as soon as that has capacity.
 	routeSending
+	// routeBlocked is routeWaiting for a record whose quorum is unreachable. Only the return of a voter or a
+	// newer record can help, and each ends the wait, so the attempts are rare.
+	routeBlocked
 	// routeClosed has no requests. Its lookups may still end, but a new request opens a new route.
 	routeClosed
 )
@@ -107,7 +113,7 @@ func (t *route) isClosed() bool { return t.phase == routeClosed }
 
 // sendRequests sends, in order, the requests that have no call in flight.
 func (t *route) sendRequests() {
-	if t.phase == routeWaiting {
+	if t.phase == routeWaiting || t.phase == routeBlocked {
 		t.startAttempt()
 	}
 	for _, pending := range t.requests {
@@ -147,15 +153,19 @@ func (t *route) startAttempt() {
 func (t *route) failAttempt() {
 	env := t.router.env
 	t.failures.recordFailure(env.Clock.Now())
-	var delay time.Duration
-	if count := t.failures.backoffCount; count > 0 {
-		delay = env.DrawBackoff(minRetryDelay, maxRetryDelay, count, 2)
+	switch count := t.failures.backoffCount; {
+	case count == 0:
+		t.enterWaiting(0)
+	case t.router.registerBlockingVoters(t.record):
+		t.enterWaiting(env.DrawBackoff(blockedRetryDelay, blockedRetryDelay, 0, 4))
+		t.phase, t.failures.stage = routeBlocked, stageSearch
+	default:
+		t.enterWaiting(env.DrawBackoff(minRetryDelay, maxRetryDelay, count, 2))
 	}
-	t.enterWaiting(delay)
 }
 
-// expireFailures follows an answer. The route of a busy document never closes, so it would otherwise
-// stay with a relay after the owner has become reachable again.
+// expireFailures returns to an owner that has become reachable again. The route of a busy document never
+// closes, so it would otherwise stay with a relay.
 func (t *route) expireFailures() {
 	now := t.router.env.Clock.Now()
 	if now < t.failuresExpireAt || t.isClosed() || t.record == nil || t.record.Configuration.Deleted {
@@ -175,7 +185,7 @@ func (t *route) expireFailures() {
 func (t *route) followRecord(record *wire.Record) {
 	t.record, t.failures = record, escalation{}
 	// The answer to a deletion in flight is its success, not that the document is gone.
-	if t.phase == routeWaiting || !record.Configuration.Deleted && t.chooseTarget() != t.target {
+	if t.phase != routeSending || !record.Configuration.Deleted && t.chooseTarget() != t.target {
 		t.enterWaiting(0)
 	} else {
 		t.reportOwner()
