@@ -49,6 +49,7 @@ func splitResponse(response *wire.Response, editCount int) *wire.Response {
 	part := &wire.Response{
 		ForwardCount: response.ForwardCount, LookupHops: response.LookupHops, RedirectCount: response.RedirectCount, Created: response.Created,
 	}
+	response.Created = false
 	remainingCount := uint32(editCount)
 	for remainingCount > 0 && len(response.Acks) > 0 {
 		ack := response.Acks[0]
