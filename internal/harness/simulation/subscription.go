@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -86,15 +88,17 @@ func (c *client) checkCaughtUp() error {
 }
 
 // checkSubscribers checks that a subscriber which lacks a commit gets it or an error, also while faults
-// last. The time counts from the last change of the faults, and not while frames are dropped at random.
+// last. The time counts from the last change of the faults, and not while frames are dropped at random
+// or a node has less than 1% of a core, where a delivery is late although nothing has failed.
 func (w *workload) checkSubscribers(injected *injector) {
 	isLossy := w.MessageFaults.DropProbability > 0 || len(injected.droppedSteps)+len(injected.blockedSteps) > 0
+	isStarved := slices.ContainsFunc(w.listAllNodes(), func(node *world.Node) bool { return node.ScaleCost(1) > 100 })
 	for _, c := range w.clients {
 		through := c.Connection()
 		switch {
 		case through == nil || !c.HasSession || !through.IsOpen():
 		// A real gateway disconnects the clients of an isolated node, and is silent for a hung one.
-		case c.reader.Position() >= c.group.Seq() && !c.isDeleted(), c.isStalled, isLossy,
+		case c.reader.Position() >= c.group.Seq() && !c.isDeleted(), c.isStalled, isLossy, isStarved,
 			through.Node.IsPaused(), through.Node.IsLoopHung(), getFabric(through.Node).Links().IsIsolated():
 			c.informedAt = w.Now()
 		case w.Now()-max(c.informedAt, injected.changedAt) > maxSubscriberSilence:
