@@ -15,12 +15,6 @@ type Reader interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool)
 }
 
-// Snapshot is an unchanging view of a store.
-type Snapshot interface {
-	Reader
-	Close()
-}
-
 // Store is a node's ordered key-value store. A write is visible to reads at once and durable after
 // a later sync. A crash keeps a prefix of the writes that ends at a Commit. Methods copy their
 // arguments, and none waits for a sync.
@@ -32,8 +26,6 @@ type Store interface {
 	DeleteRange(start, end []byte)
 	// EraseRange is DeleteRange that also removes the bytes from the store's files soon after.
 	EraseRange(start, end []byte)
-	// NewSnapshot returns a view of the writes up to the last Commit.
-	NewSnapshot() Snapshot
 	// Commit ends an atomic batch of writes. If syncID is not 0, the host calls Disk.MarkSynced when all
 	// writes so far are durable, and then Disk.HandleSynced on the event loop.
 	Commit(syncID uint64)

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,6 +53,25 @@ func findBlockError(err error) (damage *blockError) {
 type checksumFS struct {
 	vfs.FS
 	errorCount atomic.Uint64
+	// overwriteMutex is held while a block is overwritten, and overwriteCount rises before it is released.
+	overwriteMutex sync.Mutex
+	overwriteCount atomic.Uint64
+}
+
+// overwriteBlock replaces the block at offset of a table that other goroutines may be reading.
+func (f *checksumFS) overwriteBlock(table vfs.File, offset int64, block []byte) error {
+	f.overwriteMutex.Lock()
+	defer f.overwriteMutex.Unlock()
+	defer f.overwriteCount.Add(1)
+	_, err := table.WriteAt(block, offset)
+	return err
+}
+
+// countFinishedOverwrites waits for a running overwrite.
+func (f *checksumFS) countFinishedOverwrites() uint64 {
+	f.overwriteMutex.Lock()
+	defer f.overwriteMutex.Unlock()
+	return f.overwriteCount.Load()
 }
 
 func (f *checksumFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -77,8 +97,12 @@ type checksumFile struct {
 
 // ReadAt relies on Pebble reading either one whole block of a local table, or the footer at its end.
 func (f *checksumFile) ReadAt(data []byte, offset int64) (int, error) {
+	overwriteCount := f.fs.overwriteCount.Load()
 	byteCount, err := f.File.ReadAt(data, offset)
 	if isFooter := offset+int64(len(data)) == f.size; err == nil && !isFooter && !hasValidChecksum(data) {
+		if f.fs.countFinishedOverwrites() != overwriteCount {
+			return f.ReadAt(data, offset)
+		}
 		err = errChecksumMismatch
 	}
 	if err != nil {
@@ -88,9 +112,13 @@ func (f *checksumFile) ReadAt(data []byte, offset int64) (int, error) {
 	return byteCount, nil
 }
 
-// hasValidChecksum checks the masked CRC-32C that ends a block in the table format of LevelDB and Pebble.
 func hasValidChecksum(block []byte) bool {
-	const maskRotation, maskDelta = -15, 0xa282ead8
 	length := len(block) - crc32.Size
-	return bits.RotateLeft32(crc32.Checksum(block[:length], castagnoli), maskRotation)+maskDelta == binary.LittleEndian.Uint32(block[length:])
+	return computeBlockChecksum(block[:length]) == binary.LittleEndian.Uint32(block[length:])
+}
+
+// computeBlockChecksum returns the masked CRC-32C that ends a block in the table format of LevelDB and Pebble.
+func computeBlockChecksum(data []byte) uint32 {
+	const maskRotation, maskDelta = -15, 0xa282ead8
+	return bits.RotateLeft32(crc32.Checksum(data, castagnoli), maskRotation) + maskDelta
 }

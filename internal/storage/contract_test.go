@@ -65,10 +65,7 @@ func TestPebbleStoreContractWithFrequentFlushes(t *testing.T) {
 func checkContract(t *testing.T, open func(*rapid.T) crashableStore) {
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &contractMachine{store: open(t), current: contents{}, commits: []contents{{}}}
-		defer func() {
-			machine.closeSnapshots()
-			machine.store.close()
-		}()
+		defer func() { machine.store.close() }()
 		t.Repeat(rapid.StateMachineActions(machine))
 	})
 }
@@ -80,13 +77,7 @@ type contractMachine struct {
 	store   crashableStore
 	current contents
 	// commits holds the contents at each Commit from the last synced one.
-	commits   []contents
-	snapshots []modelledSnapshot
-}
-
-type modelledSnapshot struct {
-	host.Snapshot
-	expected contents
+	commits []contents
 }
 
 // keys includes ones that share a filter prefix, and ones that differ only after the bytes in a memtable's index.
@@ -132,12 +123,7 @@ func (m *contractMachine) Sync(*rapid.T) {
 	m.commits = []contents{maps.Clone(m.current)}
 }
 
-func (m *contractMachine) TakeSnapshot(*rapid.T) {
-	m.snapshots = append(m.snapshots, modelledSnapshot{m.store.NewSnapshot(), m.commits[len(m.commits)-1]})
-}
-
 func (m *contractMachine) CutPower(t *rapid.T) {
-	m.closeSnapshots()
 	m.store = m.store.cutPower()
 	m.current = readContents(m.store)
 	require.Contains(t, m.commits, m.current)
@@ -146,16 +132,6 @@ func (m *contractMachine) CutPower(t *rapid.T) {
 
 func (m *contractMachine) Check(t *rapid.T) {
 	checkReader(t, m.store, m.current)
-	for _, snapshot := range m.snapshots {
-		checkReader(t, snapshot, snapshot.expected)
-	}
-}
-
-func (m *contractMachine) closeSnapshots() {
-	for _, snapshot := range m.snapshots {
-		snapshot.Close()
-	}
-	m.snapshots = nil
 }
 
 func checkReader(t *rapid.T, reader host.Reader, expected contents) {

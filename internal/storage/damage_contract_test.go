@@ -194,10 +194,7 @@ func checkDamageContract(t *testing.T, h *history) {
 			damagedKeys[index] = h.chooseKey()
 			h.damageKey(t, damagedKeys[index])
 		}
-		earlier := h.store.NewSnapshot()
 		require.Subset(t, h.checkReads(t), damagedKeys)
-		require.NotNil(t, host.CatchDamage(func() { earlier.Get(damagedKeys[0]) }))
-		earlier.Close()
 
 		// An acknowledgement that is not durable leaves the ranges damaged.
 		listed := slices.Clone(h.store.ListDamage())
@@ -205,10 +202,7 @@ func checkDamageContract(t *testing.T, h *history) {
 		h.store = h.store.cutPower()
 		require.Equal(t, listed, h.store.ListDamage()[:len(listed)])
 
-		unacknowledged := h.store.NewSnapshot()
 		require.LessOrEqual(t, len(h.acknowledgeDamage(t)), maxKeysPerBlock*len(damagedKeys))
-		require.NotNil(t, host.CatchDamage(func() { unacknowledged.Get(damagedKeys[0]) }))
-		unacknowledged.Close()
 
 		h.writeGeneration()
 		h.store = h.store.cutPower()

@@ -152,9 +152,16 @@ func TestReadErrorLosesOnlyItsBlockAndOnlyIfItPersists(t *testing.T) {
 	}
 }
 
+// eraseByCompaction writes to the range after its erasure, which then cannot happen in place.
+func (s *pebbleStore) eraseByCompaction(start, end string) {
+	s.EraseRange([]byte(start), []byte(end))
+	s.Set([]byte(start), nil)
+	s.Delete([]byte(start))
+}
+
 func TestCompactionsPassADamagedBlockAndItsFilesAreKeptUntilDiscarded(t *testing.T) {
 	for name, startCompaction := range map[string]func(*pebbleStore){
-		"erasure": func(store *pebbleStore) { store.EraseRange([]byte("n"), []byte("o")) },
+		"erasure": func(store *pebbleStore) { store.eraseByCompaction("n", "o") },
 		"flushes": func(store *pebbleStore) { store.fill("x", 40, 10_000) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -173,7 +180,7 @@ func TestCompactionsPassADamagedBlockAndItsFilesAreKeptUntilDiscarded(t *testing
 			}
 			waitUntil(func() bool { return len(store.ListDamage()) > 0 })
 			// The table with this erasure overlaps every other one, so all of them are compacted.
-			store.EraseRange([]byte("y"), []byte("z"))
+			store.eraseByCompaction("y", "z")
 			waitUntil(func() bool {
 				return !slices.ContainsFunc(listFiles(t, fs, ".sst"), func(path string) bool { return slices.Contains(originalPaths, path) })
 			})

@@ -20,6 +20,8 @@ const (
 	// corruptionFileName keeps a node down after damage that it could not confine, although it might
 	// serve again until its next read of the damaged block.
 	corruptionFileName = "BIVANE_CORRUPT"
+	// temporarySuffix ends the name of a file that is about to replace another.
+	temporarySuffix = ".new"
 	// minFreeBytes is the space that Open requires, so that a nearly full disk does not fail again at once.
 	minFreeBytes = 32 << 20
 )
@@ -112,17 +114,19 @@ func markCorrupt(fs vfs.FS, directory string, cause error) error {
 	return writeLine(fs, fs.PathJoin(directory, corruptionFileName), cause.Error())
 }
 
-// writeLine replaces the file at path atomically and durably.
-func writeLine(fs vfs.FS, path, line string) error {
-	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+func writeLine(fs vfs.FS, path, line string) error { return replaceFile(fs, path, []byte(line+"\n")) }
+
+// replaceFile replaces the file at path atomically and durably.
+func replaceFile(fs vfs.FS, path string, data []byte) error {
+	file, err := fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(file, line)
+	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := fs.Rename(path+".new", path); err != nil {
+	if err := fs.Rename(path+temporarySuffix, path); err != nil {
 		return err
 	}
 	return syncDirectory(fs, fs.PathDir(path))

@@ -38,6 +38,14 @@ func (f diskFS) OpenDir(path string) (vfs.File, error) {
 	return diskFile{file, file.Fd()}, nil
 }
 
+func (f diskFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(path, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return diskFile{file, file.Fd()}, nil
+}
+
 // Remove deletes a file, and no directory.
 func (diskFS) Remove(path string) error {
 	name, err := unix.BytePtrFromString(path)

@@ -61,8 +61,8 @@ func (f *flusher) removeFile(name string) error {
 
 // recoverSegments flushes the segments that the previous run left, and deletes its temporary files.
 func (f *flusher) recoverSegments(found *inspection) error {
-	// After a crash each of these names may be a second link to a live table.
-	names := []string{newTableName, salvageTableName, damageTableName}
+	// After a crash each of these tables may be a second link to a live table.
+	names := []string{newTableName, salvageTableName, damageTableName, newSegmentName, patchFileName + temporarySuffix}
 	for _, s := range found.obsolete {
 		names = append(names, s.getName())
 	}

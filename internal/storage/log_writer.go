@@ -19,6 +19,8 @@ const (
 	maxInlineWriteBytes = 16 << 10
 	// maxSpareBufferBytes is the capacity of the largest buffer that is reused.
 	maxSpareBufferBytes = 2 << 20
+	// newSegmentName is the file of a segment's replacement until that is complete.
+	newSegmentName = "segment" + temporarySuffix
 )
 
 // frame collects the commits that share one write and one sync.
@@ -31,6 +33,8 @@ type frame struct {
 	isDue  bool
 	// onSealed is set in the last frame of a segment, and runs when its file is closed.
 	onSealed func()
+	// onReplaced is set in a frame that replaces all earlier ones of its segment, and runs when they are gone.
+	onReplaced func()
 }
 
 // logWriter appends commits to the write-ahead log, one frame at a time.
@@ -66,7 +70,7 @@ func newLogWriter(config Config, fail failureHandler) *logWriter {
 // appendCommit copies records to the end of target. onSealed is not nil if they are its last.
 func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, onSealed func()) {
 	w.mutex.Lock()
-	if len(w.queue) == 0 || w.queue[len(w.queue)-1].segment != target {
+	if len(w.queue) == 0 || w.queue[len(w.queue)-1].segment != target || w.queue[len(w.queue)-1].onReplaced != nil {
 		w.queue = append(w.queue, frame{segment: target, data: append(w.spareBuffer, make([]byte, frameHeaderBytes)...)})
 		w.spareBuffer = nil
 	}
@@ -79,6 +83,17 @@ func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, 
 		w.isTimerPending = true
 		time.AfterFunc(maxIdleDelay, w.expireIdleDelay)
 	}
+	w.unlockAndWrite()
+}
+
+// replaceSegment replaces the commits of target so far with records, which must have the same effect.
+func (w *logWriter) replaceSegment(target segment, records []byte, onReplaced func()) {
+	data := slices.Concat(make([]byte, frameHeaderBytes), records)
+	w.mutex.Lock()
+	if len(w.queue) > 0 {
+		w.queue[len(w.queue)-1].isDue = true
+	}
+	w.queue = append(w.queue, frame{segment: target, data: data, isDue: true, onReplaced: onReplaced})
 	w.unlockAndWrite()
 }
 
@@ -106,6 +121,8 @@ func (w *logWriter) unlockAndWrite() {
 	case len(w.current.data) == frameHeaderBytes:
 		// Every earlier frame is synced.
 		w.reportFrame(0)
+	case w.current.onReplaced != nil:
+		go w.writeReplacement()
 	case !isAsynchronous || w.current.onSealed != nil:
 		go w.writeBlocking()
 	case len(w.current.data) > maxInlineWriteBytes:
@@ -130,6 +147,24 @@ func (w *logWriter) writeBlocking() {
 	}
 	w.writeFrame()
 	w.finishFrame(w.file.SyncData())
+}
+
+func (w *logWriter) writeReplacement() {
+	fs := w.config.FS
+	path := fs.PathJoin(w.config.Directory, newSegmentName)
+	w.closeFile()
+	file, err := fs.Create(path, logCategory)
+	w.fail.check(err)
+	w.file, w.offset = file, 0
+	w.writeFrame()
+	// Without a second frame, damage to the first would pass for a torn write, and drop the whole segment.
+	w.current.data = appendRecord(w.current.data[:frameHeaderBytes], record{kind: kindDelete, key: erasureKeys.Start})
+	w.writeFrame()
+	w.fail.check(file.SyncData())
+	w.fail.check(fs.Rename(path, fs.PathJoin(w.config.Directory, w.current.segment.getName())))
+	w.fail.check(syncDirectory(fs, w.config.Directory))
+	w.current.onReplaced()
+	w.reportFrame(0)
 }
 
 func (w *logWriter) writeFrame() {

@@ -29,24 +29,13 @@ type memtable struct {
 	unindexedKeys keyFilter
 	// deleted hides keys of older memtables and of Pebble.
 	deleted rangeSet
-	// undoLog and committedDeleted restore the state at the last markCommitted.
-	undoLog          []undoStep
-	committedDeleted rangeSet
-	// committedEnd is the end of the arena at that time.
-	committedEnd address
-}
-
-// undoStep restores entry in the index if wasPresent, and otherwise removes it.
-type undoStep struct {
-	entry      indexEntry
-	wasPresent bool
 }
 
 func newMemtable() *memtable {
-	order, deleted := &keyOrder{}, newRangeSet()
+	order := &keyOrder{}
 	isLess := func(a, b indexEntry) bool { return order.compareKeys(a, b) < 0 }
 	points := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true, Degree: 16})
-	return &memtable{keyOrder: order, points: points, deleted: deleted, committedDeleted: deleted}
+	return &memtable{keyOrder: order, points: points, deleted: newRangeSet()}
 }
 
 func (m *memtable) countBytes() int {
@@ -81,50 +70,34 @@ func (m *memtable) indexWrites() {
 	})
 	var hint btree.PathHint
 	for _, entry := range m.unindexed {
-		switch previous, wasPresent := m.points.SetHint(entry, &hint); {
-		case entry.address < m.committedEnd:
-		case wasPresent:
-			m.undoLog = append(m.undoLog, undoStep{previous, true})
-		default:
-			m.undoLog = append(m.undoLog, undoStep{entry, false})
-		}
+		m.points.SetHint(entry, &hint)
 	}
 	m.unindexed, m.unindexedKeys = m.unindexed[:0], keyFilter{}
 }
 
 func (m *memtable) deleteRange(deleted disk.KeyRange) {
 	m.indexWrites()
-	firstStep := len(m.undoLog)
+	var entries []indexEntry
 	for covered := m.newCursor(deleted); covered.isValid; covered.advance() {
-		m.undoLog = append(m.undoLog, undoStep{covered.iterator.Item(), true})
+		entries = append(entries, covered.iterator.Item())
 	}
-	for _, step := range m.undoLog[firstStep:] {
-		m.points.Delete(step.entry)
-	}
-	if m.deleted == m.committedDeleted {
-		m.deleted = rangeSet{m.deleted.Copy()}
+	for _, entry := range entries {
+		m.points.Delete(entry)
 	}
 	m.deleted.addRange(deleted)
 }
 
-func (m *memtable) markCommitted() {
-	m.undoLog = m.undoLog[:0]
-	m.committedDeleted = m.deleted
-	m.committedEnd = m.end
-}
-
-// copyCommitted returns a read-only copy of the state at the last markCommitted. The trees are copied on write.
-func (m *memtable) copyCommitted() *memtable {
+// encodeRecords returns the records that build an equal memtable, which lack every overwritten or deleted value.
+func (m *memtable) encodeRecords() (records []byte) {
 	m.indexWrites()
-	points := m.points.Copy()
-	for _, step := range slices.Backward(m.undoLog) {
-		if step.wasPresent {
-			points.Set(step.entry)
-		} else {
-			points.Delete(step.entry)
-		}
+	for deleted := m.deleted.Iter(); deleted.Next(); {
+		records = appendRecord(records, record{kindDeleteRange, deleted.Item().Start, deleted.Item().End})
 	}
-	return &memtable{keyOrder: m.keyOrder, points: points, deleted: m.committedDeleted}
+	m.visitPoints(func(r record) bool {
+		records = appendRecord(records, r)
+		return true
+	})
+	return records
 }
 
 // findRecord returns the write that decides the value of key, if the memtable has one.

@@ -45,3 +45,12 @@ func (s rangeSet) findEnd(key []byte) []byte {
 	}
 	return nil
 }
+
+// overlapsRange reports whether some key of bounds is in the set.
+func (s rangeSet) overlapsRange(bounds disk.KeyRange) (overlaps bool) {
+	s.Descend(disk.KeyRange{Start: bounds.End}, func(candidate disk.KeyRange) bool {
+		overlaps = candidate.Overlaps(bounds)
+		return bytes.Equal(candidate.Start, bounds.End)
+	})
+	return overlaps
+}

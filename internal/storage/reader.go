@@ -13,7 +13,7 @@ import (
 type reader struct {
 	// memtables is ordered from the newest. The view may already have the writes of the oldest ones.
 	memtables  []*memtable
-	base       view
+	base       *view
 	quarantine *quarantine
 	fail       failureHandler
 	// previousKey is scratch space for the key at which a failed step of a scan began.
@@ -30,7 +30,7 @@ func (r *reader) Get(key []byte) ([]byte, bool) {
 		}
 	}
 	value, found, err := r.base.getValue(key)
-	if err == nil && len(r.base.listDamage()) == 0 {
+	if err == nil && len(r.quarantine.listDamage()) == 0 {
 		return value, found
 	}
 	// A scan knows how to handle damage.
@@ -118,7 +118,7 @@ func (s *storedScan) acquireIterator() {
 	var err error
 	s.iterator, err = s.base.acquireIterator(s.bounds)
 	s.fail.check(err)
-	host.CheckDamage(s.base.listDamage(), s.bounds)
+	host.CheckDamage(s.quarantine.listDamage(), s.bounds)
 }
 
 func (s *storedScan) releaseIterator() {
@@ -166,11 +166,7 @@ func (s *storedScan) advance() {
 // was transient or in a Bloom filter.
 func (s *storedScan) resumeAt(key []byte) {
 	s.usesFilters = false
-	attemptCount := 0
 	s.fail.check(s.quarantine.retryOperation(func() error {
-		if attemptCount++; attemptCount > 1 {
-			s.base.handleIsolation(s.bounds)
-		}
 		s.acquireIterator()
 		return s.trySeek(key)
 	}))

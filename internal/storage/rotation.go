@@ -25,7 +25,7 @@ const (
 func (s *Store) startSegment(number uint64) {
 	s.segment, s.active = segment{number, rand.Uint32()}, newMemtable()
 	s.memtables = slices.Insert(s.memtables, 0, s.active)
-	s.flushAt, s.hasErasure = time.Time{}, false
+	s.flushAt = time.Time{}
 }
 
 func (s *Store) isRotationDue() bool {
@@ -34,11 +34,10 @@ func (s *Store) isRotationDue() bool {
 		return true
 	case len(s.flushes) > 0:
 		return false
-	case s.hasErasure && s.eraser.isWaiting.Load():
-		return true
+	case !s.flushAt.IsZero():
 	case byteCount < smallMemtableBytes:
 		return false
-	case s.flushAt.IsZero():
+	default:
 		s.flushAt = time.Now().Add(maxMemtableAge)
 	}
 	return time.Until(s.flushAt) <= 0
@@ -48,7 +47,7 @@ func (s *Store) isRotationDue() bool {
 func (s *Store) rotateSegment() (onSealed func()) {
 	table := s.active
 	source := s.segment
-	hasErasure := s.hasErasure
+	erasures := s.erasures.takeBatch(true)
 	sealMemtable(table, source)
 	sealed, flushed := make(chan struct{}), make(chan struct{})
 	prerequisites := append(slices.Clone(s.flushes), sealed)
@@ -57,8 +56,8 @@ func (s *Store) rotateSegment() (onSealed func()) {
 			return
 		}
 		s.fail.check(s.flusher.flushMemtable(table, source))
-		if hasErasure {
-			s.eraser.schedulePass()
+		if erasures != nil {
+			s.eraser.batches <- erasures
 		}
 		close(flushed)
 		s.requestCommit()
@@ -77,6 +76,7 @@ func (s *Store) waitUntilFlushable(prerequisites []chan struct{}) bool {
 			return false
 		}
 	}
+	s.isCompactionUrgent.Store(s.db.Metrics().Levels[0].Sublevels >= maxSublevels/2)
 	for s.db.Metrics().Levels[0].Sublevels >= maxSublevels {
 		select {
 		case <-time.After(sublevelPollInterval):

@@ -91,7 +91,6 @@ func (s segment) readMemtable(fs vfs.FS, directory string) (table *memtable, isS
 			}
 			table.applyRecord(r)
 		}
-		table.markCommitted()
 	}
 	for laterOffset := offset + 1; laterOffset < len(data); laterOffset++ {
 		if s.decodeFrame(data, laterOffset) != nil {

@@ -14,13 +14,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bivane/fabric/internal/format/disk"
-	"github.com/bivane/fabric/internal/host"
 )
 
 // Config configures a Store.
@@ -39,7 +39,9 @@ type Config struct {
 	// OnFailure runs once, on any goroutine, after a failed write or damage that the store cannot confine. The
 	// operation that failed never returns, so the process must end.
 	OnFailure func(error)
-	Logger    *slog.Logger
+	// GetInterval paces compactions and erasures, as admission.Controller.GetInterval does. nil selects full speed.
+	GetInterval func(cost time.Duration) time.Duration
+	Logger      *slog.Logger
 }
 
 // Store implements host.Store. Keys that start with byte 0 are reserved.
@@ -47,7 +49,6 @@ type Store struct {
 	reader
 	db        *pebble.DB
 	cache     *pebble.Cache
-	live      *liveView
 	log       *logWriter
 	flusher   *flusher
 	eraser    *eraser
@@ -60,12 +61,13 @@ type Store struct {
 	segment segment
 	// flushAt is the time to flush the active memtable, or zero while it is small.
 	flushAt       time.Time
-	hasErasure    bool
 	memtableLimit int
 	// uncommitted holds the records since the last Commit.
 	uncommitted []byte
 	// flushes has a channel for each other memtable, oldest first, that is closed when Pebble has it.
-	flushes []chan struct{}
+	flushes            []chan struct{}
+	erasures           erasureQueue
+	isCompactionUrgent atomic.Bool
 
 	draining       <-chan struct{}
 	stopGoroutines context.CancelFunc
@@ -76,6 +78,9 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.FS = cmp.Or(config.FS, DiskFS)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	if config.GetInterval == nil {
+		config.GetInterval = getUnpacedInterval
+	}
 	if err := prepareDirectory(config.FS, config.Directory); err != nil {
 		return nil, describeFailure(config.Directory, err)
 	}
@@ -90,9 +95,16 @@ func Open(config Config) (*Store, error) {
 	}
 	// Pebble holds its own reference.
 	defer s.cache.Unref()
-	fs, backgroundDamage := &yieldingFS{FS: s.checksums}, make(chan *blockError, 1)
+	fs, backgroundDamage := &yieldingFS{FS: s.checksums, getCompactionInterval: s.getCompactionInterval}, make(chan *blockError, 1)
 	options := buildOptions(config, fs, backgroundDamage, fail)
 	options.Cache, options.Lock = s.cache, lock
+	s.eraser = &eraser{
+		patcher: patcher{s.checksums, config.Directory}, pacer: pacer{getInterval: config.GetInterval},
+		releaseCache: s.emptyCache, requestCommit: s.requestCommit,
+		batches: make(chan []*erasure, 1), results: make(chan []*erasure, 1), barriers: make(chan chan struct{}, 1),
+	}
+	options.EventListener.CompactionBegin = func(info pebble.CompactionInfo) { s.eraser.runningCompactions.Store(info.JobID, nil) }
+	options.EventListener.CompactionEnd = func(info pebble.CompactionInfo) { s.eraser.runningCompactions.Delete(info.JobID) }
 	if err := s.openTables(tableDirectory{options, config.Directory}, config.Logger); err != nil {
 		return nil, errors.Join(describeFailure(config.Directory, err), lock.Close())
 	}
@@ -102,6 +114,9 @@ func Open(config Config) (*Store, error) {
 }
 
 func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
+	if err := s.eraser.patcher.finishPatches(); err != nil {
+		return err
+	}
 	found, err := inspectStore(tables)
 	if err != nil {
 		return err
@@ -112,15 +127,14 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 	s.quarantine = newQuarantine(s.db, tables, logger)
 	s.flusher = &flusher{tables, s.quarantine}
 	if err = s.flusher.recoverSegments(found); err == nil {
-		err = s.quarantine.readRecords()
+		err = errors.Join(s.quarantine.readRecords(), s.resumeErasures())
 	}
 	if err != nil {
 		return errors.Join(err, s.db.Close())
 	}
 	// The process that found these ranges may have ended before anyone saw its count.
 	s.checksums.errorCount.Add(uint64(len(s.ListDamage())))
-	s.live = &liveView{quarantine: s.quarantine}
-	s.base = s.live
+	s.base = &view{db: s.db}
 	s.startSegment(found.getLastNumber() + 1)
 	return nil
 }
@@ -128,7 +142,7 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 func (s *Store) startGoroutines(backgroundDamage <-chan *blockError) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.draining, s.stopGoroutines = ctx.Done(), cancel
-	s.eraser, s.scrubber = newEraser(s.db, s.quarantine, s.requestCommit), &scrubber{quarantine: s.quarantine}
+	s.eraser.db, s.eraser.quarantine, s.scrubber = s.db, s.quarantine, &scrubber{quarantine: s.quarantine}
 	serveQuarantine := func(ctx context.Context) error { return s.quarantine.serveRequests(ctx, backgroundDamage) }
 	for _, run := range []func(context.Context) error{s.eraser.runPasses, s.scrubber.runPasses, serveQuarantine} {
 		s.goroutines.Go(func() {
@@ -142,10 +156,10 @@ func (s *Store) startGoroutines(backgroundDamage <-chan *blockError) {
 // requestCommit makes an idle event loop run a turn.
 func (s *Store) requestCommit() { s.log.config.OnSync(0, 0) }
 
-// Close makes the committed writes durable. Every snapshot must be closed before.
+// Close makes the committed writes durable.
 func (s *Store) Close() error {
 	s.Drain()
-	return errors.Join(s.live.closeSpareIterator(), s.db.Close(), s.lock.Close())
+	return errors.Join(s.base.closeSpareIterator(), s.db.Close(), s.lock.Close())
 }
 
 // Drain makes the committed writes durable and stops the store's goroutines. It suffices before
@@ -157,7 +171,10 @@ func (s *Store) Drain() {
 }
 
 // Set implements host.Store.
-func (s *Store) Set(key, value []byte) { s.addWrite(kindSet, key, value) }
+func (s *Store) Set(key, value []byte) {
+	s.erasures.handleWrite(key)
+	s.addWrite(kindSet, key, value)
+}
 
 // Delete implements host.Store.
 func (s *Store) Delete(key []byte) { s.addWrite(kindDelete, key, nil) }
@@ -169,15 +186,6 @@ func (s *Store) DeleteRange(start, end []byte) {
 	}
 }
 
-// EraseRange implements host.Store.
-func (s *Store) EraseRange(start, end []byte) {
-	if string(start) < string(end) {
-		s.addWrite(kindDeleteRange, start, end)
-		s.Set(encodeErasure(start, end))
-		s.hasErasure = true
-	}
-}
-
 func (s *Store) addWrite(kind recordKind, key, value []byte) {
 	s.uncommitted = appendRecord(s.uncommitted, record{kind, key, value})
 	s.active.applyRecord(record{kind, key, value})
@@ -185,9 +193,11 @@ func (s *Store) addWrite(kind recordKind, key, value []byte) {
 
 // Commit implements host.Store. It blocks only while maxSealedBytes wait for the disk.
 func (s *Store) Commit(syncID uint64) {
-	s.fail.check(s.live.closeSpareIterator())
+	s.fail.check(s.base.closeSpareIterator())
 	s.releaseFlushedMemtables()
-	s.active.markCommitted()
+	if len(s.erasures.running) > 0 {
+		s.serveEraser()
+	}
 	target := s.segment
 	var onSealed func()
 	if s.isRotationDue() {
@@ -197,17 +207,9 @@ func (s *Store) Commit(syncID uint64) {
 		s.log.appendCommit(target, s.uncommitted, syncID, onSealed)
 		s.uncommitted = resetBuffer(s.uncommitted)
 	}
-}
-
-// NewSnapshot implements host.Store.
-//
-// It holds an iterator and not a pebble.Snapshot, which would make compactions keep erased values.
-func (s *Store) NewSnapshot() host.Snapshot {
-	iterator, err := s.db.NewIter(nil)
-	s.fail.check(err)
-	memtables := slices.Clone(s.memtables)
-	memtables[0] = s.active.copyCommitted()
-	return &snapshot{reader{memtables: memtables, base: pinnedView{iterator, s.ListDamage()}, quarantine: s.quarantine, fail: s.fail}, iterator}
+	if len(s.erasures.waiting) > 0 {
+		s.startErasures()
+	}
 }
 
 // ListDamage implements host.Quarantine.
@@ -229,7 +231,7 @@ func (s *Store) DiscardDamagedFiles() {
 		for _, part := range table.parts {
 			if table.isCut {
 				unused := disk.NewPointRange(slices.Concat(part.Start, []byte{0}, []byte(rand.Text())))
-				s.EraseRange(unused.Start, unused.End)
+				s.eraseRange(unused, true)
 			}
 		}
 	}
@@ -243,26 +245,14 @@ func (s *Store) CountScrubbedBytes() uint64 { return s.scrubber.verifiedBytes.Lo
 
 // ReleaseCache empties the block cache and frees its memory. It is safe for concurrent use.
 func (s *Store) ReleaseCache() {
+	s.emptyCache()
+	trimCacheHeap()
+}
+
+func (s *Store) emptyCache() {
 	cancelReservation := s.cache.Reserve(int(s.cache.MaxSize()))
 	cancelReservation()
-	trimCacheHeap()
 }
 
 // Metrics returns Pebble's metrics. It is safe for concurrent use.
 func (s *Store) Metrics() *pebble.Metrics { return s.db.Metrics() }
-
-type snapshot struct {
-	reader
-	iterator *pebble.Iterator
-}
-
-func (s *snapshot) Close() {
-	if s.iterator == nil {
-		return
-	}
-	// Close repeats the error of the last read, which has been handled.
-	if err := s.iterator.Close(); findBlockError(err) == nil {
-		s.fail.check(err)
-	}
-	s.iterator, s.base, s.memtables = nil, nil, nil
-}

@@ -150,10 +150,8 @@ func TestHungDiskBlocksNoCallAndWaitingCommitsShareASync(t *testing.T) {
 		key := fmt.Appendf(nil, "key%d", index)
 		store.Set(key, make([]byte, 1<<20))
 		store.startSync()
-		snapshot := store.NewSnapshot()
-		_, found := snapshot.Get(key)
+		_, found := store.Get(key)
 		require.True(t, found)
-		snapshot.Close()
 	}
 	require.Empty(t, store.syncIDs)
 	disk.Unlock()

@@ -7,28 +7,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/bivane/fabric/internal/format/disk"
-	"github.com/bivane/fabric/internal/host"
 )
 
-// view is a state of Pebble.
-type view interface {
-	getValue(key []byte) (value []byte, found bool, err error)
-	acquireIterator(bounds disk.KeyRange) (*pebble.Iterator, error)
-	releaseIterator(iterator *pebble.Iterator) error
-	// listDamage includes every range that the earlier reads and iterators of the view may lack.
-	listDamage() []disk.KeyRange
-	// handleIsolation runs when a damaged block has interrupted a scan of bounds, and has been removed from Pebble.
-	handleIsolation(bounds disk.KeyRange)
-}
-
-// liveView has at least the tables that Pebble had at the last closeSpareIterator.
-type liveView struct {
-	*quarantine
+// view reads Pebble. It has at least the tables that Pebble had at the last closeSpareIterator.
+type view struct {
+	db *pebble.DB
 	// spareIterator keeps its tables and blocks open for the next scan.
 	spareIterator *pebble.Iterator
 }
 
-func (v *liveView) getValue(key []byte) ([]byte, bool, error) {
+func (v *view) getValue(key []byte) ([]byte, bool, error) {
 	value, closer, err := v.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
@@ -38,7 +26,7 @@ func (v *liveView) getValue(key []byte) ([]byte, bool, error) {
 	return bytes.Clone(value), true, closer.Close()
 }
 
-func (v *liveView) acquireIterator(bounds disk.KeyRange) (*pebble.Iterator, error) {
+func (v *view) acquireIterator(bounds disk.KeyRange) (*pebble.Iterator, error) {
 	iterator := v.spareIterator
 	if iterator == nil {
 		return v.db.NewIter(&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End, UseL6Filters: true})
@@ -48,15 +36,13 @@ func (v *liveView) acquireIterator(bounds disk.KeyRange) (*pebble.Iterator, erro
 	return iterator, nil
 }
 
-func (v *liveView) releaseIterator(iterator *pebble.Iterator) error {
+func (v *view) releaseIterator(iterator *pebble.Iterator) error {
 	err := v.closeSpareIterator()
 	v.spareIterator = iterator
 	return err
 }
 
-func (*liveView) handleIsolation(disk.KeyRange) {}
-
-func (v *liveView) closeSpareIterator() error {
+func (v *view) closeSpareIterator() error {
 	iterator := v.spareIterator
 	if iterator == nil {
 		return nil
@@ -64,28 +50,3 @@ func (v *liveView) closeSpareIterator() error {
 	v.spareIterator = nil
 	return iterator.Close()
 }
-
-// pinnedView is the state at the creation of an iterator.
-type pinnedView struct {
-	iterator *pebble.Iterator
-	damage   []disk.KeyRange
-}
-
-func (v pinnedView) listDamage() []disk.KeyRange { return v.damage }
-
-// handleIsolation fails the scan, because the view keeps the table with the block.
-func (pinnedView) handleIsolation(bounds disk.KeyRange) { panic(&host.DamageError{Range: bounds}) }
-
-func (v pinnedView) getValue(key []byte) ([]byte, bool, error) {
-	if !v.iterator.SeekPrefixGE(key) || !bytes.Equal(v.iterator.Key(), key) {
-		return nil, false, v.iterator.Error()
-	}
-	value, err := v.iterator.ValueAndErr()
-	return bytes.Clone(value), true, err
-}
-
-func (v pinnedView) acquireIterator(bounds disk.KeyRange) (*pebble.Iterator, error) {
-	return v.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End}})
-}
-
-func (pinnedView) releaseIterator(iterator *pebble.Iterator) error { return iterator.Close() }

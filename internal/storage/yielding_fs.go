@@ -3,7 +3,6 @@ package storage
 import (
 	"bufio"
 	"errors"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -11,20 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// maxTableWriters is one flush and two compactions.
-	maxTableWriters  = 3
-	tableWorkSlice   = 500 * time.Microsecond
-	tableBufferBytes = 128 << 10
-	tableWorkPause   = 100 * time.Microsecond
-)
+const tableBufferBytes = 128 << 10
 
-// yieldingFS makes flushes and compactions pause between writes. While they occupy every processor,
-// the Go runtime polls sockets only every 10 ms, and runtime.Gosched does not make it poll.
+// yieldingFS makes flushes and compactions pause between writes.
 type yieldingFS struct {
 	vfs.FS
 	// isServing is false during Open, when nothing else needs the processor.
-	isServing atomic.Bool
+	isServing             atomic.Bool
+	getCompactionInterval func(cost time.Duration) time.Duration
 }
 
 func (f *yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -32,9 +25,14 @@ func (f *yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || !strings.HasSuffix(path, tableExtension) {
 		return file, err
 	}
+	getInterval := f.getCompactionInterval
+	if category == vfs.WriteCategoryUnspecified {
+		// The event loop may have to wait for the store's own tables.
+		getInterval = getUnpacedInterval
+	}
 	return &tableFile{
 		File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes),
-		isYielding: f.isServing.Load() && runtime.GOMAXPROCS(0) <= maxTableWriters, resumedAt: time.Now(),
+		isYielding: f.isServing.Load(), pacer: pacer{getInterval, time.Now()},
 	}, nil
 }
 
@@ -45,13 +43,12 @@ type tableFile struct {
 	vfs.File
 	buffer     *bufio.Writer
 	isYielding bool
-	resumedAt  time.Time
+	pacer      pacer
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
-	if f.isYielding && time.Since(f.resumedAt) >= tableWorkSlice {
-		time.Sleep(tableWorkPause)
-		f.resumedAt = time.Now()
+	if f.isYielding {
+		f.pacer.pauseIfDue()
 	}
 	return f.buffer.Write(data)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/bivane/fabric/internal/format/disk"
-	"github.com/bivane/fabric/internal/host"
 )
 
 // treeDegree is small because each Commit makes later writes copy the tree nodes that they touch.
@@ -75,10 +74,6 @@ func (v view) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	})
 }
 
-type snapshot struct{ view }
-
-func (snapshot) Close() {}
-
 type commit struct {
 	state  view
 	syncID uint64
@@ -127,9 +122,6 @@ func (s *Store) DeleteRange(start, end []byte) {
 
 // EraseRange implements host.Store.
 func (s *Store) EraseRange(start, end []byte) { s.DeleteRange(start, end) }
-
-// NewSnapshot implements host.Store.
-func (s *Store) NewSnapshot() host.Snapshot { return snapshot{s.getState(len(s.unsynced)).clone()} }
 
 // Commit implements host.Store.
 func (s *Store) Commit(syncID uint64) {
