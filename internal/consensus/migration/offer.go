@@ -12,6 +12,7 @@ import (
 // move on open saves the reservation's round trip, and the followers connect to the owner early.
 const (
 	maxOfferCount = 1024
+	maxOfferBytes = 120 << 10
 	offerLifetime = 2 * time.Second
 	// maxOfferBacklog is the number of waiting admissions that an offer may overtake.
 	maxOfferBacklog = 5
@@ -34,7 +35,7 @@ func (m *Migrator) SendOffer(key string, owner *link.Peer, followerCount int) {
 	if m.handler.CheckCapacity() != nil || m.ingress.requestCount > maxOfferBacklog {
 		return
 	}
-	m.ingress.enqueueRequest(&throttleRequest{sizeBytes: chunkBytes, cost: ownerCost, done: func(error) {}})
+	m.ingress.enqueueRequest(&throttleRequest{sizeBytes: maxOfferBytes, cost: ownerCost, done: func(error) {}})
 	members := []*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}
 	for _, node := range m.handler.ChooseFollowers(key, followerCount, nil) {
 		follower := m.links.GetPeer(node)
@@ -55,7 +56,7 @@ func (m *Migrator) HandleOffer(from *link.Peer, message *wire.Message) {
 
 // takeOffer returns the members that make request to nodes unnecessary, or nil.
 func (m *Migrator) takeOffer(key string, nodes []*wire.Node, request *wire.Reserve) []*wire.Member {
-	if len(nodes) != 1 || request.SizeBytes > chunkBytes {
+	if len(nodes) != 1 || request.SizeBytes > maxOfferBytes {
 		return nil
 	}
 	id := offerID{key, nodes[0].Name}

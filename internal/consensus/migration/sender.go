@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// chunkBytes is small enough for the ordinary connection, so a transfer of one chunk needs no dial.
-	chunkBytes = 120 << 10
+	// chunkBytes is what an edit may have to wait for, on the uplink and in the event loop.
+	chunkBytes = 64 << 10
 	// chunkCost is the CPU time of reading and sending a full chunk.
-	chunkCost = 300 * time.Microsecond
+	chunkCost = 200 * time.Microsecond
 	// These bound the unacknowledged bytes of a transfer. Live chunks have the window of a Raft follower,
 	// because they must keep up with the same writers.
 	backlogWindowBytes = 4 << 20
@@ -117,8 +117,8 @@ func (s *sender) queueChunk() {
 		}
 		s.queueChunk()
 	}
-	if s.peer.IsSaturated(sizeBytes) {
-		s.peer.AwaitCapacity(sizeBytes, retry)
+	if queue := s.peer.GetQueue(getClass(s.priority)); queue.IsFull(sizeBytes) {
+		queue.AwaitCapacity(sizeBytes, retry)
 		return
 	}
 	// Sending what is already in memory needs no admission, and frees that memory.
@@ -141,14 +141,11 @@ func (s *sender) sendChunk(refusal error) {
 		s.stopTransfer()
 		return
 	}
-	chunk, call := s.window[len(s.calls)], s.peer.CallBulk
-	if chunk.Number == 0 && chunk.Header != nil {
-		call = s.peer.Call
-	}
+	chunk, queue := s.window[len(s.calls)], s.peer.GetQueue(getClass(s.priority))
 	if !chunk.IsLive {
 		s.migrator.statistics.SentBytes += uint64(chunk.SizeVT())
 	}
-	s.calls = append(s.calls, call(&wire.Message{Key: s.replica.Key(), Body: &wire.Message_Chunk{Chunk: chunk}}, chunkTimeout, s.handleAck))
+	s.calls = append(s.calls, queue.Call(&wire.Message{Key: s.replica.Key(), Body: &wire.Message_Chunk{Chunk: chunk}}, chunkTimeout, s.handleAck))
 	s.queueChunk()
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	downDuration, rank := c.inspectMembers(key, state)
 	if r.needsResize(key, state.Record.Configuration) {
 		// The replicas start in order of rank, as for a voter that has just been declared lost.
-		downDuration = max(downDuration, closedRepairDelay+r.Env.Clock.Now()-r.target.changedAt)
+		downDuration = max(downDuration, timeouts.ClosedRepair+r.Env.Clock.Now()-r.target.changedAt)
 	}
 	c.isRetryDue = c.isRetryDue || downDuration > 0 || hasOwnDuties(state) || r.isDraining() ||
 		r.differsFromTarget(key, state.Record.Configuration)
@@ -63,9 +64,11 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 			deadline := r.Env.Clock.Now() + replacementTimeout
 			c.waitUntil(func() bool { return r.Engine.FindState(key) == nil || r.Env.Clock.Now() >= deadline }, done)
 		})
-	case hasOwnDuties(state) || downDuration >= closedRepairDelay+time.Duration(rank)*rankDelay:
+	case rank > 0 && !hasOwnDuties(state) && r.Links.GetPeer(location.Owner(state.Record)).IsBusy():
+		done()
+	case hasOwnDuties(state) || downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay:
 		r.Env.Admission.Defer(admission.Repair, electionCost, func() {
-			c.electOwner(key, func() { c.waitUntil(func() bool { return len(r.queue) < maxRepairCount }, done) })
+			c.electOwner(key, func() { c.awaitRepair(key, state.Record.Configuration.Index, done) })
 		})
 	default:
 		done()
@@ -85,7 +88,7 @@ func (c *closedSweep) inspectMembers(key string, state *wire.ReplicaState) (down
 		case member.ReplicaId == state.ReplicaId:
 			rank = availableCount
 		case c.repairer.Membership.IsLost(member.Node):
-			downDuration = max(downDuration, closedRepairDelay, peer.DownDuration())
+			downDuration = max(downDuration, timeouts.ClosedRepair, peer.DownDuration())
 		case peer.IsAvailable():
 			availableCount++
 		default:
@@ -107,6 +110,18 @@ func (c *closedSweep) electOwner(key string, done func()) {
 	} else {
 		done()
 	}
+}
+
+// awaitRepair calls done when this node has capacity for more repairs. If another node owns the group, it also
+// waits for the repair to start there, because the sweep would otherwise wake groups faster than that node repairs them.
+func (c *closedSweep) awaitRepair(key string, configurationIndex uint64, done func()) {
+	r := c.repairer
+	deadline := r.Env.Clock.Now() + replacementTimeout
+	c.waitUntil(func() bool {
+		replica := r.Engine.Find(key)
+		isWaitingForOwner := replica != nil && !replica.IsOwner() && replica.Configuration().Index == configurationIndex
+		return len(r.queue) < maxRepairCount && (!isWaitingForOwner || r.Env.Clock.Now() >= deadline)
+	}, done)
 }
 
 // waitUntil keeps the sweep from loading groups faster than they are repaired.

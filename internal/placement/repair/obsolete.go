@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -32,7 +33,7 @@ func (o *obsoleteSweep) handleHealthChange(peer *link.Peer) {
 	if peer.IsAvailable() && len(o.failedShards) > 0 {
 		o.sweep.RequestPass(obsoleteCheckDelay)
 	} else if !peer.IsAvailable() && o.repairer.Engine.SharedCount(peer) > 0 {
-		o.sweep.RequestPass(openRepairDelay)
+		o.sweep.RequestPass(timeouts.OpenRepair)
 	}
 }
 

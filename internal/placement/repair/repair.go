@@ -16,6 +16,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -24,10 +25,7 @@ import (
 )
 
 const (
-	// A member is replaced after it has been unavailable for this long.
-	openRepairDelay   = 5 * time.Second
-	closedRepairDelay = 25 * time.Second
-	reviewInterval    = time.Second
+	reviewInterval = time.Second
 	// maxRepairCount bounds the repairs that a node drives at a time. Admission bounds their bytes.
 	maxRepairCount = 128
 	// repairCost is the CPU time that one replacement costs its owner. A node is a follower in two of its
@@ -101,7 +99,7 @@ func (r *Repairer) HandleHealthChange(peer *link.Peer) {
 	r.rebalancer.handleHealthChange(peer)
 	r.obsolete.handleHealthChange(peer)
 	if !peer.IsAvailable() && r.Engine.SharedCount(peer) > 0 {
-		r.closed.sweep.RequestPass(max(0, closedRepairDelay-peer.DownDuration()))
+		r.closed.sweep.RequestPass(max(0, timeouts.ClosedRepair-peer.DownDuration()))
 	}
 }
 

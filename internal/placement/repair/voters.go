@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -24,7 +25,7 @@ func (r *Repairer) needsReplacement(replica *replication.Replica, member *wire.M
 		return false
 	}
 	r.reviewTimer.RunWithin(reviewInterval)
-	return status.Peer.DownDuration() >= closedRepairDelay || replica.IsOpen() && status.Peer.DownDuration() >= openRepairDelay
+	return status.Peer.DownDuration() >= timeouts.ClosedRepair || replica.IsOpen() && status.Peer.DownDuration() >= timeouts.OpenRepair
 }
 
 // chooseVoters returns the voters of the repaired group, its owner first. It returns nil if they would
@@ -47,7 +48,7 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 		voterCount = location.MinVoterCount
 	}
 	if len(voters) < voterCount || len(kept) == presentCount && voterCount == presentCount {
-		r.reviewTimer.RunWithin(openRepairDelay)
+		r.reviewTimer.RunWithin(timeouts.OpenRepair)
 		return nil
 	}
 	voters = voters[:voterCount]
