@@ -16,11 +16,13 @@ const typistCommandName = "typist"
 func newOverloadCommand() *cobra.Command {
 	options := &overload.Options{}
 	command := &cobra.Command{
-		Use:   "overload edits|opens|creations|reads|crowd|compaction",
+		Use:   "overload edits|opens|creations|reads|crowd|compaction|backup|restore|repair|import|erasure|storage",
 		Short: "Overload one node of a small cluster, beside a typist on another document",
 		Long: "Start three nodes and load the first. \"edits\", \"opens\", \"creations\" and \"reads\" measure its capacity and then\n" +
 			"offer a multiple of it. In \"crowd\", all clients open one document of 600 KB at once. \"compaction\" compacts a Yjs\n" +
-			"document of 49 MB.",
+			"document of 49 MB. The remaining loads work on stored documents of 50 KB, of which one in 500 has 20 MB: \"repair\"\n" +
+			"sends them to an emptied follower, \"import\" moves them to the node, \"erasure\" deletes 20 a second, and \"storage\"\n" +
+			"keeps the store compacting with writes of 10 MB/s.",
 		Example: "  bivane-bench overload edits --interface http",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -45,6 +47,7 @@ func newOverloadCommand() *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 1000, "connections")
 	flags.IntVar(&options.DocumentCount, "documents", 5000, "documents that are edited, opened or read")
 	flags.IntVar(&options.Processors, "processors", 1, "GOMAXPROCS of each node; the clients use the remaining cores")
+	flags.BoolVar(&options.UsesRealDisk, "real-disk", false, "keep the data in the temporary directory, with real syncs")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first port (default: free ports)")
 	flags.StringVar(&options.NodeBinary, "node-binary", "", "bivane `executable` (default: the one beside bivane-bench)")
 	return command

@@ -98,8 +98,12 @@ func (r *run) prepareHTTPCrowd(ctx context.Context) (*workload, error) {
 }
 
 func (c *httpClient) readWithRetries(ctx context.Context, path string) error {
+	return retryRequest(ctx, func() error { return c.sendRequest(ctx, http.MethodGet, path, nil, io.Discard) })
+}
+
+func retryRequest(ctx context.Context, send func() error) error {
 	for {
-		err := c.sendRequest(ctx, http.MethodGet, path, nil, io.Discard)
+		err := send()
 		failure, _ := errors.AsType[*client.Error](err)
 		delay := time.Duration(failure.GetRetryAfterMs()) * time.Millisecond
 		if !failure.GetRetryable() || !sleep(ctx, delay+rand.N(delay+1)) {

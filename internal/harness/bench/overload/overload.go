@@ -28,6 +28,7 @@ type Options struct {
 	Duration                   time.Duration
 	ClientCount, DocumentCount int
 	Processors, BasePort       int
+	UsesRealDisk               bool
 	NodeBinary                 string
 	// TypistCommand, followed by a client URL, calls RunTypist in another process.
 	TypistCommand []string
@@ -36,10 +37,11 @@ type Options struct {
 // run is one measurement of target, which is the first node of cluster.
 type run struct {
 	*Options
-	cluster *launcher.Cluster
-	target  *launcher.Node
-	http    *httpClient
-	output  io.Writer
+	cluster   *launcher.Cluster
+	target    *launcher.Node
+	http      *httpClient
+	output    io.Writer
+	directory string
 }
 
 // Run starts a cluster, applies options.Load, and writes the figures of each phase to output.
@@ -53,12 +55,16 @@ func Run(ctx context.Context, options *Options, output io.Writer) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	world, err := geography.LoadBuiltIn().SelectDevelopmentSites(siteCount)
+	selectedCount := siteCount
+	if options.Load == "import" {
+		selectedCount = importSiteCount
+	}
+	world, err := geography.LoadBuiltIn().SelectDevelopmentSites(selectedCount)
 	if err != nil {
 		return err
 	}
 	cluster, err := launcher.New(launcher.Config{
-		Binary: options.NodeBinary, Directory: directory, Map: world, EmulateDisk: true,
+		Binary: options.NodeBinary, Directory: directory, Map: world, EmulateDisk: !options.UsesRealDisk,
 		BasePort: options.BasePort, Processors: options.Processors,
 		OnExit: func(node *launcher.Node, cause error) { fmt.Fprintf(output, "node %s exited: %v\n", node.Name, cause) },
 	})
@@ -73,7 +79,7 @@ func Run(ctx context.Context, options *Options, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	target := cluster.Nodes()[0]
-	r := &run{Options: options, cluster: cluster, target: target, http: newHTTPClient(target.ClientURL), output: output}
+	r := &run{Options: options, cluster: cluster, target: target, http: newHTTPClient(target.ClientURL), output: output, directory: directory}
 	load, err := prepare(r, ctx)
 	if err != nil {
 		return fmt.Errorf("prepare the load: %w", err)

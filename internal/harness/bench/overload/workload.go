@@ -37,6 +37,12 @@ var workloads = map[workloadKey]func(*run, context.Context) (*workload, error){
 	{"crowd", "http"}:        (*run).prepareHTTPCrowd,
 	{"crowd", "yjs"}:         (*run).prepareYjsCrowd,
 	{"compaction", "native"}: (*run).prepareCompaction,
+	{"backup", "native"}:     (*run).prepareBackup,
+	{"restore", "native"}:    (*run).prepareRestore,
+	{"repair", "native"}:     (*run).prepareRepair,
+	{"import", "native"}:     (*run).prepareImport,
+	{"erasure", "native"}:    (*run).prepareErasure,
+	{"storage", "native"}:    (*run).prepareStorageCompaction,
 }
 
 // workload is a sequence of operations.

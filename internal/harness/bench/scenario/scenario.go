@@ -46,18 +46,19 @@ type Scenario struct {
 
 // Topology describes the sites, nodes and network.
 type Topology struct {
-	SitesFile             string         `toml:"sites_file"`
-	RTTFile               string         `toml:"rtt_file"`
-	EdgeSites             int            `toml:"edge_sites"`
-	CoreSites             int            `toml:"core_sites"`
-	Regions               []string       `toml:"regions"`
-	NodesPerSite          Range[int]     `toml:"nodes_per_site"`
-	AccessRTTMs           Range[float64] `toml:"access_rtt_ms"`
-	Jitter                float64        `toml:"jitter"`
-	Loss                  float64        `toml:"loss"`
-	CongestionControl     string         `toml:"congestion_control"`
-	NodeMbit              float64        `toml:"node_mbit"`
-	SessionsPerConnection int            `toml:"sessions_per_connection"`
+	SitesFile             string           `toml:"sites_file"`
+	RTTFile               string           `toml:"rtt_file"`
+	EdgeSites             int              `toml:"edge_sites"`
+	CoreSites             int              `toml:"core_sites"`
+	Regions               []string         `toml:"regions"`
+	NodesPerSite          Range[int]       `toml:"nodes_per_site"`
+	NodesAt               map[Selector]int `toml:"nodes_at"`
+	AccessRTTMs           Range[float64]   `toml:"access_rtt_ms"`
+	Jitter                float64          `toml:"jitter"`
+	Loss                  float64          `toml:"loss"`
+	CongestionControl     string           `toml:"congestion_control"`
+	NodeMbit              float64          `toml:"node_mbit"`
+	SessionsPerConnection int              `toml:"sessions_per_connection"`
 }
 
 // Group is a set of documents with one workload.

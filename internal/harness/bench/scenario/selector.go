@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,7 +79,7 @@ func (s Selector) Resolve(world *geography.Map) ([]int, error) {
 
 // ListSelectors returns the selectors that the scenario uses, without keywords.
 func (s *Scenario) ListSelectors() []Selector {
-	var selectors []Selector
+	selectors := slices.Sorted(maps.Keys(s.Topology.NodesAt))
 	for _, group := range s.Documents {
 		selectors = append(append(selectors, group.Locations...), group.ReadFrom, group.CreatedAt)
 	}

@@ -107,6 +107,10 @@ func (v *validator) checkTopology(topology Topology) {
 	checkBounds(v, "edge_sites", topology.EdgeSites, 0, maxSiteCount)
 	checkBounds(v, "core_sites", topology.CoreSites, 0, maxSiteCount)
 	checkRange(v, "nodes_per_site", topology.NodesPerSite, 1, maxNodesPerSite)
+	for selector, nodeCount := range topology.NodesAt {
+		v.checkSelector("nodes_at", selector)
+		checkBounds(v, "nodes_at", nodeCount, 1, maxNodesPerSite)
+	}
 	checkRange(v, "access_rtt_ms", topology.AccessRTTMs, 0, maxDelayMs)
 	checkBounds(v, "jitter", topology.Jitter, 0, 10)
 	checkBounds(v, "loss", topology.Loss, 0, 0.5)

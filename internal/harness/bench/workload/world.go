@@ -7,6 +7,7 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -77,6 +78,11 @@ func NewWorld(s *scenario.Scenario) (*World, error) {
 			return nil, err
 		}
 		world.selections[selector] = newSelection(sample, sites)
+	}
+	for _, selector := range slices.Sorted(maps.Keys(topology.NodesAt)) {
+		for _, site := range world.MatchSites(selector) {
+			world.NodeCounts[site] = topology.NodesAt[selector]
+		}
 	}
 	return world, nil
 }
