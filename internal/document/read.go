@@ -24,6 +24,11 @@ func (s *Split) Confirm(request *wire.Read, reply func(*wire.Response)) {
 		if failure := s.checkRestored(); failure != nil {
 			return &wire.Response{Error: failure}
 		}
+		if maxBytes := request.Backup.GetMaxSizeBytes(); maxBytes > 0 && s.SizeBytes() > maxBytes {
+			failure := wire.NewError(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE, "the document exceeds max_size_bytes of %d", maxBytes)
+			failure.SizeBytes = s.SizeBytes()
+			return &wire.Response{Error: failure}
+		}
 		page := s.newPage(s.log.Term(), nil)
 		page.Flags, page.SnapshotIndex = s.state.Flags, s.state.SnapshotIndex
 		response := &wire.Response{

@@ -3,22 +3,43 @@ package node
 import (
 	"io"
 	"net/http"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/node/eventloop"
 )
+
+// callCopyCount copies of a call are in memory at a time: its body, its decoded form and its frame to the owner.
+const callCopyCount = 3
 
 func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 	if refusal := n.state.readinessRefusal.Load(); refusal.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED {
 		problem.Write(w, problem.FromWire(refusal))
 		return
 	}
-	call := &wire.MaintenanceCall{}
-	encoded, err := io.ReadAll(http.MaxBytesReader(w, r.Body, host.MaxFrameBytes))
+	if r.ContentLength < 0 || r.ContentLength > host.MaxFrameBytes {
+		problem.Write(w, protocol.NewError(protocol.CodeInvalidRequest, "Content-Length is required, and must be at most %d", host.MaxFrameBytes))
+		return
+	}
+	controller, sizeBytes := n.loop.Admission(), callCopyCount*int(r.ContentLength)
+	for retryAfter, isAdmitted := controller.Admit(admission.Background, sizeBytes); !isAdmitted; {
+		select {
+		case <-time.After(retryAfter):
+			retryAfter, isAdmitted = controller.Admit(admission.Background, sizeBytes)
+		case <-r.Context().Done():
+			return
+		}
+	}
+	defer controller.Release(admission.Background, sizeBytes)
+	call, encoded := &wire.MaintenanceCall{}, make([]byte, r.ContentLength)
+	_, err := io.ReadFull(r.Body, encoded)
 	if err == nil {
 		err = call.UnmarshalVT(encoded)
 	}
@@ -34,5 +55,23 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/protobuf")
-	_, _ = w.Write(disk.Encode(result))
+	output := n.gate.NewWorker(admission.Background).WrapWriter(w)
+	for _, part := range encodeResult(result) {
+		_, _ = output.Write(part) // The command reports an incomplete body.
+	}
+}
+
+// encodeResult returns the encoding of result in parts, without a copy of its snapshot's data. That data
+// comes last, as a second MaintenanceResult, which a decoder merges with the first.
+func encodeResult(result *wire.MaintenanceResult) [][]byte {
+	var prefix, data []byte
+	if snapshot := result.GetResponse().GetPage().GetSnapshot(); snapshot != nil {
+		data, snapshot.Data = snapshot.Data, nil
+		// These are Snapshot.data, Page.snapshot, Response.page and MaintenanceResult.response.
+		for _, field := range []protowire.Number{2, 4, 7, 1} {
+			header := protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.BytesType), uint64(len(prefix)+len(data)))
+			prefix = append(header, prefix...)
+		}
+	}
+	return [][]byte{disk.Encode(result), prefix, data}
 }

@@ -1889,6 +1889,8 @@ type Backup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last client_id of the previous answer.
 	AfterClientId *string `protobuf:"bytes,1,opt,name=after_client_id,json=afterClientId,proto3,oneof" json:"after_client_id,omitempty"`
+	// If not 0, a larger document gets DOCUMENT_TOO_LARGE, before any node holds its content in memory.
+	MaxSizeBytes  uint64 `protobuf:"varint,2,opt,name=max_size_bytes,json=maxSizeBytes,proto3" json:"max_size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1928,6 +1930,13 @@ func (x *Backup) GetAfterClientId() string {
 		return *x.AfterClientId
 	}
 	return ""
+}
+
+func (x *Backup) GetMaxSizeBytes() uint64 {
+	if x != nil {
+		return x.MaxSizeBytes
+	}
+	return 0
 }
 
 // ClientHistory is the window of one client (I4), oldest edit first.
@@ -2768,8 +2777,10 @@ type Error struct {
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For UNAVAILABLE: every voter of the document was on a node that is now removed.
 	IsDocumentLost bool `protobuf:"varint,15,opt,name=is_document_lost,json=isDocumentLost,proto3" json:"is_document_lost,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For DOCUMENT_TOO_LARGE in answer to a Backup: the size of the document.
+	SizeBytes     uint64 `protobuf:"varint,16,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2842,6 +2853,13 @@ func (x *Error) GetIsDocumentLost() bool {
 		return x.IsDocumentLost
 	}
 	return false
+}
+
+func (x *Error) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
 }
 
 // Interest is the state of one subscribing feed, sent to the feed above it.
@@ -3156,9 +3174,10 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tafter_key\x18\x01 \x01(\tR\bafterKey\"Y\n" +
 	"\fShardListing\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\arecords\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"I\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"o\n" +
 	"\x06Backup\x12+\n" +
-	"\x0fafter_client_id\x18\x01 \x01(\tH\x00R\rafterClientId\x88\x01\x01B\x12\n" +
+	"\x0fafter_client_id\x18\x01 \x01(\tH\x00R\rafterClientId\x88\x01\x01\x12$\n" +
+	"\x0emax_size_bytes\x18\x02 \x01(\x04R\fmaxSizeBytesB\x12\n" +
 	"\x10_after_client_id\"\xbd\x01\n" +
 	"\rClientHistory\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12&\n" +
@@ -3249,14 +3268,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\x05 \x01(\x04R\n" +
-	"fenceCount\"\xda\x01\n" +
+	"fenceCount\"\xf9\x01\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12&\n" +
 	"\x0fnext_client_seq\x18\x04 \x01(\x04R\rnextClientSeq\x12$\n" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12(\n" +
-	"\x10is_document_lost\x18\x0f \x01(\bR\x0eisDocumentLost\"\xfc\x01\n" +
+	"\x10is_document_lost\x18\x0f \x01(\bR\x0eisDocumentLost\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x10 \x01(\x04R\tsizeBytes\"\xfc\x01\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +

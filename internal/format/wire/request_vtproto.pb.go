@@ -587,6 +587,7 @@ func (m *Backup) CloneVT() *Backup {
 		return (*Backup)(nil)
 	}
 	r := new(Backup)
+	r.MaxSizeBytes = m.MaxSizeBytes
 	if rhs := m.AfterClientId; rhs != nil {
 		tmpVal := *rhs
 		r.AfterClientId = &tmpVal
@@ -853,6 +854,7 @@ func (m *Error) CloneVT() *Error {
 	r.NextClientSeq = m.NextClientSeq
 	r.RetryAfterMs = m.RetryAfterMs
 	r.IsDocumentLost = m.IsDocumentLost
+	r.SizeBytes = m.SizeBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2480,6 +2482,11 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSizeBytes))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.AfterClientId != nil {
 		i -= len(*m.AfterClientId)
 		copy(dAtA[i:], *m.AfterClientId)
@@ -3286,6 +3293,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsDocumentLost {
 		i--
@@ -4131,6 +4145,9 @@ func (m *Backup) SizeVT() (n int) {
 		l = len(*m.AfterClientId)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxSizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSizeBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4469,6 +4486,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.IsDocumentLost {
 		n += 2
+	}
+	if m.SizeBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8011,6 +8031,25 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.AfterClientId = &s
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSizeBytes", wireType)
+			}
+			m.MaxSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10258,6 +10297,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDocumentLost = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
+			}
+			m.SizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// largeDocumentConcurrency bounds the documents of several pages that are in memory at a time.
-	largeDocumentConcurrency = 8
-	maxCopyAttempts          = 5
+	// A document above maxSmallDocumentBytes takes its size from maxPendingBytes before it is read.
+	maxSmallDocumentBytes = 256 << 10
+	maxCopyAttempts       = 5
 )
 
 var errCompacted = errors.New("the document was compacted during each attempt to copy it")
@@ -28,7 +28,7 @@ var errCompacted = errors.New("the document was compacted during each attempt to
 // edit that was acknowledged before the call. The summary lists those that could not be read.
 func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, partition Partition) error {
 	summary := &archive.Summary{StartedAt: time.Now().UTC().Format(time.RFC3339)}
-	largeDocuments := semaphore.NewWeighted(largeDocumentConcurrency)
+	largeDocuments := semaphore.NewWeighted(maxPendingBytes)
 	var outputMutex sync.Mutex
 	err := c.visitDocuments(ctx, partition, func(ctx context.Context, listed *wire.KeyedRecord) error {
 		document, err := c.copyDocument(ctx, listed, largeDocuments)
@@ -83,16 +83,12 @@ type documentCopy struct {
 	key            string
 	document       *archive.Document
 	largeDocuments *semaphore.Weighted
-	requestCount   int
-	isLarge        bool
+	// heldBytes is the document's part of largeDocuments.
+	heldBytes int64
 }
 
 func (d *documentCopy) readParts(ctx context.Context) error {
-	defer func() {
-		if d.isLarge {
-			d.largeDocuments.Release(1)
-		}
-	}()
+	defer func() { d.largeDocuments.Release(d.heldBytes) }()
 	response, err := d.submitRequest(ctx, newRead(0, &wire.Backup{}))
 	firstSeq := response.GetPage().GetSeq()
 	for err == nil && response.MoreClients {
@@ -121,15 +117,24 @@ func newRead(after uint64, windows *wire.Backup) *wire.Request {
 	return &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{After: after, Backup: windows}}}
 }
 
+// submitRequest learns the size of a large document from a refusal, so that a small one needs only one request.
 func (d *documentCopy) submitRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
-	d.requestCount++
-	if d.requestCount == 2 {
-		if err := d.largeDocuments.Acquire(ctx, 1); err != nil {
-			return nil, callError{err}
-		}
-		d.isLarge = true
+	if request.GetRead().GetBackup() == nil || d.heldBytes > 0 {
+		return d.cluster.submitRequest(ctx, "", d.key, request)
 	}
-	return d.cluster.submitRequest(ctx, "", d.key, request)
+	limited := request.CloneVT()
+	limited.GetRead().Backup.MaxSizeBytes = maxSmallDocumentBytes
+	response, err := d.cluster.submitRequest(ctx, "", d.key, limited)
+	refusal, isLarge := errors.AsType[sizeError](err)
+	if !isLarge {
+		return response, err
+	}
+	sizeBytes := int64(min(refusal.sizeBytes, maxPendingBytes))
+	if err := d.largeDocuments.Acquire(ctx, sizeBytes); err != nil {
+		return nil, callError{err}
+	}
+	d.heldBytes = sizeBytes
+	return d.submitRequest(ctx, request)
 }
 
 func (d *documentCopy) addPart(response *wire.Response) {

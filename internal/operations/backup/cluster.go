@@ -24,6 +24,8 @@ const (
 	// maxListedFailures bounds the errors that are kept; all are counted.
 	maxListedFailures = 1000
 	shardConcurrency  = 128
+	// maxPendingBytes bounds the documents that are in progress, in the command and so in the nodes. A larger one runs alone.
+	maxPendingBytes = 32 << 20
 )
 
 var errLost = errors.New("it is lost, because the nodes of all its replicas were removed")
@@ -50,6 +52,12 @@ type callError struct{ error }
 
 func (e callError) Unwrap() error { return e.error }
 
+// sizeError refuses a document of sizeBytes, which is above the request's limit.
+type sizeError struct {
+	error
+	sizeBytes uint64
+}
+
 // submitRequest runs request at the owner of key. A refusal is a *protocol.Error.
 func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, request *wire.Request) (*wire.Response, error) {
 	call := &wire.MaintenanceCall{Key: key, EntrySite: entrySite, Operation: &wire.MaintenanceCall_Request{Request: request}}
@@ -65,11 +73,18 @@ func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, requ
 		if failure.IsDocumentLost {
 			return nil, errLost
 		}
+		if failure.SizeBytes > 0 {
+			return nil, sizeError{problem.FromWire(failure), failure.SizeBytes}
+		}
+		// Overload only makes the command slower.
+		if failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED && failure.RetryAfterMs > 0 {
+			deadline = time.Now().Add(retryTimeout)
+		}
 		if !failure.IsRetryable() || time.Now().After(deadline) {
 			return nil, problem.FromWire(failure)
 		}
 		select {
-		case <-time.After(retryDelay):
+		case <-time.After(max(retryDelay, time.Duration(failure.RetryAfterMs)*time.Millisecond)):
 		case <-ctx.Done():
 		}
 	}

@@ -20,9 +20,6 @@ import (
 	"github.com/bivane/fabric/internal/security/auth"
 )
 
-// maxRestoringBytes bounds the documents that are in progress. A larger one runs alone.
-const maxRestoringBytes = 64 << 20
-
 // RestoreOptions selects and renames documents. The zero value restores all under their own IDs.
 type RestoreOptions struct {
 	// A document is selected if it is in DocumentIDs, or if one of Prefixes covers it.
@@ -50,13 +47,13 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 	}
 	restores, ctx := errgroup.WithContext(ctx)
 	restores.SetLimit(c.Concurrency)
-	memory := semaphore.NewWeighted(maxRestoringBytes)
+	memory := semaphore.NewWeighted(maxPendingBytes)
 	_, scanErr := archive.Scan(file, func(document *archive.Document) error {
 		if !options.selectsDocument(document.Id) {
 			return nil
 		}
 		document.Id = options.AddedPrefix + document.Id
-		weight := int64(min(document.SizeVT(), maxRestoringBytes))
+		weight := int64(min(document.SizeVT(), maxPendingBytes))
 		if err := memory.Acquire(ctx, weight); err != nil {
 			return err
 		}

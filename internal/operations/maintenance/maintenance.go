@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -24,6 +25,10 @@ const (
 	callTimeout = 5 * time.Second
 	// pollInterval separates the attempts of a lookup or request that is repeated until a deadline.
 	pollInterval = 250 * time.Millisecond
+	// These estimate the CPU time of a request for a closed or a new document, at a node that is also its owner.
+	requestCost      = 500 * time.Microsecond
+	readCostPerByte  = 5 * time.Nanosecond
+	writeCostPerByte = 20 * time.Nanosecond
 )
 
 // Executor runs maintenance calls on the event loop.
@@ -39,8 +44,20 @@ type Executor struct {
 	Placer     *placement.Placer
 }
 
-// Execute runs call, and calls done exactly once.
+// Execute runs call at the pace of background work, and calls done exactly once.
 func (e *Executor) Execute(call *wire.MaintenanceCall, done func(*wire.MaintenanceResult)) {
+	if call.GetRequest() == nil {
+		e.runCall(call, done)
+		return
+	}
+	e.Env.Admission.Defer(admission.Background, requestCost+writeCostPerByte*time.Duration(call.SizeVT()), func() {
+		e.runCall(call, func(result *wire.MaintenanceResult) {
+			e.Env.Admission.Defer(admission.Background, readCostPerByte*time.Duration(result.SizeVT()), func() { done(result) })
+		})
+	})
+}
+
+func (e *Executor) runCall(call *wire.MaintenanceCall, done func(*wire.MaintenanceResult)) {
 	respond := func(response *wire.Response) { done(&wire.MaintenanceResult{Response: response}) }
 	if err := validateCall(call); err != nil {
 		respond(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "%v", err))
