@@ -26,7 +26,9 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	n.store, err = storage.Open(storage.Config{
 		Directory: n.config.DataDirectory, FS: n.platform.FS, CacheBytes: int64(n.config.CacheMB) << 20,
 		MaxOpenFiles: n.descriptors.storeFiles, OnSync: n.handleSync, OnFailure: n.reportFailure, Logger: n.logger,
-		GetInterval: func(cost time.Duration) time.Duration { return n.loop.Admission().GetInterval(admission.Background, cost) },
+		GetInterval: func(cost time.Duration) time.Duration {
+			return n.loop.Admission().GetInterval(admission.Background, cost)
+		},
 	})
 	if errors.Is(err, storage.ErrDiskFull) {
 		n.logger.Error("waiting for free disk space", "error", err)

@@ -57,6 +57,7 @@ type Message struct {
 	//	*Message_Reservation
 	//	*Message_Chunk
 	//	*Message_ChunkAck
+	//	*Message_LoadReport
 	//	*Message_Initialize
 	//	*Message_Suspicion
 	//	*Message_ReachabilityCheck
@@ -363,6 +364,15 @@ func (x *Message) GetChunkAck() *ChunkAck {
 	return nil
 }
 
+func (x *Message) GetLoadReport() *LoadReport {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LoadReport); ok {
+			return x.LoadReport
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetInitialize() *Initialize {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Initialize); ok {
@@ -552,6 +562,10 @@ type Message_ChunkAck struct {
 	ChunkAck *ChunkAck `protobuf:"bytes,80,opt,name=chunk_ack,json=chunkAck,proto3,oneof"`
 }
 
+type Message_LoadReport struct {
+	LoadReport *LoadReport `protobuf:"bytes,81,opt,name=load_report,json=loadReport,proto3,oneof"`
+}
+
 type Message_Initialize struct {
 	Initialize *Initialize `protobuf:"bytes,25,opt,name=initialize,proto3,oneof"`
 }
@@ -639,6 +653,8 @@ func (*Message_Reservation) isMessage_Body() {}
 func (*Message_Chunk) isMessage_Body() {}
 
 func (*Message_ChunkAck) isMessage_Body() {}
+
+func (*Message_LoadReport) isMessage_Body() {}
 
 func (*Message_Initialize) isMessage_Body() {}
 
@@ -809,6 +825,51 @@ func (x *WallTime) GetUnixMilliseconds() int64 {
 	return 0
 }
 
+// LoadReport gives the time that requests wait at the sender. Another answers it.
+type LoadReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DelayUs       uint64                 `protobuf:"varint,1,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LoadReport) GetDelayUs() uint64 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
+}
+
 // Initialize asks the receiver to create the cluster. An Outcome answers it.
 type Initialize struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -818,7 +879,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +891,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +904,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{4}
 }
 
 // Suspicion asks the receiver to probe a node that the sender is waiting for.
@@ -858,7 +919,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +931,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +944,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Suspicion) GetNode() *Node {
@@ -910,7 +971,7 @@ type ReachabilityCheck struct {
 
 func (x *ReachabilityCheck) Reset() {
 	*x = ReachabilityCheck{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +983,7 @@ func (x *ReachabilityCheck) String() string {
 func (*ReachabilityCheck) ProtoMessage() {}
 
 func (x *ReachabilityCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +996,7 @@ func (x *ReachabilityCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachabilityCheck.ProtoReflect.Descriptor instead.
 func (*ReachabilityCheck) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReachabilityCheck) GetSuspicion() *Suspicion {
@@ -949,7 +1010,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x84\x11\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc3\x11\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -982,7 +1043,9 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\areserve\x18\x15 \x01(\v2\x17.bivane.wire.v1.ReserveH\x00R\areserve\x12?\n" +
 	"\vreservation\x18\x16 \x01(\v2\x1b.bivane.wire.v1.ReservationH\x00R\vreservation\x12-\n" +
 	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x127\n" +
-	"\tchunk_ack\x18P \x01(\v2\x18.bivane.wire.v1.ChunkAckH\x00R\bchunkAck\x12<\n" +
+	"\tchunk_ack\x18P \x01(\v2\x18.bivane.wire.v1.ChunkAckH\x00R\bchunkAck\x12=\n" +
+	"\vload_report\x18Q \x01(\v2\x1a.bivane.wire.v1.LoadReportH\x00R\n" +
+	"loadReport\x12<\n" +
 	"\n" +
 	"initialize\x18\x19 \x01(\v2\x1a.bivane.wire.v1.InitializeH\x00R\n" +
 	"initialize\x129\n" +
@@ -1007,7 +1070,10 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\afailure\x18\a \x01(\tR\afailure\x12\x1a\n" +
 	"\bdeclined\x18\b \x01(\bR\bdeclined\"7\n" +
 	"\bWallTime\x12+\n" +
-	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\"\f\n" +
+	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\"'\n" +
+	"\n" +
+	"LoadReport\x12\x19\n" +
+	"\bdelay_us\x18\x01 \x01(\x04R\adelayUs\"\f\n" +
 	"\n" +
 	"Initialize\"T\n" +
 	"\tSuspicion\x12(\n" +
@@ -1029,90 +1095,92 @@ func file_bivane_wire_v1_message_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_message_proto_rawDescData
 }
 
-var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Message)(nil),           // 0: bivane.wire.v1.Message
 	(*Routed)(nil),            // 1: bivane.wire.v1.Routed
 	(*WallTime)(nil),          // 2: bivane.wire.v1.WallTime
-	(*Initialize)(nil),        // 3: bivane.wire.v1.Initialize
-	(*Suspicion)(nil),         // 4: bivane.wire.v1.Suspicion
-	(*ReachabilityCheck)(nil), // 5: bivane.wire.v1.ReachabilityCheck
-	(*RaftMessage)(nil),       // 6: bivane.wire.v1.RaftMessage
-	(*Request)(nil),           // 7: bivane.wire.v1.Request
-	(*Response)(nil),          // 8: bivane.wire.v1.Response
-	(*Delivery)(nil),          // 9: bivane.wire.v1.Delivery
-	(*Interest)(nil),          // 10: bivane.wire.v1.Interest
-	(*PresenceUpdate)(nil),    // 11: bivane.wire.v1.PresenceUpdate
-	(*Revive)(nil),            // 12: bivane.wire.v1.Revive
-	(*Signal)(nil),            // 13: bivane.wire.v1.Signal
-	(*Lookup)(nil),            // 14: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),      // 15: bivane.wire.v1.LookupResult
-	(*Hint)(nil),              // 16: bivane.wire.v1.Hint
-	(*OverlayMessage)(nil),    // 17: bivane.wire.v1.OverlayMessage
-	(*Outcome)(nil),           // 18: bivane.wire.v1.Outcome
-	(*Removal)(nil),           // 19: bivane.wire.v1.Removal
-	(*Prepare)(nil),           // 20: bivane.wire.v1.Prepare
-	(*Start)(nil),             // 21: bivane.wire.v1.Start
-	(*QueryBatch)(nil),        // 22: bivane.wire.v1.QueryBatch
-	(*ReportBatch)(nil),       // 23: bivane.wire.v1.ReportBatch
-	(*ComparisonRequest)(nil), // 24: bivane.wire.v1.ComparisonRequest
-	(*StopToken)(nil),         // 25: bivane.wire.v1.StopToken
-	(*UnreachablePeers)(nil),  // 26: bivane.wire.v1.UnreachablePeers
-	(*Reserve)(nil),           // 27: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 28: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 29: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),          // 30: bivane.wire.v1.ChunkAck
-	(*OperatorRequest)(nil),   // 31: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 32: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 33: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 34: bivane.wire.v1.SurveyResult
-	(*ContentChunk)(nil),      // 35: bivane.wire.v1.ContentChunk
-	(*Node)(nil),              // 36: bivane.wire.v1.Node
+	(*LoadReport)(nil),        // 3: bivane.wire.v1.LoadReport
+	(*Initialize)(nil),        // 4: bivane.wire.v1.Initialize
+	(*Suspicion)(nil),         // 5: bivane.wire.v1.Suspicion
+	(*ReachabilityCheck)(nil), // 6: bivane.wire.v1.ReachabilityCheck
+	(*RaftMessage)(nil),       // 7: bivane.wire.v1.RaftMessage
+	(*Request)(nil),           // 8: bivane.wire.v1.Request
+	(*Response)(nil),          // 9: bivane.wire.v1.Response
+	(*Delivery)(nil),          // 10: bivane.wire.v1.Delivery
+	(*Interest)(nil),          // 11: bivane.wire.v1.Interest
+	(*PresenceUpdate)(nil),    // 12: bivane.wire.v1.PresenceUpdate
+	(*Revive)(nil),            // 13: bivane.wire.v1.Revive
+	(*Signal)(nil),            // 14: bivane.wire.v1.Signal
+	(*Lookup)(nil),            // 15: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),      // 16: bivane.wire.v1.LookupResult
+	(*Hint)(nil),              // 17: bivane.wire.v1.Hint
+	(*OverlayMessage)(nil),    // 18: bivane.wire.v1.OverlayMessage
+	(*Outcome)(nil),           // 19: bivane.wire.v1.Outcome
+	(*Removal)(nil),           // 20: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 21: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 22: bivane.wire.v1.Start
+	(*QueryBatch)(nil),        // 23: bivane.wire.v1.QueryBatch
+	(*ReportBatch)(nil),       // 24: bivane.wire.v1.ReportBatch
+	(*ComparisonRequest)(nil), // 25: bivane.wire.v1.ComparisonRequest
+	(*StopToken)(nil),         // 26: bivane.wire.v1.StopToken
+	(*UnreachablePeers)(nil),  // 27: bivane.wire.v1.UnreachablePeers
+	(*Reserve)(nil),           // 28: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 29: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 30: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),          // 31: bivane.wire.v1.ChunkAck
+	(*OperatorRequest)(nil),   // 32: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 33: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 34: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 35: bivane.wire.v1.SurveyResult
+	(*ContentChunk)(nil),      // 36: bivane.wire.v1.ContentChunk
+	(*Node)(nil),              // 37: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
-	6,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
-	7,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
-	8,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
-	9,  // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
-	10, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
-	11, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
-	12, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
-	13, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
-	14, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
-	15, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
-	16, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
+	7,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
+	8,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
+	9,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
+	10, // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
+	11, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
+	12, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
+	13, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
+	14, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
+	15, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
+	16, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
+	17, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
 	1,  // 11: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
-	17, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
-	18, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
-	19, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
-	20, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
-	21, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
-	22, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
-	23, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	24, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
-	25, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
-	26, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
-	27, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	28, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	29, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	30, // 25: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
-	3,  // 26: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	4,  // 27: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	5,  // 28: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	31, // 29: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	32, // 30: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	33, // 31: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	34, // 32: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	35, // 33: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	2,  // 34: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 35: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	36, // 36: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	4,  // 37: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	18, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
+	19, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
+	20, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
+	21, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
+	22, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
+	23, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
+	24, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
+	25, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
+	26, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
+	27, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
+	28, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	29, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	30, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	31, // 25: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
+	3,  // 26: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
+	4,  // 27: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	5,  // 28: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	6,  // 29: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	32, // 30: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	33, // 31: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	34, // 32: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	35, // 33: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	36, // 34: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	2,  // 35: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 36: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	37, // 37: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 38: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1156,6 +1224,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Reservation)(nil),
 		(*Message_Chunk)(nil),
 		(*Message_ChunkAck)(nil),
+		(*Message_LoadReport)(nil),
 		(*Message_Initialize)(nil),
 		(*Message_Suspicion)(nil),
 		(*Message_ReachabilityCheck)(nil),
@@ -1172,7 +1241,7 @@ func file_bivane_wire_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_message_proto_rawDesc), len(file_bivane_wire_v1_message_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,17 +43,23 @@ type busyState struct {
 	isSpilled   bool
 }
 
-// reportLoad runs on the reader after each frame, so an idle node needs no timer. A client whose request
-// arrived before the node became busy soon sends a Ping.
-func (c *connection) reportLoad() {
+// spillClient asks the client once to use another site, if its ticket is spilled. It runs for each open,
+// and for other requests only while the node is busy, so a typist that was here first normally stays.
+func (c *connection) spillClient() {
 	if isSpilled := c.config.IsSpilled; isSpilled != nil && !c.busy.isSpilled && isSpilled(c.busy.spillTicket) {
 		c.busy.isSpilled = true
 		duration := minAvoidDuration + rand.N(maxAvoidDuration-minAvoidDuration)
 		c.sendMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_AvoidSiteMs{AvoidSiteMs: uint32(duration.Milliseconds())}})
 	}
+}
+
+// reportLoad runs on the reader after each frame, so an idle node needs no timer. A client whose request
+// arrived before the node became busy soon sends a Ping.
+func (c *connection) reportLoad() {
 	if !c.config.Gate.IsBusy() {
 		return
 	}
+	c.spillClient()
 	c.busy.mutex.Lock()
 	defer c.busy.mutex.Unlock()
 	if !c.busy.isNotifying {

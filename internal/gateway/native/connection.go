@@ -145,6 +145,7 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 	case *protocol.ClientMessage_Request:
 		return c.handleRequest(message.Id, body.Request)
 	case *protocol.ClientMessage_Open:
+		c.spillClient()
 		c.handleOpen(message.Id, body.Open)
 	case *protocol.ClientMessage_SetPresence:
 		c.withSession(message.Id, func(s *session) { s.setPresence(body.SetPresence) })

@@ -126,7 +126,9 @@ func TestIsolationDoesNotWaitForASlowFirstPeer(t *testing.T) {
 	n, a, b := startPair(t)
 	require.NoError(t, a.runCall(n.startNode("c")))
 	// The notice lengthens the timeouts of b.
-	a.runTurn(func() { a.HandleFrame(a.endpoints[0].id, &wire.Frame{BusyDelayMs: 100, BusyNotice: &wire.BusyNotice{}}) })
+	a.runTurn(func() {
+		a.HandleFrame(a.endpoints[0].id, &wire.Frame{BusyDelayMs: 100, BusyNotice: &wire.BusyNotice{}})
+	})
 	n.blocked[[2]string{"a", "b"}], n.blocked[[2]string{"a", "c"}] = true, true
 	a.startCall(b, "")
 	n.waitUntil(time.Second, a.IsIsolated)

@@ -24,6 +24,7 @@ import (
 	"github.com/bivane/fabric/internal/operations/maintenance"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/placement/repair"
+	"github.com/bivane/fabric/internal/placement/spill"
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -93,6 +94,7 @@ type Fabric struct {
 	router      *routing.Router
 	sessions    *session.Manager
 	placer      *placement.Placer
+	spiller     *spill.Spiller
 	directory   *directory.Directory
 	repairer    *repair.Repairer
 	initializer *bootstrap.Initializer
@@ -126,6 +128,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
+	f.spiller = spill.New(env, f.overlay)
 	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers)
 	f.upgrade = &upgrade.Barrier{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory, Recovery: f.recovery,
@@ -174,6 +177,9 @@ func (f *Fabric) updateLocalState() {
 func (f *Fabric) isFull() bool {
 	return f.isDiskLow || f.engine.Statistics().StoredReplicas >= f.config.MaxReplicas
 }
+
+// Spiller returns the rule by which the node leaves new work to other sites.
+func (f *Fabric) Spiller() *spill.Spiller { return f.spiller }
 
 // MeasureClockOffset compares the node's wall clock with those of its peers.
 func (f *Fabric) MeasureClockOffset(done func(offset time.Duration)) {

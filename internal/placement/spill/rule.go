@@ -1,0 +1,44 @@
+package spill
+
+import "time"
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// targetDelay is the mean delay above which a typist's slowest edits take noticeably longer.
+	targetDelay = 2 * time.Millisecond
+	// A sample is busy if the delay exceeds targetDelay by neighbourFactor times that of the neighbours.
+	neighbourFactor = 4
+	// The delay is a moving average, which loses a fifth between two samples after a stall has ended. So a
+	// sample is busy only if it has at least minRetainedPercent of the one before, and one stall counts once.
+	minRetainedPercent = 90
+	// The share starts to rise once busy samples outnumber the others by toleratedSampleCount.
+	toleratedSampleCount = 3
+	// The share goes from 0 to 1 in riseDuration, and back in fallDuration.
+	riseDuration = 500 * time.Millisecond
+	fallDuration = time.Minute
+)
+
+// rule derives the share from periodic samples of the delay.
+type rule struct {
+	share     float64
+	busyCount int
+	lastDelay time.Duration
+}
+
+func (r *rule) isIdle() bool { return r.share == 0 && r.lastDelay <= targetDelay && r.busyCount == 0 }
+
+func (r *rule) recordSample(delay, neighbourDelay time.Duration) {
+	isHigh := delay > targetDelay+neighbourFactor*neighbourDelay
+	switch {
+	case !isHigh || delay < r.lastDelay*minRetainedPercent/100:
+		r.busyCount = max(0, r.busyCount-1)
+	case r.busyCount < toleratedSampleCount:
+		r.busyCount++
+	default:
+		r.share = min(1, r.share+float64(sampleInterval)/float64(riseDuration))
+	}
+	if !isHigh {
+		r.share = max(0, r.share-float64(sampleInterval)/float64(fallDuration))
+	}
+	r.lastDelay = delay
+}
