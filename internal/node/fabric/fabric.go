@@ -78,6 +78,7 @@ type Statistics struct {
 	// Moves counts the documents that moved here from another site, and Reversals the moves that
 	// this node planned back toward a previous site.
 	Moves, Reversals uint64
+	SpillShare       float64
 }
 
 // Fabric is the state machine of one node.
@@ -226,7 +227,7 @@ func (f *Fabric) Statistics() Statistics {
 	return Statistics{
 		Replication: f.engine.Statistics(), Routing: f.router.Statistics(), Migration: f.migrator.Statistics(),
 		Sessions: f.sessions.SessionCount(), Repairs: f.repairer.CompletedCount(), Failovers: f.failoverCount,
-		Cache: f.sessions.Cache().Statistics(), Moves: f.moveCount, Reversals: f.placer.ReversalCount(),
+		SpillShare: f.spiller.GetShare(), Cache: f.sessions.Cache().Statistics(), Moves: f.moveCount, Reversals: f.placer.ReversalCount(),
 	}
 }
 

@@ -101,8 +101,9 @@ func (l *metricList) addMoveMetrics(s snapshot) {
 	l.addCounter("reconfiguration_failures_total", s.Migration.FailedMoves, "Changes of a split's replicas that were refused or abandoned.")
 	l.addGauge("active_reconfigurations", s.Migration.ActiveMoves, "Changes of a split's replicas that are in progress.")
 	l.addGauge("admission_queue_length", s.Migration.AdmissionQueueLength, "State transfers that wait for admission.")
-	l.addCounter("transfer_sent_bytes_total", s.Migration.SentBytes, "Bytes of state transfers sent.")
-	l.addCounter("transfer_received_bytes_total", s.Migration.ReceivedBytes, "Bytes of state transfers received.")
+	l.addCounter("transfer_sent_bytes_total", s.Migration.SentBytes, "Bytes of state transfers sent, without what was committed during them.")
+	l.addCounter("transfer_received_bytes_total", s.Migration.ReceivedBytes, "Bytes of state transfers received, without what was committed during them.")
+	l.addGauge("spill_percent", int(100*s.SpillShare), "Share of new clients and owners that the node leaves to neighbouring sites.")
 }
 
 func (l *metricList) addLinkMetrics(s snapshot) {

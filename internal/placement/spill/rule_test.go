@@ -1,0 +1,20 @@
+package spill
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOccasionalStallsSpillNothing(t *testing.T) {
+	var r rule
+	var delay time.Duration
+	for index := range 1000 {
+		if delay = delay * 82 / 100; index%5 == 0 {
+			delay += 40 * time.Millisecond
+		}
+		r.recordSample(delay, 0)
+		require.Zero(t, r.share)
+	}
+}
