@@ -20,7 +20,9 @@ type document struct {
 	transfers []*transfer
 	loads     map[loadID]*load
 	userCount int
-	usedAt    time.Duration
+	// isForBackup is set while only a backup has read the document.
+	isForBackup bool
+	usedAt      time.Duration
 }
 
 // acquireDocument returns the document of key. The caller must release it.
@@ -30,7 +32,7 @@ func (c *Cache) acquireDocument(key string) *document {
 		d = &document{cache: c, key: key}
 		c.documents[key] = d
 	}
-	d.usedAt = c.env.Clock.Now()
+	d.usedAt, d.isForBackup = c.env.Clock.Now(), false
 	return d.acquire()
 }
 

@@ -72,14 +72,21 @@ func (c *Cache) ReadCommitted(key string, head *wire.Page, after uint64, done fu
 	})
 }
 
-// ReadForBackup is Read for a page that a restore can write as one part.
+// ReadForBackup is Read for a page that a restore can write as one part. A backup reads each document
+// once, so it drops after the last page what it alone has cached.
 func (c *Cache) ReadForBackup(key string, request *wire.Request, done func(*wire.Response)) {
+	isForBackup := c.documents[key] == nil || c.documents[key].isForBackup
 	c.Read(key, request, c.sources.ChooseUpstream(key, wire.Tier_TIER_GATEWAY), SmallPage, func(response *wire.Response) {
+		endSeq := max(request.GetRead().After, response.Page.GetSnapshot().GetSeq()) + uint64(len(response.Page.GetEdits()))
+		if d := c.documents[key]; d.isForBackup && endSeq == response.Page.GetSeq() {
+			d.removeSegments(func(s *segment) bool { return s.pinCount == 0 })
+		}
 		if shared := response.Page.GetSnapshot(); shared != nil {
 			response.Page.Snapshot = &wire.Snapshot{Seq: shared.Seq, Data: shared.Data, IsOpaque: response.IsSnapshotOpaque}
 		}
 		done(response)
 	})
+	c.documents[key].isForBackup = isForBackup
 }
 
 type loadID struct {
