@@ -134,6 +134,11 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		done(ErrBusy)
 		return
 	}
+	// A move that only saves latency can wait until its target has time for the reservation.
+	if plan.Priority.GetSavingPerByte() > 0 && m.links.GetPeer(plan.Voters[0]).IsBusy() {
+		done(ErrBusy)
+		return
+	}
 	started := &move{plan: plan, done: done}
 	started.reviewTimer = m.env.Clock.NewTimer(func() { m.HandleOwnerChange(replica) })
 	m.moves[replica] = started

@@ -13,6 +13,8 @@ import (
 const (
 	// reserveTimeout covers the wait in the receiver's admission queue.
 	reserveTimeout = time.Minute
+	// maxReserveWait keeps a long queue from admitting only the moves whose owners have stopped waiting.
+	maxReserveWait = reserveTimeout * 3 / 4
 	// followerCost is the CPU time that a move costs a new voter. ownerCost adds the election, the
 	// publication of the record and the subscriptions that follow.
 	followerCost = 500 * time.Microsecond
@@ -79,7 +81,7 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 	isOwner := request.FollowerCount > 0
 	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
 		if isOwner {
-			m.ingress.enqueueRequest(&throttleRequest{cost: ownerCost, priority: request.Priority, done: done})
+			m.ingress.enqueueRequest(&throttleRequest{cost: ownerCost, maxWait: maxReserveWait, priority: request.Priority, done: done})
 		} else {
 			done(nil)
 		}
@@ -100,7 +102,7 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 		cost = ownerCost
 	}
 	m.ingress.enqueueRequest(&throttleRequest{
-		sizeBytes: int(min(request.SizeBytes, chunkBytes)), cost: cost, priority: request.Priority, isFollower: !isOwner,
+		sizeBytes: int(min(request.SizeBytes, chunkBytes)), cost: cost, maxWait: maxReserveWait, priority: request.Priority, isFollower: !isOwner,
 		// The node may fill while the request waits.
 		done: func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
 	})

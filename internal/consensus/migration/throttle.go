@@ -15,6 +15,7 @@ const (
 	maxQueueLength = 16384
 	// burstDuration is how much unused rate a throttle accumulates.
 	burstDuration = 5 * time.Millisecond
+	refusalCost   = 10 * time.Microsecond
 	// Savings order only the moves that arrive in one priorityPeriod, so that none starves.
 	priorityPeriod = 4 * time.Second
 )
@@ -53,8 +54,9 @@ type throttleRequest struct {
 	done     func(error)
 	// isFollower marks a part of a move that its next owner has already admitted.
 	isFollower bool
-	// periodIndex is the arrival time divided by priorityPeriod.
-	periodIndex int
+	arrivedAt  time.Duration
+	// maxWait, unless it is 0, is the wait after which the request is refused.
+	maxWait time.Duration
 }
 
 func newThrottle(env *host.Environment, bytesPerSecond int) *throttle {
@@ -71,7 +73,7 @@ func (t *throttle) enqueueRequest(added *throttleRequest) {
 	}
 	class := getClass(added.priority)
 	queue := t.requests[class]
-	added.periodIndex = int(t.env.Clock.Now() / priorityPeriod)
+	added.arrivedAt = t.env.Clock.Now()
 	t.requests[class] = slices.Insert(queue, sort.Search(len(queue), func(index int) bool { return added.precedes(queue[index]) }), added)
 	t.requestCount++
 	t.activateClass(class)
@@ -82,8 +84,8 @@ func (r *throttleRequest) precedes(other *throttleRequest) bool {
 	if r.isFollower != other.isFollower {
 		return r.isFollower
 	}
-	if r.periodIndex != other.periodIndex {
-		return r.periodIndex < other.periodIndex
+	if r.arrivedAt/priorityPeriod != other.arrivedAt/priorityPeriod {
+		return r.arrivedAt < other.arrivedAt
 	}
 	return r.priority.GetSavingPerByte() > other.priority.GetSavingPerByte()
 }
@@ -104,12 +106,16 @@ func (t *throttle) admitQueued() {
 		}
 		next := t.requests[class][0]
 		t.requests[class][0], t.requests[class] = nil, t.requests[class][1:]
+		var refusal error
+		if next.maxWait > 0 && now > next.arrivedAt+next.maxWait {
+			refusal, next.sizeBytes, next.cost = errQueueFull, 0, refusalCost
+		}
 		t.readyClasses.Charge(class, int64(next.sizeBytes))
 		t.readyClasses.Pop(class)
 		t.reservedUntil = max(t.reservedUntil, now-burstDuration) + time.Duration(next.sizeBytes)*time.Second/time.Duration(t.bytesPerSecond)
 		t.env.Admission.Defer(class, next.cost, func() {
 			t.requestCount--
-			next.done(nil)
+			next.done(refusal)
 			t.isActive[class] = false
 			t.activateClass(class)
 			t.admitQueued()

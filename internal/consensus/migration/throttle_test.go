@@ -106,3 +106,18 @@ func TestNoMoveStarvesInALongStorm(t *testing.T) {
 	require.Len(t, waits, requestCount)
 	require.LessOrEqual(t, slices.Max(waits), backlogCount*ownerCost+priorityPeriod)
 }
+
+func TestExpiredRequestsDoNotDelayLaterOnes(t *testing.T) {
+	env := newEnvironment()
+	queue, admittedCount := newThrottle(env, DefaultBytesPerSecond), 0
+	for range 1000 {
+		queue.enqueueRequest(&throttleRequest{cost: time.Second, maxWait: 10 * time.Second, done: func(err error) {
+			if err == nil {
+				admittedCount++
+			}
+		}})
+	}
+	runAllTimers(env, 0)
+	require.InDelta(t, 11, admittedCount, 1)
+	require.Less(t, env.Clock.Now(), 13*time.Second)
+}
