@@ -85,5 +85,7 @@ func (o *Overlay) SetDraining(draining bool) {
 
 // SetFull publishes whether this node refuses further replicas, if that has changed.
 func (o *Overlay) SetFull(full bool) {
-	o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) { next.Full = full })
+	if o.self.descriptor.Full != full { // It runs in each turn, and a change clones the descriptor.
+		o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) { next.Full = full })
+	}
 }
