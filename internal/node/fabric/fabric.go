@@ -24,11 +24,11 @@ import (
 	"github.com/bivane/fabric/internal/operations/maintenance"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/placement/repair"
-	"github.com/bivane/fabric/internal/placement/spill"
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/session"
+	"github.com/bivane/fabric/internal/serving/spill"
 )
 
 const (
