@@ -30,6 +30,7 @@ func newSimulateCommand() *cobra.Command {
 		Long: "Each seed gives exactly one run: a cluster, clients and rounds of faults. The run checks the invariants\n" +
 			"throughout, and recovery after each round. The exit status is 1 if a seed has a violation.",
 		Example: "  bivane-bench simulate --seed 1 --runs 1000\n  bivane-bench simulate --seed 417 --trace",
+		PreRun:  func(*cobra.Command, []string) { debug.SetGCPercent(simulationGCPercent) },
 	}
 	addSeedRunner(command, simulation.RunSeed)
 	command.AddCommand(newChurnCommand(), newSimulateOverloadCommand())
@@ -67,7 +68,6 @@ func addSeedRunner(command *cobra.Command, run func(seed uint64, trace io.Writer
 		if runCount == 0 || showsTrace && runCount > 1 {
 			return errors.New("--runs must be at least 1, and exactly 1 with --trace")
 		}
-		debug.SetGCPercent(simulationGCPercent)
 		results := simulation.RunSeeds(command.Context(), firstSeed, runCount, run)
 		if showsTrace {
 			trace := bufio.NewWriter(command.OutOrStdout())

@@ -72,7 +72,7 @@ func measureBug(planted bug, runCount int, isQuick bool) error {
 	}
 	var failedTests []string
 	if finding == "" || !isQuick {
-		failedTests = listFailedTests(overlay, isQuick)
+		failedTests = listFailedTests(planted, overlay, isQuick)
 	}
 	fmt.Printf("%s | %s | %s\n", planted.Name, finding, strings.Join(failedTests, " "))
 	if finding == "" && len(failedTests) == 0 {
@@ -116,11 +116,11 @@ func findFirstViolation(binary string, runCount int) (string, error) {
 	return strings.Join(strings.SplitN(line, ":", 3)[:2], ":"), nil
 }
 
-func listFailedTests(overlay string, isQuick bool) (names []string) {
+func listFailedTests(planted bug, overlay string, isQuick bool) (names []string) {
 	// A failure is the expected result.
 	output, _ := exec.Command("go", "test", "-overlay", overlay, fmt.Sprint("-failfast=", isQuick), "-skip", "FixedSeeds|SeedGives|Churn",
 		"./internal/harness/simulation", "./internal/consensus/...", "./internal/node/fabric",
-		"./internal/network/link", "./internal/network/membership").Output()
+		"./internal/network/link", "./internal/network/membership", "./"+filepath.Dir(planted.File)).Output()
 	for _, match := range failedTestPattern.FindAllStringSubmatch(string(output), -1) {
 		names = append(names, match[1])
 	}

@@ -26,6 +26,7 @@ type socket struct {
 	output          []func()
 	outputBytes     int
 	isWriting       bool
+	writtenAt       time.Duration
 	unansweredCount int
 	pongs           capacity.PongPacer
 }
@@ -34,7 +35,16 @@ func (s *socket) sendToNode(sizeBytes int, handle func()) {
 	s.cluster.AfterFunc(s.rtt/2, func() { s.goroutine.Run(world.MessageCost+world.GetBytesCost(sizeBytes), handle) })
 }
 
+// sendToClient writes at once if the event loop sends a small message. Those of one event share the write.
 func (s *socket) sendToClient(sizeBytes int, handle func()) {
+	if c := s.cluster; s.Node.IsInTurn() && !s.isWriting && sizeBytes <= maxInlineBytes && s.IsOpen() {
+		if s.Node.ChargeCPU(world.GetBytesCost(sizeBytes)); s.writtenAt != c.Now() {
+			s.Node.ChargeCPU(world.WriteCost)
+		}
+		s.writtenAt = c.Now()
+		c.AfterFunc(s.rtt/2, func() { s.receiveMessages([]func(){handle}) })
+		return
+	}
 	s.output, s.outputBytes = append(s.output, handle), s.outputBytes+sizeBytes
 	if !s.isWriting {
 		s.isWriting = true
@@ -46,7 +56,7 @@ func (s *socket) runWithLoan(cost time.Duration, action func()) {
 	s.gate.Lend(admission.Read, s.Node.ScaleCost(cost), func() { s.goroutine.Run(cost, action) })
 }
 
-// writeOutput sends all queued messages together. The wake-up of its goroutine stands for the system call.
+// writeOutput sends all queued messages together.
 func (s *socket) writeOutput() {
 	messages, sizeBytes := s.output, s.outputBytes
 	s.output, s.outputBytes, s.isWriting = nil, 0, len(messages) > 0
@@ -58,7 +68,7 @@ func (s *socket) writeOutput() {
 	case sizeBytes > maxInlineBytes:
 		s.runWithLoan(world.GetBytesCost(sizeBytes), finishWrite)
 	case len(messages) > 0:
-		s.goroutine.Run(world.GetBytesCost(sizeBytes), finishWrite)
+		s.goroutine.Run(world.WriteCost+world.GetBytesCost(sizeBytes), finishWrite)
 	}
 }
 
@@ -123,7 +133,7 @@ func (s *socket) Submit(documentID string, request *wire.Request, done func(*wir
 func (s *socket) sendPing(onPong func()) {
 	sendPong := func() {
 		if !s.gate.IsHung() {
-			s.goroutine.Run(world.WriteCost, func() { s.sendToClient(0, onPong) })
+			s.sendToClient(0, onPong)
 		}
 	}
 	s.sendToNode(0, func() {

@@ -140,6 +140,9 @@ func (l *eventLoop) payCost() {
 	}
 }
 
+// IsInTurn reports whether the caller runs on the node's event loop.
+func (n *Node) IsInTurn() bool { return n.IsRunning() && n.world.runningLoop == &n.boot.loop }
+
 // ChargeCPU adds cost to the event that the node's loop is running.
 func (n *Node) ChargeCPU(cost time.Duration) {
 	if n.IsRunning() {
