@@ -22,9 +22,15 @@ func (n *injector) limitCPU(targets []*world.Node, slowdown float64) func() {
 }
 
 func (n *injector) limitUplinks(targets []*world.Node, bytesPerSecond int) func() {
-	return onEachNode(
-		func(node *world.Node) { node.Uplink = &world.Uplink{BytesPerSecond: bytesPerSecond} },
-		func(node *world.Node) { node.Uplink = nil })(n, targets)
+	for _, node := range targets {
+		node.Uplink = &world.Uplink{BytesPerSecond: bytesPerSecond}
+	}
+	return func() {
+		// A clone that was made meanwhile shares the uplink.
+		for _, node := range n.listMachines(targets) {
+			node.Uplink = nil
+		}
+	}
 }
 
 func (n *injector) slowCPUs(targets []*world.Node) func() {
