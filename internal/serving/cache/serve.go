@@ -2,13 +2,15 @@ package cache
 
 import (
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
 const (
 	// inlineBytes is the content in a response, which stays small enough for the control connection.
 	inlineBytes = 12 << 10
-	// forwardedInlineBytes replaces it for a forwarded request, whose sender the owner cannot stream to.
+	// forwardedInlineBytes replaces it for a forwarded request, whose sender the owner cannot stream to. Such a
+	// response does not wait for capacity, so only the one request with the transfer gets it, and only if there is some.
 	forwardedInlineBytes = 512 << 10
 )
 
@@ -42,7 +44,10 @@ func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, co
 		}
 		s := d.newStream(site, request.GetRead(), response, wire.Tier_TIER_OWNER)
 		if request.ForwardCount > 0 {
-			s.recipient, maxBytes = nil, forwardedInlineBytes
+			s.recipient = nil
+			if s.transferID != 0 && !site.GetQueue(admission.Read).IsFull(forwardedInlineBytes) {
+				maxBytes = forwardedInlineBytes
+			}
 		}
 		d.loadFromReplica(s.remaining, maxBytes, func(failure *wire.Error) {
 			if failure == nil || failure == errMissing {
