@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // Append orders the edits of request that are new, and replies when they are committed.
@@ -15,8 +14,8 @@ func (s *Split) Append(request *wire.Append, reply func(*wire.Response)) {
 		return
 	}
 	arrival := arrivedAppend{request: request, reply: reply, arrivedAt: s.clock.Now()}
-	if len(request.Edits) == 1 && isLargeEdit(request.Edits[0]) {
-		s.appendLargeEdit(arrival)
+	if len(request.Edits) == 1 && needsStaging(request.Edits[0]) {
+		s.appendStagedEdit(arrival)
 	} else if contention := s.getPipeline().contention; contention != nil {
 		contention.admitAppend(arrival)
 	} else {
@@ -68,7 +67,7 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	request := arrival.request
 	nextClientSeq, state := author.getNextClientSeq(), s.pipeline.state
 	if clientSeq < nextClientSeq {
-		return findRetriedSeq(author, clientSeq, getLoggedData(data))
+		return findRetriedSeq(author, clientSeq, data)
 	}
 	if failure := s.checkNewEdit(author, clientSeq, request); failure != nil {
 		return 0, failure
@@ -77,7 +76,7 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 		return 0, failure
 	}
 	isExpirable := s.getKnownSeq(request) > 0
-	command := s.reserveBatch(min(len(data), service.MaxEditBytes) + editOverheadBytes)
+	command := s.reserveEdit(data)
 	state.Seq++
 	state.EditBytes += uint64(len(data))
 	if state.Seq == s.pipeline.firstSeq {
@@ -113,7 +112,8 @@ func findRetriedSeq(author *client, clientSeq uint64, data []byte) (uint64, *wir
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
 			"client_seq %d was applied before the client's last %d edits", clientSeq, len(author.receipts))
 	}
-	if !first.matchesData(data) {
+	// A restore and disk format 2 store a large edit whole.
+	if !first.matchesData(getLoggedData(data)) && !first.matchesData(data) {
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, "client_seq %d was applied with other bytes", clientSeq)
 	}
 	return first.seq, nil

@@ -9,14 +9,18 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// A Yjs change is one edit whatever its size, because it may be a single value, and because an editor
-// must not see half of it. An edit above the ordinary limit is staged in parts, like a large snapshot.
-// Its log entry and its client's window have only its digest.
+// An edit above partBytes is large: it is stored in parts, and its log entry and its client's window have
+// only its digest. Its parts directly precede it in the pipeline.
+//
+// A Yjs change is one edit whatever its size, because it may be a single value, and because an editor must
+// not see half of it. One above the ordinary limit is staged like a snapshot, so that other edits can pass it.
 
 // maxPushedBytes is the size above which subscribers read an edit, which waits for capacity on their links.
 const maxPushedBytes = 16 << 20
 
-func isLargeEdit(data []byte) bool { return len(data) > service.MaxEditBytes }
+func isLargeEdit(data []byte) bool { return len(data) > partBytes }
+
+func needsStaging(data []byte) bool { return len(data) > service.MaxEditBytes }
 
 // getLoggedData returns what a log entry holds for an edit's data.
 func getLoggedData(data []byte) []byte {
@@ -33,8 +37,8 @@ func getEditBytes(command *wire.DocumentCommand, edit *wire.Edit) uint64 {
 	return uint64(len(edit.Data))
 }
 
-// appendLargeEdit ignores reservations, because a snapshot could remove the parts of a held edit.
-func (s *Split) appendLargeEdit(arrival arrivedAppend) {
+// appendStagedEdit ignores reservations, because a snapshot could remove the parts of a held edit.
+func (s *Split) appendStagedEdit(arrival arrivedAppend) {
 	request := arrival.request
 	s.stageData(stagingRequest{
 		data: request.Edits[0], reply: arrival.reply,
@@ -50,9 +54,23 @@ func (s *Split) appendLargeEdit(arrival arrivedAppend) {
 	})
 }
 
-// detachLargeEdit replaces the data of the batch's only edit, which is in the parts at partIndexes.
+// reserveEdit returns the command for the next edit, which has data.
+func (s *Split) reserveEdit(data []byte) *wire.DocumentCommand {
+	if !isLargeEdit(data) {
+		return s.reserveBatch(len(data) + editOverheadBytes)
+	}
+	var parts []*batch
+	if !needsStaging(data) {
+		parts = s.addParts(data)
+	}
+	command := s.reserveBatch(maxBatchBytes + 1)
+	s.pipeline.getLastBatch().parts = parts
+	return command
+}
+
+// detachLargeEdit replaces the data of the batch's only edit, which is in b.parts or in the parts at partIndexes.
 func (b *batch) detachLargeEdit(partIndexes []uint64) {
-	if len(b.command.Edits) != 1 || len(partIndexes) == 0 {
+	if len(b.command.Edits) != 1 || len(partIndexes)+len(b.parts) == 0 {
 		panic("a large edit is not alone in its batch, or has no parts")
 	}
 	edit := b.command.Edits[0]

@@ -18,7 +18,7 @@ const (
 func (s *Split) checkEdit(data []byte, request *wire.Append) *wire.Error {
 	state, isYjs := s.pipeline.state, request.Flags&wire.FlagYjs != 0
 	switch {
-	case isLargeEdit(data) && (!isYjs || len(request.Edits) > 1 || len(data) > service.MaxDocumentBytes):
+	case needsStaging(data) && (!isYjs || len(request.Edits) > 1 || len(data) > service.MaxDocumentBytes):
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_EDIT_TOO_LARGE,
 			"the edit has %d bytes, and the limit is %d (4 MiB)", len(data), service.MaxEditBytes)
 	case request.ExpectedSeq != nil && *request.ExpectedSeq != state.Seq:

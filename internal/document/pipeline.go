@@ -34,6 +34,7 @@ type pipeline struct {
 	contention *contention
 	// staging is nil unless a large snapshot or edit is being written.
 	staging *staging
+	pacer   proposalPacer
 }
 
 // batch is one log entry: the commands that arrived in one turn.
@@ -44,6 +45,8 @@ type batch struct {
 	waiters   []waiter
 	// largeEdit is the edit with its data, if command has only its digest.
 	largeEdit *wire.Edit
+	// parts are the batches with the data of largeEdit, unless that was staged.
+	parts []*batch
 	// page is what subscribers receive. It is set when a batch with edits is applied.
 	page *wire.Page
 	// Most batches have one edit and one waiter, which need no allocation of their own.
@@ -111,7 +114,15 @@ func (p *pipeline) checkCapacity() *wire.Error {
 func (s *Split) Flush() {
 	for p := s.pipeline; p != nil && p.proposedCount < len(p.batches); p = s.pipeline {
 		next := p.batches[p.proposedCount]
-		p.proposedCount++
+		if !s.admitProposal(next.sizeBytes) {
+			return
+		}
+		if p.proposedCount++; p.proposedCount == len(p.batches) {
+			p.pacer.stop()
+		}
+		if next.parts != nil {
+			next.command.LargeEdit.PartIndexes = appendIndexes(nil, next.parts)
+		}
 		next.index = s.log.Propose(disk.Encode(&next.command))
 	}
 }
@@ -146,6 +157,7 @@ func (s *Split) StopOwnership() {
 		return
 	}
 	batches, contention := s.pipeline.batches, s.pipeline.contention
+	s.pipeline.pacer.stop()
 	s.pipeline = nil
 	defer contention.redirectHeld()
 	s.clients.discardAccepted()

@@ -1,7 +1,6 @@
 package document
 
 import (
-	"fmt"
 	"sort"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -66,6 +65,7 @@ func (s *Split) ReadEdits(after, endSeq uint64, offset int) (*wire.Page, *wire.F
 	for _, large := range s.state.LargeEdits {
 		if large.Seq == after+1 {
 			data, fragment := s.readPart(large.PartIndexes, large.SizeBytes, offset)
+			s.lastScanEnd = scanEnd{after, large.PartIndexes[len(large.PartIndexes)-1]}
 			page.Edits = s.scanEdits(after, large.Seq)
 			page.Edits[0].Data = data
 			return page, fragment
@@ -76,15 +76,6 @@ func (s *Split) ReadEdits(after, endSeq uint64, offset int) (*wire.Page, *wire.F
 	}
 	page.Edits = s.scanEdits(after, min(endSeq, s.state.Seq))
 	return page, nil
-}
-
-func (s *Split) readPart(partIndexes []uint64, totalBytes uint64, offset int) ([]byte, *wire.Fragment) {
-	expectedIndex := partIndexes[offset/partBytes]
-	index, part := s.readCommand(expectedIndex)
-	if index != expectedIndex {
-		panic(fmt.Sprintf("the part at log index %d is missing", expectedIndex))
-	}
-	return part.SnapshotPart, &wire.Fragment{Offset: uint64(offset - offset%partBytes), TotalBytes: totalBytes}
 }
 
 // scanEdits returns at least one edit. Most scans continue the last one or start the log, and need no search.
@@ -119,7 +110,7 @@ func (s *Split) scanFrom(index, after, endSeq uint64) (edits []*wire.Edit) {
 	return edits
 }
 
-// scanEnd is the log index at which a scan ended, and the document's seq after that entry.
+// scanEnd says that the edits after seq follow the log entry at index.
 type scanEnd struct{ seq, index uint64 }
 
 // findIndex returns a log index whose next command holds the edit that follows seq. Without such an

@@ -22,7 +22,7 @@ func (s *Split) checkRestored() *wire.Error {
 // Restore writes the next part of a backed-up document, and replies when it is committed.
 func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
 	data, previousSeq := request.Part.GetSnapshot().GetData(), uint64(0)
-	if hasLargeEdit(request.Part) {
+	if hasStagedEdit(request.Part) {
 		data, previousSeq = request.Part.Edits[0].Data, request.Part.Edits[0].Seq-1
 	}
 	s.stageData(stagingRequest{
@@ -34,8 +34,8 @@ func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
 	})
 }
 
-func hasLargeEdit(part *wire.DocumentPart) bool {
-	return len(part.GetEdits()) == 1 && part.Snapshot == nil && isLargeEdit(part.Edits[0].Data)
+func hasStagedEdit(part *wire.DocumentPart) bool {
+	return len(part.GetEdits()) == 1 && part.Snapshot == nil && needsStaging(part.Edits[0].Data)
 }
 
 func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Error {
@@ -70,7 +70,7 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	}
 	if part.Snapshot != nil {
 		setSnapshot(command, part.Snapshot, partIndexes)
-	} else if hasLargeEdit(part) {
+	} else if hasStagedEdit(part) {
 		pipeline.getLastBatch().detachLargeEdit(partIndexes)
 	}
 	command.Restore.Part, command.OwnerSite = &wire.DocumentPart{Clients: part.Clients}, s.site

@@ -8,15 +8,14 @@ import (
 )
 
 const (
-	// partBytes is the largest snapshot that one log entry holds. A larger entry would delay
-	// the syncs of every document on the replicas' nodes.
-	partBytes = 1 << 20
+	// stagingStepBytes is what staging writes for each commit. An edit of the same document waits for one step.
+	stagingStepBytes = 1 << 20
 	// maxStagingRequests bounds the requests that wait while a snapshot is staged.
 	maxStagingRequests = 8
 )
 
-// staging writes a large snapshot or edit to the log one part at a time, between other edits. The
-// parts mean nothing until a later command lists their indexes, so any failure may abandon them.
+// staging writes the parts of a large snapshot or Yjs change to the log, between other edits. Any failure
+// may abandon them.
 //
 // Meanwhile no other snapshot is accepted, because its truncation of the log could remove the parts.
 type staging struct {
@@ -45,23 +44,22 @@ func (s *Split) stageData(request stagingRequest) {
 		request.finish(nil)
 	default:
 		p.staging = &staging{requests: []stagingRequest{request}}
-		s.writeNextPart(p.staging, request.data)
+		s.writeNextParts(p.staging, request.data)
 	}
 }
 
-func (s *Split) writeNextPart(current *staging, remaining []byte) {
-	part := remaining[:min(len(remaining), partBytes)]
-	s.reserveBatch(maxBatchBytes + len(part)).SnapshotPart = part
-	written := s.pipeline.getLastBatch()
+func (s *Split) writeNextParts(current *staging, remaining []byte) {
+	stepBytes := min(len(remaining), stagingStepBytes)
+	parts := s.addParts(remaining[:stepBytes])
 	s.awaitPipeline(waiterFunc(func(isApplied bool) {
-		current.partIndexes = append(current.partIndexes, written.index)
+		current.partIndexes = appendIndexes(current.partIndexes, parts)
 		switch {
 		case !isApplied || s.pipeline == nil:
 			for _, request := range current.requests {
 				request.reply(replication.NewRedirect())
 			}
-		case len(part) < len(remaining):
-			s.writeNextPart(current, remaining[len(part):])
+		case stepBytes < len(remaining):
+			s.writeNextParts(current, remaining[stepBytes:])
 		default:
 			s.finishStaging(current)
 		}

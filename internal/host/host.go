@@ -24,6 +24,9 @@ type Environment struct {
 	Network   Network
 	Disk      *Disk
 	Logger    *slog.Logger
+	// Allocate passes an empty buffer with capacityBytes to done, in a later event. Clearing a large one
+	// takes too long for the event loop.
+	Allocate func(capacityBytes int, done func([]byte))
 	// Restart ends this boot soon after the current turn, as a crash does, and starts a new one from the same disk.
 	Restart func()
 }

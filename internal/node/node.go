@@ -22,6 +22,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/network/transport"
@@ -161,6 +162,12 @@ func (n *node) startFabric(context.Context) error {
 		Self: n.self, Clock: n.loop.Clock(), Admission: n.loop.Admission(), Random: rand.New(rand.NewChaCha8(seed)),
 		Network: n.transport, Disk: host.NewDisk(n.store, n.loop.Clock()), Logger: n.logger,
 		Restart: func() { n.reportFailure(errSuperseded) },
+		Allocate: func(capacityBytes int, done func([]byte)) {
+			go func() {
+				buffer := make([]byte, 0, capacityBytes)
+				n.loop.Admission().Post(admission.Control, func() { done(buffer) })
+			}()
+		},
 	}
 	n.env.BootID = n.env.NewID()
 	n.env.Clock.SetNow(n.loop.Now())

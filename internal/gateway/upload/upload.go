@@ -72,11 +72,13 @@ func ReadAll(ctx context.Context, gate *capacity.Gate, source Source, limit int)
 func (s Source) readUpTo(data []byte, end int, worker *capacity.Worker) ([]byte, error) {
 	const minReadBytes = 4 << 10
 	if s.Size >= 0 {
-		data = slices.Grow(data, end-len(data))
+		data = growBuffer(data, end, worker)
 	}
 	for len(data) < end {
 		worker.Yield()
-		data = slices.Grow(data, min(minReadBytes, end-len(data)))
+		if len(data) == cap(data) {
+			data = growBuffer(data, min(end, max(minReadBytes, 2*len(data))), worker)
+		}
 		// Test recorders and closed connections have no deadlines; the read reports the latter.
 		_ = s.SetReadDeadline(time.Now().Add(service.RequestTimeout))
 		readCount, err := s.Reader.Read(data[len(data):min(cap(data), end)])
@@ -86,4 +88,15 @@ func (s Source) readUpTo(data []byte, end int, worker *capacity.Worker) ([]byte,
 		}
 	}
 	return data, nil
+}
+
+// growBuffer copies data in chunks. The runtime cannot interrupt the one copy of slices.Grow, so a garbage
+// collection that starts meanwhile would stop every goroutine until it ends.
+func growBuffer(data []byte, capacityBytes int, worker *capacity.Worker) []byte {
+	grown := make([]byte, 0, capacityBytes)
+	for chunk := range slices.Chunk(data, ChunkBytes) {
+		worker.Yield()
+		grown = append(grown, chunk...)
+	}
+	return grown
 }

@@ -45,7 +45,7 @@ func (c *Cache) HandleChunk(from *link.Peer, message *wire.Message) {
 		return
 	}
 	t.receiver.waiting = append(t.receiver.waiting, arrivedChunk{from, message})
-	t.consumeChunks()
+	t.scheduleChunk()
 }
 
 // HandleLinkFailure ends the streams from peer, which may have lost a chunk. Their readers ask again.
@@ -63,22 +63,29 @@ func (t *transfer) acceptStream(sender *link.Peer, streamID uint64) {
 	}
 	r, clock := &t.receiver, t.document.cache.env.Clock
 	r.sender, r.streamID, r.startedAt = sender, streamID, clock.Now()
-	r.timer = clock.AfterFunc(probeInterval, t.checkProgress)
-	t.consumeChunks()
+	r.timer, t.task.step = clock.AfterFunc(probeInterval, t.checkProgress), t.storeNextChunk
+	t.scheduleChunk()
 }
 
-func (t *transfer) consumeChunks() {
-	for r := &t.receiver; r.sender != nil; {
-		index := slices.IndexFunc(r.waiting, func(arrived arrivedChunk) bool {
-			chunk := arrived.message.GetContentChunk()
-			return chunk.StreamId != r.streamID || chunk.IsAborted || chunk.Index <= r.nextIndex
-		})
-		if index < 0 {
-			return
-		}
-		arrived := r.waiting[index]
-		r.waiting = slices.Delete(r.waiting, index, index+1)
-		arrived.from.Reply(arrived.message, wire.NewOutcome(t.consumeChunk(arrived.message.GetContentChunk())))
+// storeNextChunk takes one chunk in each event.
+func (t *transfer) storeNextChunk() {
+	r := &t.receiver
+	index := slices.IndexFunc(r.waiting, func(arrived arrivedChunk) bool {
+		chunk := arrived.message.GetContentChunk()
+		return chunk.StreamId != r.streamID || chunk.IsAborted || chunk.Index <= r.nextIndex
+	})
+	if index < 0 || t.awaitBuffer() {
+		return
+	}
+	arrived := r.waiting[index]
+	r.waiting = slices.Delete(r.waiting, index, index+1)
+	arrived.from.Reply(arrived.message, wire.NewOutcome(t.consumeChunk(arrived.message.GetContentChunk())))
+	t.scheduleChunk()
+}
+
+func (t *transfer) scheduleChunk() {
+	if t.receiver.sender != nil && len(t.receiver.waiting) > 0 {
+		t.task.schedule()
 	}
 }
 

@@ -24,7 +24,9 @@ type segment struct {
 	snapshot *wire.Snapshot
 	edits    []*wire.Edit
 	// missingBytes is how much of the data of the snapshot, or of the only edit, has not arrived.
-	missingBytes int
+	missingBytes      int
+	isAllocating      bool
+	allocationWaiters []func()
 	// sizeBytes includes missingBytes.
 	sizeBytes int
 	pinCount  int
@@ -91,19 +93,45 @@ func (d *document) storeFragment(page *wire.Page, offset, totalBytes int) *wire.
 		}
 		s = d.addSegment(start)
 		s.addBytes(totalBytes + overheadBytes)
+		if len(data) < totalBytes {
+			stored = s.allocateData(totalBytes)
+		}
 	}
 	if len(data) < totalBytes {
-		if stored == nil {
-			stored = make([]byte, 0, totalBytes)
-		}
 		data = append(stored, data[len(stored)-offset:]...)
 	}
-	s.missingBytes = totalBytes - len(data)
-	if page.Snapshot != nil {
-		s.snapshot = &wire.Snapshot{Seq: start.Seq, Data: data}
-	} else {
-		s.edits = []*wire.Edit{copyEdit(page.Edits[0], data)}
+	s.missingBytes, s.snapshot = totalBytes-len(data), page.Snapshot
+	if page.Snapshot == nil {
+		s.edits = page.Edits
 	}
+	s.setData(data)
+	return nil
+}
+
+// setData replaces the snapshot or the only edit with a copy that has data.
+func (s *segment) setData(data []byte) {
+	if s.snapshot != nil {
+		s.snapshot = &wire.Snapshot{Seq: s.start.Seq, Data: data}
+	} else {
+		s.edits = []*wire.Edit{copyEdit(s.edits[0], data)}
+	}
+}
+
+// allocateData returns the buffer for the fragments of s. A large one follows later, and transfers wait for it.
+func (s *segment) allocateData(totalBytes int) []byte {
+	if totalBytes <= maxSegmentBytes {
+		return make([]byte, 0, totalBytes)
+	}
+	s.isAllocating = true
+	s.document.cache.env.Allocate(totalBytes, func(buffer []byte) {
+		if s.isAllocating = false; s.missingBytes > 0 {
+			s.setData(append(buffer, s.getData(s.start)...))
+		}
+		for _, resume := range s.allocationWaiters {
+			resume()
+		}
+		s.allocationWaiters = nil
+	})
 	return nil
 }
 

@@ -33,7 +33,7 @@ type transfer struct {
 	// pins holds the incomplete segment.
 	pins       pins
 	waiters    []func(*wire.Error)
-	reader     task
+	task       task
 	receiver   receiver
 	isFinished bool
 }
@@ -45,8 +45,7 @@ func (d *document) awaitContent(needed span, tier wire.Tier, resume func(*wire.E
 	if t == nil {
 		t = &transfer{document: d, tier: tier, remaining: missing, emptyResult: errMissing}
 		t.register()
-		t.reader = task{controller: d.cache.env.Admission, step: t.readReplica}
-		t.reader.schedule()
+		t.task.schedule()
 	}
 	t.waiters = append(t.waiters, resume)
 }
@@ -70,7 +69,7 @@ func (d *document) findTransfer(start Position, tier wire.Tier) *transfer {
 
 func (t *transfer) register() {
 	d := t.document.acquire()
-	t.id = d.cache.allocateID()
+	t.id, t.task = d.cache.allocateID(), task{controller: d.cache.env.Admission, step: t.readReplica}
 	d.transfers, d.cache.transfers[t.id] = append(d.transfers, t), t
 	t.pins.addSegment(d.findSegment(t.remaining.Position))
 }
@@ -82,19 +81,32 @@ func (t *transfer) readReplica() {
 		t.finish(nil)
 		return
 	}
+	if t.awaitBuffer() {
+		return
+	}
 	switch page, fragment := d.cache.sources.ReadReplica(d.key, t.remaining.Position, t.remaining.endSeq); {
 	case page != nil:
 		t.tier = wire.Tier_TIER_OWNER
 		if t.storeContent(page, fragment); t.storedBytes >= readAheadBytes && t.remaining.Offset == 0 {
 			t.finish(nil)
 		} else if !t.isFinished {
-			t.reader.schedule()
+			t.task.schedule()
 		}
 	case t.tier == wire.Tier_TIER_OWNER:
 		t.finish(t.emptyResult)
 	default:
 		t.sendRequest()
 	}
+}
+
+// awaitBuffer reports whether the next content has no buffer yet. The task then continues when it has one.
+func (t *transfer) awaitBuffer() bool {
+	s := t.document.findSegment(t.remaining.Position)
+	if s == nil || !s.isAllocating {
+		return false
+	}
+	s.allocationWaiters = append(s.allocationWaiters, t.task.schedule)
+	return true
 }
 
 func (t *transfer) sendRequest() {

@@ -99,7 +99,10 @@ func (n *Node) Start() {
 		Network:   b,
 		Disk:      host.NewDisk(meteredStore{n.Disk.openStore(b), &b.loop}, clock),
 		Logger:    w.newLogger(n),
-		Restart:   func() { w.AfterFunc(0, b.restartProcess) },
+		Allocate: func(capacityBytes int, done func([]byte)) {
+			clock.AfterFunc(time.Millisecond, func() { done(make([]byte, 0, capacityBytes)) })
+		},
+		Restart: func() { w.AfterFunc(0, b.restartProcess) },
 	}
 	n.boot, n.isPoweredOff = b, false
 	b.restartOnDamage(func() {

@@ -1,0 +1,81 @@
+package document
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+)
+
+const (
+	// partBytes is the largest snapshot or edit that one log entry holds. A larger entry would delay the
+	// turns and the syncs of every document on the replicas' nodes. It is a power of two.
+	partBytes = 128 << 10
+	// partInterval is the time that a document takes to propose partBytes, which leaves the replicas'
+	// disks free for other documents between two parts. journal/large-writes.md has the figures.
+	partInterval = 2 * time.Millisecond
+	// maxPacingCredit is how much of a late timer the next proposals make up for.
+	maxPacingCredit = 4 * partInterval
+)
+
+// addParts adds a batch for each part of data. The parts mean nothing until a later command lists their indexes.
+func (s *Split) addParts(data []byte) (parts []*batch) {
+	for part := range slices.Chunk(data, partBytes) {
+		s.reserveBatch(max(len(part), maxBatchBytes+1)).SnapshotPart = part
+		parts = append(parts, s.pipeline.getLastBatch())
+	}
+	return parts
+}
+
+// appendIndexes appends the log indexes of parts, which are proposed.
+func appendIndexes(indexes []uint64, parts []*batch) []uint64 {
+	for _, part := range parts {
+		indexes = append(indexes, part.index)
+	}
+	return indexes
+}
+
+// readPart returns the part with the byte at offset. Disk format 2 has larger parts, so their size is
+// derived: only one power of two divides totalBytes into that many.
+func (s *Split) readPart(partIndexes []uint64, totalBytes uint64, offset int) ([]byte, *wire.Fragment) {
+	sizeBytes := 1 << bits.Len64((totalBytes-1)/uint64(len(partIndexes)))
+	expectedIndex := partIndexes[offset/sizeBytes]
+	index, part := s.readCommand(expectedIndex)
+	if index != expectedIndex {
+		panic(fmt.Sprintf("the part at log index %d is missing", expectedIndex))
+	}
+	return part.SnapshotPart, &wire.Fragment{Offset: uint64(offset - offset%sizeBytes), TotalBytes: totalBytes}
+}
+
+// proposalPacer spreads a document's large writes over turns. Small ones never reach its rate.
+type proposalPacer struct {
+	// idleAt is when the proposals so far have used up their time.
+	idleAt time.Duration
+	// timer is not nil from the first batch that had to wait until none is left.
+	timer *host.Timer
+}
+
+// admitProposal reports whether a batch of sizeBytes may be proposed now. If not, it schedules a flush.
+func (s *Split) admitProposal(sizeBytes int) bool {
+	p, now := &s.pipeline.pacer, s.clock.Now()
+	if p.idleAt >= now+partInterval {
+		if p.timer == nil {
+			p.timer = s.clock.NewTimer(s.log.ScheduleFlush)
+		}
+		p.timer.RunWithin(p.idleAt - now)
+		return false
+	}
+	if p.timer != nil {
+		now -= maxPacingCredit
+	}
+	p.idleAt = max(p.idleAt, now) + partInterval*time.Duration(sizeBytes)/partBytes
+	return true
+}
+
+func (p *proposalPacer) stop() {
+	p.timer.Stop()
+	p.timer = nil
+}
