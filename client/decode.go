@@ -53,7 +53,7 @@ func decodePageMessage(fields fieldReader) *protocol.ServerMessage {
 		return nil
 	}
 	m := &pageMessage{}
-	if !m.decodePage(bytes.Clone(pageFields)) {
+	if !m.decodePage(pageFields) {
 		return nil
 	}
 	m.message.Id, m.message.Body, m.body.Page = uint32(id), &m.body, &m.page
@@ -65,23 +65,21 @@ func decodePageMessage(fields fieldReader) *protocol.ServerMessage {
 
 // decodeReadResponse returns the response without its page, and the page's fields, or nil for those.
 func decodeReadResponse(fields fieldReader) (*protocol.Response, fieldReader) {
-	rest, response := fields, &protocol.Response{}
-	rest.readBytes(2)
-	routeField := fields[:len(fields)-len(rest)]
-	if pageFields := rest.readBytes(3); len(rest) == 0 && response.UnmarshalVT(routeField) == nil {
+	response := &protocol.Response{}
+	if response.UnmarshalVT(fields.readFieldsBefore(3)) != nil {
+		return nil, nil
+	}
+	if pageFields := fields.readBytes(3); len(fields) == 0 {
 		return response, pageFields
 	}
 	return nil, nil
 }
 
-// decodePage reports whether it could decode pageFields, which the page then refers to.
+// decodePage reports whether it could decode pageFields.
 func (m *pageMessage) decodePage(pageFields fieldReader) bool {
 	m.page.Seq, m.page.Epoch, m.page.Owner = pageFields.readVarint(1), pageFields.readVarint(2), string(pageFields.readBytes(3))
-	if snapshotFields := pageFields.readBytes(4); snapshotFields != nil {
-		m.page.Snapshot = &protocol.Snapshot{Seq: snapshotFields.readVarint(1), Data: snapshotFields.readBytes(2)}
-		if len(snapshotFields) > 0 {
-			return false
-		}
+	if others := pageFields.readFieldsBefore(5); len(others) > 0 && m.page.UnmarshalVT(others) != nil {
+		return false
 	}
 	editCount, rest := 0, pageFields
 	for rest.readBytes(5) != nil {
@@ -89,7 +87,7 @@ func (m *pageMessage) decodePage(pageFields fieldReader) bool {
 	}
 	edits := slices.Grow(m.edits[:0], editCount)[:editCount]
 	var clientID, subject string
-	m.page.Edits = slices.Grow(m.editPointers[:0], editCount)
+	m.page.Edits, pageFields = slices.Grow(m.editPointers[:0], editCount), bytes.Clone(pageFields)
 	for index := range edits {
 		edit, editFields := &edits[index], pageFields.readBytes(5)
 		edit.Seq = editFields.readVarint(1)
@@ -116,6 +114,17 @@ type fieldReader []byte
 
 func (r *fieldReader) hasTag(number protowire.Number, wireType protowire.Type) bool {
 	return len(*r) > 0 && uint64((*r)[0]) == protowire.EncodeTag(number, wireType)
+}
+
+// readFieldsBefore consumes and returns the well-formed fields before the first one with number.
+func (r *fieldReader) readFieldsBefore(number protowire.Number) fieldReader {
+	for start := *r; ; {
+		actual, _, size := protowire.ConsumeField(*r)
+		if size < 0 || actual == number {
+			return start[:len(start)-len(*r)]
+		}
+		*r = (*r)[size:]
+	}
 }
 
 func (r *fieldReader) readVarint(number protowire.Number) uint64 {
