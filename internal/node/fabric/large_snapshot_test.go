@@ -36,15 +36,15 @@ func (c *cluster) startSnapshots(siteIndex int, snapshots ...*wire.Snapshot) (wa
 
 // runUntilPartsAreSent stops while site 0 is in the middle of a large snapshot.
 func (c *cluster) runUntilPartsAreSent() {
-	partCount := 0
+	sentBytes := 0
 	c.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
-		if from.Self.Site == getSiteName(0) && to.Self.Site != from.Self.Site && frame.SizeVT() > 1<<20 {
-			require.Less(c.t, frame.SizeVT(), 2<<20)
-			partCount++
+		if from.Self.Site == getSiteName(0) && to.Self.Site != from.Self.Site {
+			require.Less(c.t, frame.SizeVT(), 1<<20)
+			sentBytes += frame.SizeVT()
 		}
 		return true
 	}
-	require.True(c.t, c.RunUntil(time.Minute, func() bool { return partCount >= 3 }))
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return sentBytes >= 3<<20 }))
 	c.OnSend = nil
 }
 

@@ -104,11 +104,11 @@ func (t *transfer) consumeChunk(chunk *wire.ContentChunk) error {
 	return nil
 }
 
-// checkProgress counts the chunks of all the sender's streams, because this one may wait for its turn.
+// checkProgress counts the chunks of all the sender's streams once this one has started, because they take turns.
 func (t *transfer) checkProgress() {
 	c, r := t.document.cache, &t.receiver
 	silence := c.env.Clock.Now() - max(r.startedAt, c.getChannel(r.sender).receivedAt)
-	if silence >= timeouts.Request {
+	if silence >= timeouts.Request || r.nextIndex == 0 && c.env.Clock.Now()-r.startedAt >= timeouts.Request {
 		t.finish(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has sent no content for %v", r.sender.Node().Name, timeouts.Request))
 		return
 	}

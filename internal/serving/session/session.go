@@ -7,6 +7,8 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -44,6 +46,8 @@ type session struct {
 	isReading bool
 	// isPaused is set while the listener accepts no page.
 	isPaused bool
+	// openTimer runs during each attempt to open.
+	openTimer *host.Timer
 }
 
 // Open implements service.Service.
@@ -82,11 +86,21 @@ func (s *session) catchUp() {
 		read.Limit = new(uint32(0))
 	}
 	request := &wire.Request{RouteToken: s.options.RouteToken, ElapsedMs: uint32(s.options.Elapsed.Milliseconds()), Operation: &wire.Request_Read{Read: read}}
+	s.openTimer = s.feed.manager.env.Clock.AfterFunc(timeouts.Request-s.options.Elapsed, s.reportSlowOpen)
 	s.options.Elapsed = 0
 	s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, s.handleRead)
 }
 
+// reportSlowOpen answers a client whose first page is still in transfer. The open continues.
+func (s *session) reportSlowOpen() {
+	if s.phase == phaseOpening && s.feed.head != nil {
+		s.handleError(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document has not reached this site yet"))
+	}
+}
+
 func (s *session) handleRead(response *wire.Response) {
+	s.openTimer.Stop()
+	s.openTimer = nil
 	if s.phase == phaseClosed {
 		return
 	}
