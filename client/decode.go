@@ -104,7 +104,9 @@ func (m *pageMessage) decodePage(pageFields fieldReader) bool {
 		}
 		m.page.Edits = append(m.page.Edits, edit)
 	}
-	m.page.HistoryId = rest.readVarint(6)
+	if rest.hasTag(6, protowire.VarintType) {
+		m.page.HistoryId = rest.readVarint(6)
+	}
 	return len(rest) == 0 || m.page.UnmarshalVT(rest) == nil
 }
 
