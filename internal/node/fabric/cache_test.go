@@ -144,6 +144,25 @@ func TestReaderDoesNotShareAConfirmationThatPrecedesIt(t *testing.T) {
 	}
 }
 
+// The edits of one round trip exceed what a response holds, so each confirmation leaves its readers waiting.
+func TestReadsKeepUpWithAGrowingDocument(t *testing.T) {
+	const interval = farRTT / 10
+	c := newCluster(t)
+	c.fillDocument(1, 5000)
+	c.readEdits(farSiteIndex, 0)
+	var reads []*startedRead
+	for index := range 300 {
+		author, request := c.getSiteNodes(0)[0], newAppend(uint64(index+2), strings.Repeat("x", 5000))
+		author.Do(func() {
+			getFabric(author).Service().Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: request}}, func(*wire.Response) {})
+		})
+		reads = append(reads, startRead(c.getSiteNodes(farSiteIndex)[index%nodesPerSite], &wire.Read{}))
+		c.RunFor(interval)
+		reads = slices.DeleteFunc(reads, func(read *startedRead) bool { return read.GetPage() != nil })
+		require.LessOrEqual(t, time.Duration(len(reads))*interval, 3*(farRTT+nearRTT))
+	}
+}
+
 func TestReadersShareOnlyConfirmationsWithTheSameEffect(t *testing.T) {
 	c := newCluster(t)
 	node := c.getSiteNodes(farSiteIndex)[0]

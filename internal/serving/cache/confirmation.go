@@ -133,7 +133,7 @@ func (d *document) requestMissingContent(read *wire.Read, tier wire.Tier) *trans
 	}
 	needed := expected.getSpan(read, math.MaxUint64)
 	missing, cachedBytes := d.skipCached(needed, readAheadBytes)
-	requested := &transfer{document: d, tier: tier, remaining: missing}
+	requested := &transfer{document: d, tier: tier, remaining: missing, isRequested: true}
 	read.Cached, read.TransferId = nil, 0
 	if !needsContent(read) || cachedBytes >= readAheadBytes && missing.Offset == 0 {
 		read.Limit = new(uint32(0))

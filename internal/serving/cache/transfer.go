@@ -31,11 +31,13 @@ type transfer struct {
 	// content alone until the first content.
 	emptyResult *wire.Error
 	// pins holds the incomplete segment.
-	pins       pins
-	waiters    []func(*wire.Error)
-	task       task
-	receiver   receiver
-	isFinished bool
+	pins     pins
+	waiters  []func(*wire.Error)
+	task     task
+	receiver receiver
+	// isRequested is set once another node has been asked, which fixes the end of remaining.
+	isRequested bool
+	isFinished  bool
 }
 
 // awaitContent calls resume once, when more of needed may be cached or with the reason why it cannot be.
@@ -46,6 +48,9 @@ func (d *document) awaitContent(needed span, tier wire.Tier, resume func(*wire.E
 		t = &transfer{document: d, tier: tier, remaining: missing, emptyResult: errMissing}
 		t.register()
 		t.task.schedule()
+	} else if !t.isRequested && t.remaining.Position == missing.Position {
+		// Otherwise each round trip would serve only the readers of one confirmation.
+		t.remaining.endSeq = max(t.remaining.endSeq, missing.endSeq)
 	}
 	t.waiters = append(t.waiters, resume)
 }
@@ -117,7 +122,7 @@ func (t *transfer) sendRequest() {
 	}
 	read := &wire.Read{KnownSeq: t.remaining.endSeq, TransferId: t.id, Cached: named.describeGap(start, d.findGapEnd(start))}
 	upstream := d.cache.sources.ChooseUpstream(d.key, t.tier)
-	t.tier = upstream.GetTier()
+	t.tier, t.isRequested = upstream.GetTier(), true
 	upstream.SubmitRead(d.key, &wire.Request{HistoryId: start.HistoryID, Operation: &wire.Request_Read{Read: read}}, t.handleResponse)
 }
 
