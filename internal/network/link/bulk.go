@@ -19,8 +19,8 @@ const (
 	maxWindowBytes     = host.MaxQueuedBytes / 4
 
 	// Until the bulk connection is open, the control connection carries large messages up to a backlog of
-	// maxBorrowedBytes. Two of them within bulkDialPeriod open the bulk connection.
-	maxBorrowedBytes = 144 << 10
+	// maxBorrowedBytes, which excludes the parts of a large edit. Two of them within bulkDialPeriod open the bulk connection.
+	maxBorrowedBytes = 128 << 10
 	bulkDialPeriod   = time.Second
 )
 
