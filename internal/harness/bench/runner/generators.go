@@ -70,8 +70,8 @@ func (r *runner) startGenerators() error {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
 		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", job.Processors))
 		if job.Index >= job.Count-len(job.DedicatedDocuments) {
-			// Its heap is small, and its pages are gigabytes of garbage a second.
-			command.Env = append(command.Env, "GOGC=800")
+			// Its pages are gigabytes of garbage a second. A heap of constant size needs few collections and no page faults.
+			command.Env = append(command.Env, "GOGC=off", "GOMEMLIMIT=1GiB")
 		}
 		command.Stderr = os.Stderr
 		if err := r.generators.startProcess(command, job); err != nil {
