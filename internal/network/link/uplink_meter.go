@@ -26,25 +26,33 @@ type uplinkMeter struct {
 	uplink *uplink
 	rate   uplinkRate
 	// timer is pending while large messages are in transit.
-	timer                        *host.Timer
-	references                   []*reference
-	dueAt, stalledAt, selectedAt time.Duration
-	probeCount                   int
+	timer                       *host.Timer
+	references                  []*reference
+	dueAt, lateness, selectedAt time.Duration
+	probeCount                  int
 }
 
 // reference is a control connection whose RTT shows the queue.
 type reference struct {
 	connection  *connection
 	probeNumber uint64
-	probedAt    time.Duration
+	// lateness is that of the meter at probedAt.
+	probedAt, lateness time.Duration
 	// The frame of the last sample left at sentAt, and was queueingDelay late.
 	queueingDelay, sentAt time.Duration
 }
 
-// countUnansweredProbe takes the age of a probe as a sample, because a full queue loses packets.
-func (r *reference) countUnansweredProbe(now time.Duration) {
+// getQueueingDelay returns the part of sample that neither the path nor a shortage of CPU explains.
+func (r *reference) getQueueingDelay(sample, lateness time.Duration) time.Duration {
 	c := r.connection
-	if queueingDelay := c.baseline.getQueueingDelay(now - r.probedAt); c.acknowledgedNumber < r.probeNumber && queueingDelay > r.queueingDelay {
+	baseline := min(c.baseline.current, c.baseline.previous)
+	return sample - baseline - baseline/jitterDivisor - (lateness - r.lateness) - c.peer.monitor.EstimateReadDelay()
+}
+
+// countUnansweredProbe takes the age of a probe as a sample, because a full queue loses packets.
+func (r *reference) countUnansweredProbe(now, lateness time.Duration) {
+	c := r.connection
+	if queueingDelay := r.getQueueingDelay(now-r.probedAt, lateness); c.acknowledgedNumber < r.probeNumber && queueingDelay > r.queueingDelay {
 		r.queueingDelay, r.sentAt = queueingDelay, r.probedAt
 	}
 }
@@ -59,11 +67,6 @@ func (b *rttBaseline) recordSample(now, sample time.Duration) {
 	b.current = min(b.current, sample)
 }
 
-func (b *rttBaseline) getQueueingDelay(sample time.Duration) time.Duration {
-	baseline := min(b.current, b.previous)
-	return sample - baseline - baseline/jitterDivisor
-}
-
 func (u *uplinkMeter) scheduleStep() {
 	if !u.timer.IsPending() {
 		u.dueAt = u.uplink.manager.env.Clock.Now() + uplinkProbeInterval
@@ -71,16 +74,15 @@ func (u *uplinkMeter) scheduleStep() {
 	}
 }
 
-// noteStall records whether the process itself has just been late, which delays every sample.
-func (u *uplinkMeter) noteStall() {
-	if now := u.uplink.manager.env.Clock.Now(); now-u.dueAt > targetQueueingDelay {
-		u.stalledAt = now
-	}
+// getLateness returns how late all steps have run so far. Its increase during a round trip is time that this
+// process, and not the network, may have added.
+func (u *uplinkMeter) getLateness() time.Duration {
+	return u.lateness + max(0, u.uplink.manager.env.Clock.Now()-u.dueAt-time.Millisecond)
 }
 
 func (u *uplinkMeter) runStep() {
 	m, transitBytes := u.uplink.manager, u.uplink.countBytesInTransit()
-	if u.noteStall(); len(u.uplink.paced) > 0 {
+	if u.lateness = u.getLateness(); len(u.uplink.paced) > 0 {
 		u.scheduleStep()
 	}
 	if u.uplink.updateCredit(); u.uplink.creditBytes < 0 || u.uplink.excessBytes > 0 {
@@ -88,8 +90,7 @@ func (u *uplinkMeter) runStep() {
 	}
 	u.uplink.drainExcess(transitBytes)
 	u.uplink.applyRate()
-	// The RTTs of a node that is short of CPU say nothing about its uplink.
-	if transitBytes >= minMeasuredBytes && !m.tracker.IsLoopBusy() {
+	if transitBytes >= minMeasuredBytes {
 		u.sendProbe()
 	}
 }
@@ -101,6 +102,7 @@ func (u *uplinkMeter) sendProbe() {
 	u.probeCount++
 	if next := u.references[u.probeCount%len(u.references)]; next.connection.acknowledgedNumber >= next.probeNumber {
 		next.probeNumber, next.probedAt = next.connection.sentNumber+1, u.uplink.manager.env.Clock.Now()
+		next.lateness = u.getLateness()
 		u.uplink.manager.schedulePing(next.connection)
 	}
 }
@@ -113,7 +115,7 @@ func (u *uplinkMeter) selectReferences() {
 	previous := u.references
 	u.references, u.selectedAt = nil, m.env.Clock.Now()
 	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(p *Peer) bool {
-		return !u.uplink.isUsedBy(p) || !p.IsConnected() || p.IsSuspected() || p.IsBusy()
+		return !u.uplink.isUsedBy(p) || !p.IsConnected() || p.IsSuspected()
 	})
 	for len(u.references) < referenceCount && len(candidates) > 0 {
 		nearest := slices.MinFunc(candidates, func(a, b *Peer) int {
@@ -137,17 +139,17 @@ func findReference(references []*reference, c *connection) *reference {
 func (u *uplinkMeter) recordSample(c *connection, sentAt, sample time.Duration) {
 	m := u.uplink.manager
 	c.baseline.recordSample(m.env.Clock.Now(), sample)
-	if !u.timer.IsPending() || m.tracker.IsLoopBusy() {
+	if !u.timer.IsPending() {
 		return
 	}
 	sampled := findReference(u.references, c)
-	if u.noteStall(); sampled == nil || sentAt < u.stalledAt || u.uplink.countBytesInTransit() < minMeasuredBytes {
+	if sampled == nil || sentAt < sampled.probedAt || u.uplink.countBytesInTransit() < minMeasuredBytes {
 		return
 	}
-	queueingDelay := c.baseline.getQueueingDelay(sample)
+	queueingDelay := sampled.getQueueingDelay(sample, u.getLateness())
 	sampled.queueingDelay, sampled.sentAt = queueingDelay, sentAt
 	for _, other := range u.references {
-		other.countUnansweredProbe(m.tracker.GetInputTime())
+		other.countUnansweredProbe(m.tracker.GetInputTime(), u.getLateness())
 		queueingDelay, sentAt = min(queueingDelay, other.queueingDelay), min(sentAt, other.sentAt)
 	}
 	if u.rate.recordDelay(m.env.Clock.Now(), sentAt, queueingDelay); u.rate.isPaused(m.env.Clock.Now()) {

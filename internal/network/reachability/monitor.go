@@ -95,6 +95,9 @@ func (m *Monitor) IsUnderLoad() bool { return m.busyDelay > 0 || m.tracker.IsBus
 // GetDelay returns what the load of both nodes and of the network adds to a round trip.
 func (m *Monitor) GetDelay() time.Duration { return m.busyDelay + m.tracker.GetDelay() }
 
+// EstimateReadDelay bounds what busy nodes add to an RTT sample by reading their sockets late.
+func (m *Monitor) EstimateReadDelay() time.Duration { return 2 * (m.busyDelay + m.tracker.loopDelay) }
+
 // GetDownDuration returns how long the peer has been unavailable, or 0 if it is available.
 func (m *Monitor) GetDownDuration() time.Duration {
 	if m.IsAvailable() {
@@ -138,9 +141,7 @@ func (m *Monitor) RecordRoundTrip() {
 // RecordSample takes the duration of a round trip, and reports whether RTT has used it.
 func (m *Monitor) RecordSample(sample time.Duration) bool {
 	isUsed := m.RTT.AddSample(m.getTime(), sample)
-	// A busy node also reads its sockets late, which looks like a queue in the network.
-	loopDelay := 2 * (m.busyDelay + m.tracker.loopDelay)
-	m.tracker.network.recordSample(m.getTime(), m.link.Node().FailureDomain, sample-m.RTT.Minimum()-loopDelay)
+	m.tracker.network.recordSample(m.getTime(), m.link.Node().FailureDomain, sample-m.RTT.Minimum()-m.EstimateReadDelay())
 	return isUsed
 }
 
