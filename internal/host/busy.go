@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
@@ -17,6 +19,11 @@ func AnswerProbe(controller *admission.Controller, frame *wire.Frame) *wire.Fram
 	if delay < timeouts.BusyDelay {
 		return nil
 	}
+	return NewBusyNotice(delay, stall)
+}
+
+// NewBusyNotice returns the notice of a node whose input waits for delay, and whose loop has made no progress for stall.
+func NewBusyNotice(delay, stall time.Duration) *wire.Frame {
 	return &wire.Frame{
 		BusyDelayMs: uint32(delay.Milliseconds()),
 		BusyNotice:  &wire.BusyNotice{StallMs: uint32(stall.Milliseconds())},

@@ -174,6 +174,7 @@ func (n *node) startFabric(context.Context) error {
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
 	n.transport.Start(n.fabric.Connections())
+	n.loop.AnswerUnread, n.turn.OnWrite = n.transport.AnswerUnread, n.loop.Admission().NoteStep
 	go n.endBootOnDamage(func() { n.loop.Run(n.turn.Begin, n.endTurn) })
 	return nil
 }

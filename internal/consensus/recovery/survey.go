@@ -79,6 +79,7 @@ func (s *survey) advanceSurvey() {
 	if s.phase == phaseEnded {
 		return
 	}
+	s.env.Admission.NoteStep()
 	state := s.engine.FindState(s.key)
 	if state.GetReplicaId() != s.state.ReplicaId {
 		s.forgetRecovery(s.key)

@@ -197,10 +197,10 @@ func (x *Frame) GetWaitMs() uint32 {
 	return 0
 }
 
-// BusyNotice answers a ping that still waits for the event loop.
+// BusyNotice answers frames that still wait for the event loop.
 type BusyNotice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Time since that loop last finished an event.
+	// Time since that loop last made progress.
 	StallMs       uint32 `protobuf:"varint,1,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,6 +12,9 @@ const maxInlineDeliveries = 32
 // the turn ends, so that an ack and a delivery share a wake-up, a system call and a packet.
 // The zero value is outside a turn.
 type Turn struct {
+	// OnWrite, unless nil, runs after each reply that End writes.
+	OnWrite func()
+
 	mutex sync.Mutex
 	// startedAt is zero outside a turn.
 	startedAt time.Time
@@ -34,6 +37,9 @@ func (t *Turn) End() {
 	t.mutex.Unlock()
 	for _, conn := range replies {
 		conn.flushScheduled(priorityReply)
+		if t.OnWrite != nil {
+			t.OnWrite()
+		}
 	}
 	if len(deliveries) > maxInlineDeliveries {
 		t.flusher.addConnections(deliveries...)

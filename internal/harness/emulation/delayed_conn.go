@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,8 @@ type delayedConn struct {
 	net.Conn
 	raw       syscall.RawConn
 	readTimer *Timer
+	// hasSegments is set while the reader waits for a segment to become due.
+	hasSegments atomic.Bool
 
 	// These fields belong to the caller of Read.
 	incoming delayQueue
@@ -71,6 +74,7 @@ func (c *delayedConn) receiveSegments(descriptor uintptr) bool {
 	for c.incoming.peekDue() == nil {
 		if c.hasEnded || c.incoming.byteCount >= windowBytes || !c.receiveSegment(descriptor, buffer[:]) {
 			c.incoming.scheduleHead(c.readTimer)
+			c.hasSegments.Store(c.incoming.byteCount > 0)
 			return false
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 // Dial connects to the node with the given peer address.
@@ -94,6 +96,11 @@ func (c *peerConn) Read(buffer []byte) (int, error) {
 		c.setPeer(&c.emulator.nodes[peerIndex])
 	}
 	return c.delayedConn.Read(buffer)
+}
+
+// HasUnreadInput implements transport.InputPeeker. It includes the bytes that are still in flight.
+func (c *peerConn) HasUnreadInput() bool {
+	return !c.incoming.route.isBlocked() && (c.hasSegments.Load() || nonblocking.HasUnreadInput(c.raw))
 }
 
 // TryWrite implements transport.NonBlockingWriter.

@@ -41,7 +41,8 @@ type Config struct {
 // Controller schedules and admits the work of one node. Its methods are safe for concurrent use,
 // except those that belong to the event loop.
 type Controller struct {
-	config Config
+	config   Config
+	progress progress
 	// pacers and inputDelay belong to the event loop.
 	inputDelay time.Duration
 	pacers     [ClassCount]pacer
@@ -52,14 +53,11 @@ type Controller struct {
 	mutex       sync.Mutex
 	hasCapacity sync.Cond
 	events      *Queue[event]
-	// isIdle is true from the end of a turn that emptied the queue until the next event or turn.
-	isIdle, isClosed bool
-	// progressedAt is when the loop last finished an event or stopped being idle.
-	progressedAt time.Duration
-	starts       *Queue[waitingStart]
-	loans        loans
-	meanDelay    meanDelay
-	memory       memoryBudget
+	isClosed    bool
+	starts      *Queue[waitingStart]
+	loans       loans
+	meanDelay   meanDelay
+	memory      memoryBudget
 
 	runDurations  [ClassCount]time.Duration
 	refusalCounts [ClassCount]uint64
@@ -69,8 +67,9 @@ type Controller struct {
 
 // New returns an idle controller with no limit on memory.
 func New(config Config) *Controller {
-	c := &Controller{config: config, events: NewQueue[event](int64(editTurnDuration)), starts: NewQueue[waitingStart](0), isIdle: true, memory: newMemoryBudget()}
+	c := &Controller{config: config, events: NewQueue[event](int64(editTurnDuration)), starts: NewQueue[waitingStart](0), memory: newMemoryBudget()}
 	c.hasCapacity.L = &c.mutex
+	c.progress.isIdle.Store(true)
 	return c
 }
 

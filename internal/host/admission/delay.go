@@ -68,15 +68,3 @@ func (c *Controller) GetDelay(class Class) time.Duration {
 
 // IsBusy reports that requests wait long enough for their senders to mistake the delay for a failure.
 func (c *Controller) IsBusy() bool { return c.GetDelay(Read) >= BusyDelay }
-
-// GetStallDuration returns how long the loop has had work without finishing an event. It tells a hung
-// loop from a busy one.
-func (c *Controller) GetStallDuration() time.Duration {
-	now := c.config.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isIdle {
-		return 0
-	}
-	return max(0, now-c.progressedAt)
-}

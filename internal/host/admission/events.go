@@ -34,11 +34,11 @@ func (c *Controller) postEvent(class Class, run func(), mayBlock bool) {
 	for mayBlock && c.events.Len(class) >= MaxBlockingEvents && !c.isClosed {
 		c.hasCapacity.Wait()
 	}
-	wasIdle := c.isIdle
+	wasIdle := c.progress.isIdle.Load()
 	if !c.isClosed {
 		c.events.Push(class, event{run: run, postedAt: now})
 		if wasIdle {
-			c.isIdle, c.progressedAt = false, now
+			c.progress.markActive(now)
 		}
 	}
 	c.mutex.Unlock()
@@ -72,7 +72,8 @@ func (c *Controller) RunTurn(endTurn func()) (hasEvents bool) {
 	defer c.mutex.Unlock()
 	_, hasEvents = c.events.SelectClass()
 	hasEvents = hasEvents || c.loans.turnCost > 0
-	c.isIdle, c.loans.turnCost = !hasEvents, 0
+	c.progress.isIdle.Store(!hasEvents)
+	c.loans.turnCost = 0
 	return hasEvents
 }
 
@@ -81,7 +82,7 @@ func (c *Controller) runEvents() {
 	clock, startedAt := c.config.Clock, c.config.Now()
 	clock.SetNow(startedAt)
 	c.mutex.Lock()
-	c.isIdle, c.progressedAt = false, startedAt
+	c.progress.markActive(startedAt)
 	c.sampleDelay(startedAt)
 	batchDuration := min(c.getDelay(Edit, startedAt), BusyDelay) / turnsPerDelay
 	for {
@@ -103,9 +104,9 @@ func (c *Controller) runEvents() {
 		c.eventWait = 0
 		clock.SetNow(c.config.Now())
 		c.mutex.Lock()
-		c.progressedAt = clock.Now()
-		c.runDurations[class] += c.progressedAt - eventStartedAt
-		c.events.Charge(class, int64(c.progressedAt-eventStartedAt))
+		c.progress.finishedAt.Store(int64(clock.Now()))
+		c.runDurations[class] += clock.Now() - eventStartedAt
+		c.events.Charge(class, int64(clock.Now()-eventStartedAt))
 	}
 	c.mutex.Unlock()
 }

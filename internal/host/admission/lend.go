@@ -31,8 +31,8 @@ func (c *Controller) Lend(class Class, cost time.Duration, start func()) {
 	}
 	c.events.Insert(class, index, event{run: start, postedAt: postedAt, lentCost: max(cost, 1)})
 	c.loans.waitingCounts[class]++
-	if c.isIdle {
-		c.isIdle, c.progressedAt = false, now
+	if c.progress.isIdle.Load() {
+		c.progress.markActive(now)
 		c.config.Wake()
 	}
 }

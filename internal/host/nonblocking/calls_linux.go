@@ -32,3 +32,9 @@ func yieldThread() { unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 func setPacingRate(descriptor uintptr, bytesPerSecond int) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
 }
+
+func peekInput(descriptor uintptr) bool {
+	var byteCount int32
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCINQ, uintptr(unsafe.Pointer(&byteCount)))
+	return errno == 0 && byteCount > 0
+}

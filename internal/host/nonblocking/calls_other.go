@@ -17,3 +17,8 @@ func callWrite(descriptor uintptr, data []byte) (int, error) {
 func yieldThread() {}
 
 func setPacingRate(uintptr, int) {}
+
+func peekInput(descriptor uintptr) bool {
+	byteCount, _, _ := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+	return byteCount > 0
+}

@@ -78,6 +78,15 @@ func (c *Conn) SetPacingRate(bytesPerSecond int) {
 	_ = c.raw.Control(func(descriptor uintptr) { setPacingRate(descriptor, bytesPerSecond) })
 }
 
+// HasUnreadInput reports whether the kernel holds received bytes.
+func (c *Conn) HasUnreadInput() bool { return HasUnreadInput(c.raw) }
+
+// HasUnreadInput reports whether the kernel holds received bytes for socket, which does not block.
+func HasUnreadInput(socket syscall.RawConn) (hasInput bool) {
+	_ = socket.Control(func(descriptor uintptr) { hasInput = peekInput(descriptor) })
+	return hasInput
+}
+
 type socketCall struct {
 	data      []byte
 	byteCount int

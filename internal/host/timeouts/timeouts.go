@@ -42,6 +42,8 @@ const (
 	BusyLifetime   = 3 * time.Second
 	BusyProbeDelay = 250 * time.Millisecond
 	BusyProbeStep  = (BusySuspicion - BusyProbeDelay) / ProbeStepCount
+	// BusyNoticeInterval separates the notices of a node that is too busy to read its sockets.
+	BusyNoticeInterval = BusyProbeDelay - 2*ProbeStep
 	// BusySuspicion leaves the rest of Failover for the round trips of the probes, the election and the retry.
 	BusySuspicion = Failover * 7 / 10
 )

@@ -24,6 +24,7 @@ func TestRelations(t *testing.T) {
 		{BusyDelay, ProbeStep, "a node says that it is busy before it becomes overdue"},
 		{BusyDelay, admission.BusyDelay, "peers know that a node is busy before its clients do"},
 		{Keepalive, BusyLifetime, "an idle link does not forget that its peer is busy"},
+		{BusyNoticeInterval + ProbeStep, BusyProbeDelay, "a node that reads no probes gets no more of them"},
 		{Suspicion, BusySuspicion, "a busy peer gets more time"},
 		{ProbeStep, BusyProbeStep, "a busy peer becomes overdue later"},
 		{BusySuspicion + failoverRoundTripCount*nearbyRTT, Failover, "a busy owner that stops is replaced in time"},

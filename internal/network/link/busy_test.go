@@ -83,6 +83,20 @@ func TestBusyNodeMayWaitLongerForTheCPU(t *testing.T) {
 	w.requireNoSuspicion()
 }
 
+func TestNodeWhoseGoroutinesWaitForTheCPUIsNotSuspected(t *testing.T) {
+	w, busy, observer := startOverload(t)
+	w.RunFor(time.Second)
+	for range 3 {
+		for range 2000 {
+			busy.NewGoroutine().Run(time.Millisecond, func() {})
+		}
+		w.RunFor(1900 * time.Millisecond)
+	}
+	w.requireNoSuspicion()
+	busy.Pause()
+	require.True(t, w.RunUntil(timeouts.BusySuspicion+5*nearRTT, observer.getPeer(busy).IsSuspected))
+}
+
 func TestDialOfABusyNodeIsNotRepeated(t *testing.T) {
 	w, busy, _ := startOverload(t)
 	w.RunFor(4 * time.Second)

@@ -228,6 +228,7 @@ func (m *Manager) sendFrame(c *connection, piggyback *wire.Piggyback) {
 	}
 	m.attachState(c, frame)
 	size := m.env.Network.Send(c.id, frame)
+	m.env.Admission.NoteStep()
 	m.countFrame(c, frame, size)
 	if c.isBulk() && len(c.outbox) > 0 || !c.isBulk() && len(c.unacknowledged) < maxTrackedFrames {
 		c.unacknowledgedBytes += size

@@ -189,6 +189,7 @@ func (m *Manager) runCallbacks() {
 	m.callbacks = nil
 	for _, callback := range callbacks {
 		callback()
+		m.env.Admission.NoteStep()
 	}
 }
 

@@ -112,6 +112,7 @@ func (p *Peer) Unwatch() {
 }
 
 func (p *Peer) deliverMessage(message *wire.Message) {
+	p.manager.env.Admission.NoteStep()
 	if message.ReplyTo != 0 {
 		if call := p.calls.byID[message.ReplyTo]; call != nil {
 			call.finish(message, nil)

@@ -82,7 +82,7 @@ func (m *Manager) handleBusyNotice(c *connection, frame *wire.Frame) {
 	switch {
 	case c != p.control || p.IsSuspected() && !c.isEstablished():
 	case reachability.IsHung(stall):
-		p.prober.markSuspected(fmt.Errorf("its event loop has not finished an event for %v", stall))
+		p.prober.markSuspected(fmt.Errorf("its event loop has made no progress for %v", stall))
 	default:
 		p.monitor.RecordLoad(time.Duration(frame.BusyDelayMs) * time.Millisecond)
 		p.monitor.RecordRoundTrip()

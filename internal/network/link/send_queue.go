@@ -130,6 +130,7 @@ func (q *SendQueue) resumeWaiter() {
 func (q *SendQueue) enqueueMessage(message *wire.Message) *connection {
 	p := q.peer
 	m := p.manager
+	m.env.Admission.NoteStep()
 	if p.IsSelf() {
 		m.localMessages = append(m.localMessages, message)
 		return nil

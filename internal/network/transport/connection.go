@@ -122,6 +122,15 @@ func (c *connection) postFrame(frame *wire.Frame, size int) error {
 	return nil
 }
 
+// hasUnreadInput does not wait for the mutex, whose holder may be waiting for the CPU.
+func (c *connection) hasUnreadInput() bool {
+	if !c.mutex.TryLock() {
+		return false
+	}
+	defer c.mutex.Unlock()
+	return c.isOpen && c.socket.hasUnreadInput()
+}
+
 func (c *connection) sendNotice(notice *wire.Frame) error {
 	size := headerBytes + notice.SizeVT()
 	return c.sendFrame(notice, size, make([]byte, size))

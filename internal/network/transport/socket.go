@@ -17,6 +17,11 @@ type PacedWriter interface {
 	SetPacingRate(bytesPerSecond int)
 }
 
+// InputPeeker is implemented by a net.Conn wrapper that can look for input while a Read is pending.
+type InputPeeker interface {
+	HasUnreadInput() bool
+}
+
 var writeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // bufferedSocket lies below TLS, which cannot resume a partial write. After the handshake its
@@ -61,6 +66,11 @@ func (s *bufferedSocket) setPacingRate(bytesPerSecond int) {
 	if paced, canPace := s.Conn.(PacedWriter); canPace {
 		paced.SetPacingRate(bytesPerSecond)
 	}
+}
+
+func (s *bufferedSocket) hasUnreadInput() bool {
+	peeker, canPeek := s.Conn.(InputPeeker)
+	return canPeek && peeker.HasUnreadInput()
 }
 
 func (s *bufferedSocket) startBuffering() {

@@ -11,7 +11,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -116,6 +118,21 @@ func (t *Transport) Send(id host.ConnectionID, frame *wire.Frame) int {
 func (t *Transport) SetPacingRate(id host.ConnectionID, bytesPerSecond int) {
 	if c := t.findConnection(id); c != nil {
 		c.setPacingRate(bytesPerSecond)
+	}
+}
+
+// AnswerUnread sends notice on each connection that has input which no goroutine has read. It is safe for
+// concurrent use. The input shows that the path from the peer works, and that the peer may be waiting.
+func (t *Transport) AnswerUnread(notice *wire.Frame) {
+	t.mutex.Lock()
+	connections := slices.Collect(maps.Values(t.connections))
+	t.mutex.Unlock()
+	for _, c := range connections {
+		if c.hasUnreadInput() {
+			if err := c.sendNotice(notice); err != nil {
+				c.cancel(err)
+			}
+		}
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/transport"
 	"github.com/bivane/fabric/internal/security/pki"
@@ -95,7 +96,7 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 		Now: func() time.Duration { return time.Duration(e.loopTime.Load()) },
 	})
 	e.Transport = transport.New(transport.Config{
-		Listener: listener, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
+		Listener: nonblocking.Listener{Listener: listener}, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		MaxInboundHandshakes: 2048,
 		Now:                  func() time.Duration { return time.Second + time.Duration(e.elapsed.Add(e.clockStep.Load())) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
@@ -162,6 +163,22 @@ func TestProbeIsAnsweredWhileTheLoopIsBehind(t *testing.T) {
 	a.runEvent()
 	require.NotNil(t, a.frame.BusyNotice)
 	require.EqualValues(t, timeouts.ProbeStep.Milliseconds(), a.frame.BusyDelayMs)
+}
+
+func TestOnlyUnreadInputGetsANotice(t *testing.T) {
+	a, b := startPair(t)
+	connectEndpoints(a, b)
+	b.AnswerUnread(&wire.Frame{BusyDelayMs: 1})
+	// The reader stops at the second frame, because the event loop has not handled the first.
+	for range 3 {
+		a.Send(a.lastID, &wire.Frame{Refusal: strings.Repeat(".", 1<<20)})
+	}
+	require.Eventually(t, func() bool {
+		b.AnswerUnread(&wire.Frame{BusyDelayMs: 2})
+		return len(a.wakeups) > 0
+	}, time.Minute, time.Millisecond)
+	a.runEvent()
+	require.EqualValues(t, 2, a.frame.BusyDelayMs)
 }
 
 func TestSlowFrameReportsProgress(t *testing.T) {

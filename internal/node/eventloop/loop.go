@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -22,10 +23,14 @@ type Alarm interface{ Reset(delay time.Duration) }
 
 // Loop is an event loop. Its methods are safe for concurrent use.
 type Loop struct {
+	// AnswerUnread is that of WatchdogConfig. It may be replaced before Run.
+	AnswerUnread func(notice *wire.Frame)
+
 	clock      *host.Clock
 	startedAt  time.Time
 	alarm      Alarm
 	probe      *InputProbe
+	watchdog   *Watchdog
 	wakeup     chan struct{}
 	stopped    chan struct{}
 	admission  *admission.Controller
@@ -38,6 +43,11 @@ func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	l := &Loop{clock: host.NewClock(now), startedAt: now, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
 	l.alarm, l.admission = newAlarm(l.wake), admission.New(admission.Config{Clock: l.clock, Now: l.Now, Wake: l.wake})
 	l.probe = NewInputProbe(newAlarm)
+	l.AnswerUnread = func(*wire.Frame) {}
+	l.watchdog = NewWatchdog(WatchdogConfig{
+		Admission: l.admission, Now: l.Now, AnswerUnread: func(notice *wire.Frame) { l.AnswerUnread(notice) },
+		AfterFunc: func(delay time.Duration, callback func()) { time.AfterFunc(delay, callback) },
+	}, newAlarm)
 	return l
 }
 
@@ -67,8 +77,10 @@ func (l *Loop) Run(beginTurn, endTurn func()) {
 	for {
 		isStopping := l.isStopping.Load()
 		beginTurn()
-		l.admission.SetInputDelay(l.probe.MeasureDelay(l.Now()))
+		inputDelay := l.probe.MeasureDelay(l.Now())
+		l.admission.SetInputDelay(inputDelay)
 		hasEvents := l.admission.RunTurn(endTurn)
+		l.watchdog.HandleTurn(hasEvents, inputDelay)
 		deadline, hasDeadline := l.clock.NextDeadline()
 		if hasEvents {
 			// Waiting for the alarm makes Go poll the network, which it does not while a goroutine is runnable.

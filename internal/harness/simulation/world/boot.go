@@ -20,6 +20,7 @@ type boot struct {
 
 	endpoints        map[host.ConnectionID]*endpoint
 	lastConnectionID host.ConnectionID
+	watchdog         *eventloop.Watchdog
 }
 
 func newBoot(node *Node, clock *host.Clock) *boot {

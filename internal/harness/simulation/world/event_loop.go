@@ -91,12 +91,18 @@ func (l *eventLoop) continueTurn() {
 
 func (l *eventLoop) runTurn() {
 	b := l.boot
+	var inputDelay time.Duration
 	if l.coroutine != nil {
-		b.environment.Admission.SetInputDelay(l.probe.MeasureDelay(b.getUptime()))
+		inputDelay = l.probe.MeasureDelay(b.getUptime())
+		b.environment.Admission.SetInputDelay(inputDelay)
 		defer b.environment.Admission.SetInputDelay(0)
 	}
 	b.restartOnDamage(func() {
-		if hasEvents := b.environment.Admission.RunTurn(l.endTurn); hasEvents {
+		hasEvents := b.environment.Admission.RunTurn(l.endTurn)
+		if l.coroutine != nil {
+			b.getWatchdog().HandleTurn(hasEvents, inputDelay)
+		}
+		if hasEvents {
 			l.scheduleTurn(0)
 		} else if deadline, found := l.NextDeadline(); found {
 			l.scheduleTurn(b.startedAt + deadline)

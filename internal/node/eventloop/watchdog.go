@@ -1,0 +1,64 @@
+package eventloop
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
+)
+
+// WatchdogConfig connects a Watchdog to a process. Its functions are safe for concurrent use.
+type WatchdogConfig struct {
+	Admission *admission.Controller
+	Now       func() time.Duration
+	// AfterFunc runs callback ahead of the goroutines that wait for the CPU, as Go's own timers do.
+	AfterFunc func(delay time.Duration, callback func())
+	// AnswerUnread sends notice on each peer connection whose input waits to be read.
+	AnswerUnread func(notice *wire.Frame)
+}
+
+// Watchdog speaks for a process in which goroutines wait long for the CPU. The readers of its peers then
+// answer no probe, and its event loop seems to hang. The watchdog runs only while there are signs of load,
+// so it never wakes an idle node.
+type Watchdog struct {
+	config      WatchdogConfig
+	probe       *InputProbe
+	activeUntil atomic.Int64
+	isRunning   atomic.Bool
+}
+
+// NewWatchdog returns a watchdog that uses one alarm.
+func NewWatchdog[A Alarm](config WatchdogConfig, newAlarm func(onExpiry func()) A) *Watchdog {
+	return &Watchdog{config: config, probe: NewInputProbe(newAlarm)}
+}
+
+// HandleTurn starts the watchdog at the first sign of load, because the loop may not run again for a long time.
+func (w *Watchdog) HandleTurn(hasEvents bool, inputDelay time.Duration) {
+	if hasEvents || inputDelay >= timeouts.BusyDelay {
+		w.extendWatch()
+	}
+}
+
+func (w *Watchdog) extendWatch() {
+	w.activeUntil.Store(int64(w.config.Now() + timeouts.BusyLifetime))
+	if !w.isRunning.Swap(true) {
+		w.checkScheduler()
+	}
+}
+
+func (w *Watchdog) checkScheduler() {
+	now, interval := w.config.Now(), timeouts.ProbeStep
+	if delay := w.probe.MeasureDelay(now); delay >= timeouts.ProbeStep {
+		interval = timeouts.BusyNoticeInterval
+		w.extendWatch()
+		w.config.Admission.ExcuseStall()
+		w.config.AnswerUnread(host.NewBusyNotice(delay, w.config.Admission.GetStallDuration()))
+	} else if now >= time.Duration(w.activeUntil.Load()) {
+		w.isRunning.Store(false)
+		return
+	}
+	w.config.AfterFunc(interval, w.checkScheduler)
+}
