@@ -45,7 +45,7 @@ type reference struct {
 // getQueueingDelay returns the part of sample that neither the path nor a shortage of CPU explains.
 func (r *reference) getQueueingDelay(sample, lateness time.Duration) time.Duration {
 	c := r.connection
-	baseline := min(c.baseline.current, c.baseline.previous)
+	baseline := c.baseline.getValue()
 	return sample - baseline - baseline/jitterDivisor - (lateness - r.lateness) - c.peer.monitor.EstimateReadDelay()
 }
 
@@ -59,6 +59,8 @@ func (r *reference) countUnansweredProbe(now, lateness time.Duration) {
 
 // rttBaseline is the lowest RTT of the current baselinePeriod and of the one before.
 type rttBaseline struct{ current, previous, endsAt time.Duration }
+
+func (b *rttBaseline) getValue() time.Duration { return min(b.current, b.previous) }
 
 func (b *rttBaseline) recordSample(now, sample time.Duration) {
 	if now >= b.endsAt {
@@ -99,6 +101,7 @@ func (u *uplinkMeter) sendProbe() {
 	if u.selectReferences(); len(u.references) == 0 {
 		return
 	}
+	u.updateRate()
 	u.probeCount++
 	if next := u.references[u.probeCount%len(u.references)]; next.connection.acknowledgedNumber >= next.probeNumber {
 		next.probeNumber, next.probedAt = next.connection.sentNumber+1, u.uplink.manager.env.Clock.Now()
@@ -115,7 +118,7 @@ func (u *uplinkMeter) selectReferences() {
 	previous := u.references
 	u.references, u.selectedAt = nil, m.env.Clock.Now()
 	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(p *Peer) bool {
-		return !u.uplink.isUsedBy(p) || !p.IsConnected() || p.IsSuspected()
+		return !u.uplink.isUsedBy(p) || !p.IsConnected() || p.IsSuspected() || p.control.baseline.getValue() == 0
 	})
 	for len(u.references) < referenceCount && len(candidates) > 0 {
 		nearest := slices.MinFunc(candidates, func(a, b *Peer) int {
@@ -138,23 +141,29 @@ func findReference(references []*reference, c *connection) *reference {
 // recordSample takes the round trip of a frame that left on the control connection c at sentAt.
 func (u *uplinkMeter) recordSample(c *connection, sentAt, sample time.Duration) {
 	m := u.uplink.manager
-	c.baseline.recordSample(m.env.Clock.Now(), sample)
-	if !u.timer.IsPending() {
-		return
+	isMeasuring := u.timer.IsPending() && u.uplink.countBytesInTransit() >= minMeasuredBytes
+	// A queue that this node may have caused must not pass for the length of the path.
+	if !isMeasuring || !u.rate.isOwnQueue(sample-cmp.Or(c.baseline.getValue(), sample)) {
+		c.baseline.recordSample(m.env.Clock.Now(), sample)
 	}
-	sampled := findReference(u.references, c)
-	if sampled == nil || sentAt < sampled.probedAt || u.uplink.countBytesInTransit() < minMeasuredBytes {
-		return
+	if sampled := findReference(u.references, c); isMeasuring && sampled != nil && sentAt >= sampled.probedAt {
+		sampled.queueingDelay, sampled.sentAt = sampled.getQueueingDelay(sample, u.getLateness()), sentAt
+		m.tracker.RecordUplinkDelay(u.updateRate())
 	}
-	queueingDelay := sampled.getQueueingDelay(sample, u.getLateness())
-	sampled.queueingDelay, sampled.sentAt = queueingDelay, sentAt
-	for _, other := range u.references {
-		other.countUnansweredProbe(m.tracker.GetInputTime(), u.getLateness())
-		queueingDelay, sentAt = min(queueingDelay, other.queueingDelay), min(sentAt, other.sentAt)
+}
+
+// updateRate returns the delay that all references see.
+func (u *uplinkMeter) updateRate() time.Duration {
+	m := u.uplink.manager
+	now := m.env.Clock.Now()
+	queueingDelay, sentAt := now, now
+	for _, r := range u.references {
+		r.countUnansweredProbe(m.tracker.GetInputTime(), u.getLateness())
+		queueingDelay, sentAt = min(queueingDelay, r.queueingDelay), min(sentAt, r.sentAt)
 	}
-	if u.rate.recordDelay(m.env.Clock.Now(), sentAt, queueingDelay); u.rate.isPaused(m.env.Clock.Now()) {
-		m.tracker.RecordUplinkDelay(queueingDelay)
+	if u.rate.recordDelay(now, sentAt, queueingDelay); u.rate.isPaused(now) {
 		u.uplink.excessBytes = float64(u.uplink.countBytesInTransit())
 	}
 	u.uplink.applyRate()
+	return queueingDelay
 }

@@ -12,6 +12,7 @@ const (
 	targetQueueingDelay = 4 * time.Millisecond
 	drainDuration       = 40 * time.Millisecond
 	maxPause            = 250 * time.Millisecond
+	maxPauseCount       = 5
 	// The increase in each uplinkProbeInterval grows to maxIncrease during the rampDuration after a decrease,
 	// so the rate stays near a limit that is still there, and soon leaves one that is not.
 	maxIncrease  = 0.04
@@ -30,6 +31,8 @@ type uplinkRate struct {
 	// The last decrease takes full effect at decreasedAt. It answered a queue of decreaseDelay, which is 0
 	// once that has drained.
 	decreasedAt, decreaseDelay time.Duration
+	// pauseCount counts the pauses since the queue was last empty.
+	pauseCount int
 	// deliveredBytes counts what other sites have acknowledged.
 	deliveredBytes   int
 	peakDeliveryRate float64
@@ -50,19 +53,29 @@ func (r *uplinkRate) recordDelay(now, sentAt, queueingDelay time.Duration) {
 	case sentAt <= r.decreasedAt:
 		// The last decrease had no effect on this sample.
 	case queueingDelay <= targetQueueingDelay:
-		r.decreaseDelay = 0
+		r.decreaseDelay, r.pauseCount = 0, 0
+	case queueingDelay > drainDuration:
+		// A pause of this length empties the queue, however wrong the rate is.
+		r.decreaseRate(now, queueingDelay)
+		r.decreasedAt += min(queueingDelay, maxPause)
+		r.pauseCount++
 	case queueingDelay+(sentAt-r.decreasedAt)/10 > r.decreaseDelay:
-		r.decreasedAt, r.decreaseDelay = now, queueingDelay
-		if queueingDelay > drainDuration {
-			// A pause of this length empties the queue, however wrong the rate is. A queue that stayed
-			// would pass for the length of the path after a few seconds.
-			r.decreasedAt += min(queueingDelay, maxPause)
-		}
-		rate := min(r.bytesPerSecond, max(2*r.peakDeliveryRate, assumedUplinkRate))
-		rate *= max(0.5, 1-float64(queueingDelay)/float64(drainDuration))
-		// A delay that has another cause must not take the rate far below what the uplink has just delivered.
-		r.bytesPerSecond = min(r.bytesPerSecond, max(rate, r.peakDeliveryRate/2, minUplinkRate))
+		// The queue drains at less than a tenth of the uplink's rate.
+		r.decreaseRate(now, queueingDelay)
 	}
+}
+
+func (r *uplinkRate) decreaseRate(now, queueingDelay time.Duration) {
+	r.decreasedAt, r.decreaseDelay = now, queueingDelay
+	rate := min(r.bytesPerSecond, max(2*r.peakDeliveryRate, assumedUplinkRate))
+	rate *= max(0.5, 1-float64(queueingDelay)/float64(drainDuration))
+	// A delay that has another cause must not take the rate far below what the uplink has just delivered.
+	r.bytesPerSecond = min(r.bytesPerSecond, max(rate, r.peakDeliveryRate/float64(2+r.pauseCount), minUplinkRate))
+}
+
+// isOwnQueue reports whether queueingDelay is long, and pauses have yet to show that it has another cause.
+func (r *uplinkRate) isOwnQueue(queueingDelay time.Duration) bool {
+	return queueingDelay > drainDuration && r.pauseCount < maxPauseCount
 }
 
 func (r *uplinkRate) isPaused(now time.Duration) bool { return now < r.decreasedAt }
@@ -76,7 +89,7 @@ func (r *uplinkRate) getPacingRate(now time.Duration) float64 {
 
 // increaseRate is called in each uplinkProbeInterval in which the rate has delayed a message.
 func (r *uplinkRate) increaseRate(now time.Duration) {
-	if elapsed := now - r.decreasedAt; r.decreaseDelay == 0 || elapsed > rampDuration {
+	if elapsed := now - r.decreasedAt; r.decreaseDelay == 0 || elapsed > baselinePeriod {
 		r.scaleRate(1 + maxIncrease*min(1, float64(elapsed)/float64(rampDuration)))
 	}
 }

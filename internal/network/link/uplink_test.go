@@ -88,6 +88,20 @@ func TestFreeUplinkDelaysNoDocument(t *testing.T) {
 	require.Greater(t, *deliveredBytes, 2<<20)
 }
 
+func TestLongerPathDoesNotThrottleTheUplinkForLong(t *testing.T) {
+	const bytesPerSecond = 50e6 / 8
+	w := newLinkWorld(t)
+	w.nodes[0].Uplink = &world.Uplink{BytesPerSecond: bytesPerSecond}
+	deliveredBytes := startTransfer(w.nodes[0], w.nodes[4], admission.Read, chunkBytes)
+	for _, extraRTT := range []time.Duration{0, 20 * time.Millisecond, 120 * time.Millisecond} {
+		w.extraRTT = extraRTT
+		w.RunFor(10 * time.Second)
+		*deliveredBytes = 0
+		w.RunFor(time.Second)
+		require.Greater(t, float64(*deliveredBytes), 0.75*bytesPerSecond, "extraRTT=%v", extraRTT)
+	}
+}
+
 func TestRaftMessageDoesNotFollowThePagesOfItsKey(t *testing.T) {
 	w := newLinkWorld(t)
 	page := wire.NewResponseMessage(&wire.Response{Page: &wire.Page{Snapshot: &wire.Snapshot{Data: make([]byte, 1<<20)}}})

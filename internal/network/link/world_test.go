@@ -23,8 +23,9 @@ const (
 // linkWorld runs links alone in the simulator, which charges CPU time and has uplinks.
 type linkWorld struct {
 	*world.World
-	t     *testing.T
-	nodes []*linkNode
+	t        *testing.T
+	nodes    []*linkNode
+	extraRTT time.Duration
 }
 
 // linkNode answers each call after messageCost of CPU time.
@@ -37,12 +38,13 @@ type linkNode struct {
 }
 
 func newLinkWorld(t *testing.T) *linkWorld {
-	w := &linkWorld{t: t, World: world.New(world.Config{Seed: 1, Jitter: 0.05, RTT: func(from, to *world.Node) time.Duration {
+	w := &linkWorld{t: t}
+	w.World = world.New(world.Config{Seed: 1, Jitter: 0.05, RTT: func(from, to *world.Node) time.Duration {
 		if max(from.Index, to.Index) < nearNodeCount {
-			return nearRTT
+			return nearRTT + w.extraRTT
 		}
-		return farRTT
-	}})}
+		return farRTT + w.extraRTT
+	}})
 	t.Cleanup(w.Close)
 	for index := range 2 * nearNodeCount {
 		node, name := &linkNode{}, fmt.Sprint("node", index)
