@@ -87,7 +87,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 - [simulator.md](simulator.md): the design of the deterministic simulator.
 - [wider-simulator.md](wider-simulator.md): why the checks missed three ways to get two owners, and what they cover since.
-- [rare-seeds.md](rare-seeds.md): three rare failing seeds, and their two causes in the simulator.
+- [rare-seeds.md](rare-seeds.md): rare failing seeds, and whether the system or the simulator was wrong in each.
+- [simulated-overload.md](simulated-overload.md): how the simulator charges CPU time, the collapses that it reproduces, and what it found.
 - [spin-models.md](spin-models.md): exhaustive models of creation, the replica life cycle, recovery and forwarding.
 - [independent-check.md](independent-check.md): checking the promises from outside, against what clients sent and received.
 - [editor-check.md](editor-check.md): checking the editors' interfaces from outside, and the faults that it found.

@@ -116,11 +116,24 @@ func findFirstViolation(binary string, runCount int) (string, error) {
 	return strings.Join(strings.SplitN(line, ":", 3)[:2], ":"), nil
 }
 
-func listFailedTests(planted bug, overlay string, isQuick bool) (names []string) {
-	// A failure is the expected result.
-	output, _ := exec.Command("go", "test", "-overlay", overlay, fmt.Sprint("-failfast=", isQuick), "-skip", "FixedSeeds|SeedGives|Churn",
+// listFailedTests leaves out the tests that fail without the bug too.
+func listFailedTests(planted bug, overlay string, isQuick bool) []string {
+	names := runTests(planted, "-overlay", overlay, fmt.Sprint("-failfast=", isQuick), "-skip", "FixedSeeds|SeedGives|Churn")
+	if len(names) == 0 {
+		return nil
+	}
+	unrelated := runTests(planted, "-run", "^("+strings.Join(names, "|")+")$")
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(unrelated, name) })
+}
+
+// runTests returns the names of the tests that fail.
+func runTests(planted bug, flags ...string) (names []string) {
+	packages := []string{
 		"./internal/harness/simulation", "./internal/consensus/...", "./internal/node/fabric",
-		"./internal/network/link", "./internal/network/membership", "./"+filepath.Dir(planted.File)).Output()
+		"./internal/network/link", "./internal/network/membership", "./" + filepath.Dir(planted.File),
+	}
+	// A failure is the expected result.
+	output, _ := exec.Command("go", slices.Concat([]string{"test"}, flags, packages)...).Output()
 	for _, match := range failedTestPattern.FindAllStringSubmatch(string(output), -1) {
 		names = append(names, match[1])
 	}
