@@ -19,6 +19,8 @@ type pipeline struct {
 	// failure stops the pipeline. It is the error of failedClientSeq, the first edit that has one.
 	failure         *Error
 	failedClientSeq uint64
+	// appendKnownSeq is what Append.KnownSeq points to, which saves an allocation.
+	appendKnownSeq uint64
 	// placement is that of the last Ack.
 	placement *protocol.Placement
 }
@@ -50,12 +52,12 @@ func (s *Session) sendAppend() {
 	if !s.canStartAppend() {
 		return
 	}
-	knownSeq := uint64(math.MaxUint64)
+	s.appendKnownSeq = math.MaxUint64
 	request := &protocol.Append{
 		FirstClientSeq: s.queue.firstClientSeq + uint64(s.sentCount),
 		Edits:          make([][]byte, 0, min(len(s.queue.edits), protocol.MaxUnacknowledgedEdits)-s.sentCount),
 		ExpectedSeq:    s.queue.edits[s.sentCount].ExpectedSeq,
-		KnownSeq:       &knownSeq, IsFirstUnacknowledged: s.sentCount == 0,
+		KnownSeq:       &s.appendKnownSeq, IsFirstUnacknowledged: s.sentCount == 0,
 	}
 	if s.sentCount == 0 {
 		s.leadingClientSeq = request.FirstClientSeq
@@ -69,7 +71,7 @@ func (s *Session) sendAppend() {
 		request.Edits = append(request.Edits, edit.Data)
 		edit.sendCount++
 		s.stampEdit(edit)
-		knownSeq = min(knownSeq, edit.KnownSeq)
+		s.appendKnownSeq = min(s.appendKnownSeq, edit.KnownSeq)
 	}
 	s.unansweredCount++
 	s.connection.recordAppend(request.SizeVT())

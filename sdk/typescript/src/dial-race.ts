@@ -1,3 +1,4 @@
+import { createSharedAbortController } from "#platform";
 import { Deferred, raceAbort, sleep } from "./async.ts";
 import { Backoff } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
@@ -47,7 +48,7 @@ export interface DialListener {
  * that grow, so that slow handshakes under overload do not cause many more handshakes.
  */
 export class DialRace {
-  private readonly controller = new AbortController();
+  private readonly controller = createSharedAbortController();
   private readonly signal = this.controller.signal;
   private readonly winner = new Deferred<Connection>();
   private readonly attempts: DialAttempts;

@@ -1,3 +1,4 @@
+import { createSharedAbortController } from "#platform";
 import { Deferred, raceAbort } from "../async.ts";
 import type { Connection } from "../connection.ts";
 import { dialSite } from "../dialer.ts";
@@ -45,7 +46,7 @@ async function decodeSiteMap(compressed?: Uint8Array<ArrayBuffer>): Promise<prot
 }
 
 class Search {
-  private readonly controller = new AbortController();
+  private readonly controller = createSharedAbortController();
   private readonly finished = new Deferred();
   private readonly measurements = new Map<Connection, Measurement>();
   private readonly startedAt = performance.now();

@@ -28,3 +28,8 @@ export const checkReachability: ReachabilityCheck = async (url, timeoutMs, signa
     },
   );
 };
+
+/** Returns a controller for a signal that many operations share. */
+export function createSharedAbortController(): AbortController {
+  return new AbortController();
+}

@@ -1,3 +1,4 @@
+import { setMaxListeners } from "node:events";
 import { WebSocket as NodeWebSocket } from "ws";
 import type { ReachabilityCheck } from "../dialer.ts";
 import type { EditStore } from "../edit-store.ts";
@@ -24,3 +25,10 @@ export function createDefaultStore(): EditStore | null {
 
 /** Node neither delays nor queues WebSockets, so it needs no check before one. */
 export const checkReachability: ReachabilityCheck = undefined;
+
+/** Returns a controller for a signal that many operations share. Node 20 would warn above ten. */
+export function createSharedAbortController(): AbortController {
+  const controller = new AbortController();
+  setMaxListeners(Infinity, controller.signal);
+  return controller;
+}
