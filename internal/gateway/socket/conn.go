@@ -83,6 +83,7 @@ func newConn(hub *Hub, stream net.Conn, input *bufio.Reader, options Options) *C
 		limiter:    rate.NewLimiter(rate.Limit(hub.limits.MessagesPerSecond), hub.limits.MessagesPerSecond),
 	}
 	c.output.isUpgraded.Store(true)
+	c.output.onUpgrade()
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.message.frames = wsutil.Reader{Source: input, State: ws.StateServerSide, OnIntermediate: c.handleControlFrame}
 	return c

@@ -11,8 +11,8 @@ import (
 	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
-// minConnections are accepted even above the memory budget, so that clients learn why they are refused.
-const minConnections = 1024
+// minHTTPConnections are accepted even above the memory budget, so that clients learn why they are refused.
+const minHTTPConnections = 1024
 
 // ListenerConfig describes which connections a listener accepts.
 type ListenerConfig struct {
@@ -32,9 +32,10 @@ func NewListener(tcp net.Listener, config ListenerConfig) net.Listener {
 // listener requires that one goroutine at a time calls Accept.
 type listener struct {
 	net.Listener
-	config        ListenerConfig
-	openCount     atomic.Int64
-	acceptedCount int
+	config ListenerConfig
+	// httpCount is the part of openCount that has not been upgraded.
+	openCount, httpCount atomic.Int64
+	acceptedCount        int
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -52,11 +53,18 @@ func (l *listener) Accept() (net.Conn, error) {
 			continue
 		}
 		l.openCount.Add(1)
-		return &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onClose: sync.OnceFunc(func() { l.openCount.Add(-1) })}, nil
+		l.httpCount.Add(1)
+		onUpgrade := sync.OnceFunc(func() { l.httpCount.Add(-1) })
+		onClose := sync.OnceFunc(func() {
+			onUpgrade()
+			l.openCount.Add(-1)
+		})
+		return &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onUpgrade: onUpgrade, onClose: onClose}, nil
 	}
 }
 
 func (l *listener) hasRoom() bool {
-	openCount, gate := int(l.openCount.Load()), l.config.Gate
-	return openCount < l.config.MaxConnections && (gate == nil || openCount < minConnections || gate.GetFreeBytes(admission.Control) > 0)
+	gate := l.config.Gate
+	hasMemory := gate == nil || l.httpCount.Load() < minHTTPConnections || gate.GetFreeBytes(admission.Control) > 0
+	return hasMemory && l.openCount.Load() < int64(l.config.MaxConnections)
 }

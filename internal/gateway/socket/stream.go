@@ -26,14 +26,16 @@ type Stream interface {
 }
 
 // WrapStream returns stream as a connection that a Hub can upgrade, with or without TLS above it.
-func WrapStream(stream Stream) net.Conn { return &backlogConn{Stream: stream, onClose: func() {}} }
+func WrapStream(stream Stream) net.Conn {
+	return &backlogConn{Stream: stream, onUpgrade: func() {}, onClose: func() {}}
+}
 
 // backlogConn is a connection whose Write does not block after the upgrade. What the socket does not
 // accept stays in a backlog. That is below TLS, which cannot resume a partial write.
 type backlogConn struct {
 	Stream
-	onClose    func()
-	isUpgraded atomic.Bool
+	onUpgrade, onClose func()
+	isUpgraded         atomic.Bool
 	// handshakeGate, unless it is nil, admits the connection in its first Read, which sets arrival.
 	handshakeGate *capacity.Gate
 	arrival       capacity.Arrival

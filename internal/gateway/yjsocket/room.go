@@ -121,13 +121,13 @@ func (r *room) processEvents(batch events) {
 	if batch.pageBytes > largeBatchBytes {
 		defer r.handler.admitInput(batch.pageBytes)()
 	}
-	var worker *capacity.Worker
-	if batch.pageBytes > largeInputBytes {
-		worker = r.handler.config.Gate.NewWorker(admission.Read)
-	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	var worker *capacity.Worker
+	if batch.pageBytes > largeInputBytes || len(r.joining)+len(batch.memberHeads) > 1 {
+		worker = r.handler.config.Gate.NewWorker(admission.Read)
+	}
 	wasLoaded := r.head != nil && r.history.seq >= r.head.Seq
 	for _, page := range batch.pages {
 		r.applyPage(page, worker)
@@ -145,6 +145,7 @@ func (r *room) processEvents(batch events) {
 		r.closeMembers(failure)
 	}
 	for c := range r.joining {
+		worker.Yield()
 		r.synchronizeMember(c)
 	}
 }

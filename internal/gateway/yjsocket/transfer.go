@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"math/bits"
 	"sync"
 	"time"
 
@@ -107,7 +108,7 @@ func (c *connection) sendPieces(lastType yjs.MessageType, shared *transfer) {
 	for pieces, partBytes := shared.pieces, firstPartBytes; !pieces.IsEmpty(); {
 		worker.Yield()
 		var part []byte
-		part, pieces = shared.cutPart(pieces, min(partBytes, max(firstPartBytes, gate.GetFreeBytes(admission.Background))))
+		part, pieces = shared.cutPart(pieces, partBytes)
 		messageType := yjs.MessageUpdate
 		if pieces.IsEmpty() {
 			messageType = lastType
@@ -117,17 +118,21 @@ func (c *connection) sendPieces(lastType yjs.MessageType, shared *transfer) {
 		if c.socket.WaitUntilReceived() != nil {
 			return
 		}
-		partBytes = choosePartBytes(len(part), time.Since(sentAt), pieces.SizeBytes())
+		maxBytes := min(max(gate.GetFreeBytes(admission.Background), firstPartBytes), maxPartBytes)
+		partBytes = choosePartBytes(len(part), time.Since(sentAt), pieces.SizeBytes(), maxBytes)
 	}
 }
 
 // choosePartBytes returns the size of the part after one of lastBytes, which arrived after elapsed.
-func choosePartBytes(lastBytes int, elapsed time.Duration, remainingBytes int) int {
-	linkBytes := int(min(float64(lastBytes)*partDuration.Seconds()/elapsed.Seconds(), maxPartBytes))
+func choosePartBytes(lastBytes int, elapsed time.Duration, remainingBytes, maxBytes int) int {
+	linkBytes := int(min(float64(lastBytes)*partDuration.Seconds()/elapsed.Seconds(), float64(maxBytes)))
 	trustedBytes := maxPartGrowth * max(lastBytes, firstPartBytes)
 	if trustedBytes < remainingBytes && remainingBytes <= linkBytes {
 		// Only the last part is never pending, so this one is just large enough to make the next the last.
 		return min(trustedBytes, remainingBytes/maxPartGrowth)
+	}
+	if linkBytes < remainingBytes {
+		linkBytes = 1 << bits.Len(uint(linkBytes/2)) // Members on similar links then share their parts.
 	}
 	return min(linkBytes, trustedBytes)
 }

@@ -42,26 +42,28 @@ func (r *run) writeLargeDocument(ctx context.Context, editCount, textBytes int) 
 }
 
 func (r *run) prepareCompaction(ctx context.Context) (*workload, error) {
-	writer, err := r.writeLargeDocument(ctx, compactionEditCount, compactionTextBytes)
-	return newBurst(ctx, 1, func(ctx context.Context, _ int) error { return writer.CompactYjsDocument(ctx, largeDocumentID, false) }), err
+	_, err := r.writeLargeDocument(ctx, compactionEditCount, compactionTextBytes)
+	return newBurst(ctx, 1, func(ctx context.Context, _ int) error {
+		return r.http.sendRequest(ctx, http.MethodPost, "/yjs/"+largeDocumentID, nil, io.Discard)
+	}), err
 }
 
 func (r *run) prepareNativeCrowd(ctx context.Context) (*workload, error) {
 	_, err := r.writeLargeDocument(ctx, crowdEditCount, crowdTextBytes)
-	return newBurst(ctx, r.ClientCount, func(ctx context.Context, _ int) error {
+	return newBurst(ctx, r.ClientCount, func(openContext context.Context, _ int) error {
 		viewer, err := r.newClient(ctx)
 		if err != nil {
 			return err
 		}
-		return viewDocument(ctx, viewer, largeDocumentID)
+		return viewDocument(openContext, viewer, largeDocumentID)
 	}), err
 }
 
 func (r *run) prepareYjsCrowd(ctx context.Context) (*workload, error) {
 	_, err := r.writeLargeDocument(ctx, crowdEditCount, crowdTextBytes)
-	return newBurst(ctx, r.ClientCount, func(ctx context.Context, _ int) error {
+	return newBurst(ctx, r.ClientCount, func(openContext context.Context, _ int) error {
 		for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
-			if _, err := r.synchronizeYjsClient(ctx, largeDocumentID); err == nil || !sleep(ctx, delay) {
+			if _, err := r.synchronizeYjsClient(ctx, largeDocumentID); err == nil || !sleep(openContext, delay) {
 				return err
 			}
 		}

@@ -89,16 +89,16 @@ func Run(ctx context.Context, options *Options, output io.Writer) error {
 
 func (r *run) measurePhases(ctx context.Context, load *workload) error {
 	waitQuietly := func(*tally) { sleep(ctx, quietDuration) }
-	phases := []phase{{"idle", waitQuietly}}
-	if load.burstCount > 0 {
-		phases = append(phases, phase{r.Load, load.runBurst})
-	} else {
-		var capacity float64
-		phases = append(phases,
-			phase{"capacity", func(results *tally) { capacity = load.measureCapacity(ctx, results) }},
-			phase{"overload", func(results *tally) { load.offerRate(ctx, r.Factor*capacity, r.Duration, results) }})
+	idle, recovery := phase{"idle", waitQuietly}, phase{"recovery", waitQuietly}
+	phases := []phase{idle, {r.Load, load.runBurst}, recovery}
+	if load.burstCount == 0 {
+		var perSecond float64
+		capacity := phase{"capacity", func(results *tally) { perSecond = load.measureCapacity(ctx, results) }}
+		overload := phase{"overload", func(results *tally) { load.offerRate(ctx, r.Factor*perSecond, r.Duration, results) }}
+		// The capacity is measured again, because it falls as the store grows.
+		phases = []phase{idle, capacity, overload, recovery, idle, capacity}
 	}
-	for _, next := range append(phases, phase{"recovery", waitQuietly}, phase{"idle", waitQuietly}) {
+	for _, next := range phases {
 		if err := r.measurePhase(ctx, next); err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ const (
 	setupConcurrency    = 200
 	offerInterval       = 2 * time.Millisecond
 	// operationTimeout ends an operation that a client library keeps retrying.
-	operationTimeout = time.Minute
+	operationTimeout = 2 * time.Minute
 	editBytes        = 50
 )
 
@@ -23,26 +23,26 @@ type workloadKey struct{ load, clientInterface string }
 
 // workloads holds the functions that create a load's documents and connections, which last until their context ends.
 var workloads = map[workloadKey]func(*run, context.Context) (*workload, error){
-	{"edits", "native"}:      (*run).prepareNativeEdits,
-	{"edits", "http"}:        (*run).prepareHTTPEdits,
-	{"edits", "yjs"}:         (*run).prepareYjsEdits,
-	{"opens", "native"}:      (*run).prepareNativeOpens,
-	{"opens", "yjs"}:         (*run).prepareYjsOpens,
-	{"creations", "native"}:  (*run).prepareNativeCreations,
-	{"creations", "http"}:    (*run).prepareHTTPCreations,
-	{"creations", "yjs"}:     (*run).prepareYjsCreations,
-	{"reads", "native"}:      (*run).prepareNativeReads,
-	{"reads", "http"}:        (*run).prepareHTTPReads,
-	{"crowd", "native"}:      (*run).prepareNativeCrowd,
-	{"crowd", "http"}:        (*run).prepareHTTPCrowd,
-	{"crowd", "yjs"}:         (*run).prepareYjsCrowd,
-	{"compaction", "native"}: (*run).prepareCompaction,
-	{"backup", "native"}:     (*run).prepareBackup,
-	{"restore", "native"}:    (*run).prepareRestore,
-	{"repair", "native"}:     (*run).prepareRepair,
-	{"import", "native"}:     (*run).prepareImport,
-	{"erasure", "native"}:    (*run).prepareErasure,
-	{"storage", "native"}:    (*run).prepareStorageCompaction,
+	{"edits", "native"}:     (*run).prepareNativeEdits,
+	{"edits", "http"}:       (*run).prepareHTTPEdits,
+	{"edits", "yjs"}:        (*run).prepareYjsEdits,
+	{"opens", "native"}:     (*run).prepareNativeOpens,
+	{"opens", "yjs"}:        (*run).prepareYjsOpens,
+	{"creations", "native"}: (*run).prepareNativeCreations,
+	{"creations", "http"}:   (*run).prepareHTTPCreations,
+	{"creations", "yjs"}:    (*run).prepareYjsCreations,
+	{"reads", "native"}:     (*run).prepareNativeReads,
+	{"reads", "http"}:       (*run).prepareHTTPReads,
+	{"crowd", "native"}:     (*run).prepareNativeCrowd,
+	{"crowd", "http"}:       (*run).prepareHTTPCrowd,
+	{"crowd", "yjs"}:        (*run).prepareYjsCrowd,
+	{"compaction", "http"}:  (*run).prepareCompaction,
+	{"backup", "native"}:    (*run).prepareBackup,
+	{"restore", "native"}:   (*run).prepareRestore,
+	{"repair", "native"}:    (*run).prepareRepair,
+	{"import", "native"}:    (*run).prepareImport,
+	{"erasure", "native"}:   (*run).prepareErasure,
+	{"storage", "native"}:   (*run).prepareStorageCompaction,
 }
 
 // workload is a sequence of operations.
