@@ -104,6 +104,11 @@ func (b block) decode() item {
 }
 
 func appendItem(buffer []byte, source *item) []byte {
+	return append(appendItemHeader(buffer, source, len(source.payload)), source.payload...)
+}
+
+// appendItemHeader appends what precedes a payload of payloadBytes.
+func appendItemHeader(buffer []byte, source *item, payloadBytes int) []byte {
 	if source.kind == kindGC {
 		return appendUints(buffer, uint64(kindGC), source.getLength())
 	}
@@ -116,12 +121,12 @@ func appendItem(buffer []byte, source *item) []byte {
 	}
 	buffer = append(buffer, source.encodedParent...)
 	if source.kind == kindString {
-		return appendBytes(buffer, source.payload)
+		return appendUints(buffer, uint64(payloadBytes))
 	}
 	if source.kind.isSequence() {
 		buffer = appendUints(buffer, source.getLength())
 	}
-	return append(buffer, source.payload...)
+	return buffer
 }
 
 // blockSlicer returns parts of one block, in ascending order.

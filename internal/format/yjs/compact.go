@@ -2,6 +2,7 @@ package yjs
 
 import (
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -13,11 +14,11 @@ func (d *Document) Compact() ([]byte, error) {
 		return d.compacted, nil
 	}
 	encoded := d.EncodeDifference(nil)
-	update, err := ParseUpdate(encoded)
+	update, err := parseUpdate(encoded, math.MaxInt, d.Yield)
 	if err != nil {
 		return nil, fmt.Errorf("verify compacted document: %w", err)
 	}
-	result := Document{KeepsDeleted: d.KeepsDeleted, hasDiscarded: d.hasDiscarded}
+	result := Document{KeepsDeleted: d.KeepsDeleted, Yield: d.Yield, hasDiscarded: d.hasDiscarded}
 	result.Apply(update)
 	for client, state := range d.clients {
 		compacted := result.getClient(client)
@@ -43,16 +44,17 @@ func (d *Document) EncodeDifference(vector StateVector) []byte {
 		}
 	}
 	orphans := newOrphanFinder(d)
-	buffer := appendUints(nil, sectionCount)
+	buffer := rope{tail: appendUints(nil, sectionCount)}
 	joiner := itemJoiner{inversions: d.listInversions()}
 	for _, client := range clients {
 		joiner.client = client
 		d.joinBlocks(&joiner, vector[client], orphans)
 		if joiner.section.structCount > 0 {
-			buffer = joiner.section.flushSection(buffer, client)
+			joiner.section.flushSection(&buffer, client)
 		}
 	}
-	return appendDeletions(buffer, d.listDeletions(clients))
+	buffer.tail = appendDeletions(buffer.tail, d.listDeletions(clients))
+	return buffer.joinParts(d.Yield)
 }
 
 // joinBlocks gives joiner its client's elements from clock on. Deleted ones become tombstones, which
@@ -66,6 +68,7 @@ func (d *Document) joinBlocks(joiner *itemJoiner, clock uint64, orphans *orphanF
 	// Yjs lists every tombstone in its delete set, so a peer's delete set would otherwise be new.
 	var tombstones rangeSet
 	for index := state.searchBlock(clock); index < len(state.blocks); index++ {
+		yielder(d.Yield).countBlock(index)
 		source := state.blocks[index]
 		missing := clockRange{max(source.start, clock), source.end}
 		hasContent := !source.getKind().isTombstone()
@@ -98,19 +101,19 @@ type itemJoiner struct {
 	section sectionEncoder
 	// inversions is the result of listInversions.
 	inversions map[itemID]uint64
-	// pending is the run so far, or has length 0. The joiner owns its payload.
+	// pending is the run so far, or has length 0. Its own payload is ignored.
 	pending item
+	payload rope
 }
 
 func (j *itemJoiner) addItem(next item) {
-	payload := j.pending.payload
 	if j.canJoin(&next) {
 		j.pending.end = next.end
 	} else {
 		j.flushItem()
-		j.pending, payload = next, payload[:0]
+		j.pending = next
 	}
-	j.pending.payload = append(payload, next.payload...)
+	j.payload.appendData(next.payload)
 }
 
 // canJoin reports whether next is exactly what splitting the joined struct would produce.
@@ -139,7 +142,7 @@ func (j *itemJoiner) canJoin(next *item) bool {
 
 func (j *itemJoiner) flushItem() {
 	if j.pending.getLength() > 0 {
-		j.section.addItem(&j.pending)
+		j.section.addItem(&j.pending, &j.payload)
 		j.pending.clockRange = clockRange{}
 	}
 }

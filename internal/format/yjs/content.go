@@ -46,7 +46,10 @@ func (d *decoder) skipContent(kind contentKind) (length uint64) {
 	case kindGC, kindDeleted, kindSkip:
 		return d.readUint()
 	case kindString:
-		return countUTF16Units(d.readString())
+		for text := d.readString(); len(text) > 0; {
+			length += countUTF16Units(d.cutStep(&text))
+		}
+		return length
 	case kindJSON, kindAny:
 		for range d.readElements {
 			d.skipElement(kind)

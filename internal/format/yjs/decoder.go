@@ -32,6 +32,7 @@ const (
 
 // decoder reads lib0 values. After the first error every read returns a zero value.
 type decoder struct {
+	yield  yielder
 	data   []byte
 	offset int
 	err    error
@@ -95,10 +96,25 @@ func (d *decoder) readBytes() []byte {
 
 func (d *decoder) readString() []byte {
 	text := d.readBytes()
-	if !utf8.Valid(text) {
-		d.fail("string is not valid UTF-8")
+	for rest := text; len(rest) > 0; {
+		if !utf8.Valid(d.cutStep(&rest)) {
+			d.fail("string is not valid UTF-8")
+		}
 	}
 	return text
+}
+
+// cutStep removes and returns about stepBytes of text, and does not divide a valid character.
+func (d *decoder) cutStep(text *[]byte) (step []byte) {
+	end := len(*text)
+	if end > stepBytes {
+		d.yield.endStep()
+		for end = stepBytes; end > stepBytes-utf8.UTFMax && !utf8.RuneStart((*text)[end]); {
+			end--
+		}
+	}
+	step, *text = (*text)[:end], (*text)[end:]
+	return step
 }
 
 func (d *decoder) checkJSON(text []byte) {

@@ -21,6 +21,8 @@ const minGrowthBytes = 128 << 10
 type Document struct {
 	// KeepsDeleted makes every encoding include deleted content, as gc: false does in Yjs. Once set, it stays set.
 	KeepsDeleted bool
+	// Yield, unless it is nil, runs between the steps of a long encoding or compaction. A clone has none.
+	Yield func()
 
 	clients map[uint64]*clientState
 	// compacted is the result of the last Compact, or nil if the document has changed since.
@@ -160,6 +162,7 @@ func (d *Document) StateVector() StateVector {
 // Clone returns an independent copy, which shares the bytes of the updates.
 func (d *Document) Clone() *Document {
 	clone := *d
+	clone.Yield = nil
 	clone.clients = make(map[uint64]*clientState, len(d.clients))
 	for client, state := range d.clients {
 		clone.clients[client] = &clientState{slices.Clone(state.blocks), state.isUnsorted, slices.Clone(state.inserted), slices.Clone(state.deleted)}

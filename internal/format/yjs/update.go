@@ -37,7 +37,7 @@ type clientRanges struct {
 // ParseUpdate validates data. Unlike Yjs it refuses trailing bytes, because a v2 update and many
 // other byte strings start like an empty v1 update.
 func ParseUpdate(data []byte) (*Update, error) {
-	return parseUpdate(data, math.MaxInt)
+	return parseUpdate(data, math.MaxInt, nil)
 }
 
 // ParseValidUpdate parses data that ParseUpdate has accepted or that this package has encoded.
@@ -62,11 +62,11 @@ func IsDeletion(data []byte) bool {
 // as little as 2 bytes to encode and about 50 to hold.
 func ParseClientUpdate(data []byte) (*Update, error) {
 	const minEntryLimit, maxEntryLimit, bytesPerEntry = 1 << 20, 1 << 23, 4
-	return parseUpdate(data, min(max(len(data)/bytesPerEntry, minEntryLimit), maxEntryLimit))
+	return parseUpdate(data, min(max(len(data)/bytesPerEntry, minEntryLimit), maxEntryLimit), nil)
 }
 
-func parseUpdate(data []byte, maxEntries int) (*Update, error) {
-	d := updateDecoder{decoder: decoder{data: data}, maxEntries: maxEntries}
+func parseUpdate(data []byte, maxEntries int, yield yielder) (*Update, error) {
+	d := updateDecoder{decoder: decoder{data: data, yield: yield}, maxEntries: maxEntries}
 	update := &Update{insertions: d.readInsertions(), deletions: d.readDeletions(), encoded: data}
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("invalid Yjs v1 update: %w", err)
@@ -101,6 +101,7 @@ func (d *updateDecoder) readInsertions() []clientBlocks {
 		for remaining := cap(blocks); remaining > 0 && d.err == nil; remaining-- {
 			next := d.readBlock(id)
 			id.clock = next.end
+			d.yield.countBlock(remaining)
 			if d.err == nil && next.getKind() != kindSkip {
 				blocks = append(blocks, next)
 			}
@@ -182,15 +183,16 @@ func (u *Update) Encode() []byte {
 	if u.encoded != nil {
 		return u.encoded
 	}
-	buffer := appendUints(nil, uint64(len(u.insertions)))
+	buffer := rope{tail: appendUints(nil, uint64(len(u.insertions)))}
 	var section sectionEncoder
 	for _, insertion := range u.insertions {
 		for _, next := range insertion.blocks {
 			section.addBlock(next)
 		}
-		buffer = section.flushSection(buffer, insertion.client)
+		section.flushSection(&buffer, insertion.client)
 	}
-	return appendDeletions(buffer, u.deletions)
+	buffer.tail = appendDeletions(buffer.tail, u.deletions)
+	return buffer.joinParts(nil)
 }
 
 func appendDeletions(buffer []byte, deletions []clientRanges) []byte {
@@ -208,24 +210,26 @@ func appendDeletions(buffer []byte, deletions []clientRanges) []byte {
 type sectionEncoder struct {
 	clockRange
 	structCount uint64
-	body        []byte
+	body        rope
 }
 
 func (e *sectionEncoder) addBlock(next block) {
 	e.beginStruct(next.clockRange)
-	e.body = append(e.body, next.encoded...)
+	e.body.appendData(next.encoded)
 }
 
-func (e *sectionEncoder) addItem(next *item) {
+// addItem takes payload instead of that of next.
+func (e *sectionEncoder) addItem(next *item, payload *rope) {
 	e.beginStruct(next.clockRange)
-	e.body = appendItem(e.body, next)
+	e.body.tail = appendItemHeader(e.body.tail, next, payload.getLength())
+	e.body.takeRope(payload)
 }
 
 func (e *sectionEncoder) beginStruct(next clockRange) {
 	if e.structCount == 0 {
 		e.start = next.start
 	} else if next.start > e.end {
-		e.body = appendUints(e.body, uint64(kindSkip), next.start-e.end)
+		e.body.tail = appendUints(e.body.tail, uint64(kindSkip), next.start-e.end)
 		e.structCount++
 	}
 	e.end = next.end
@@ -233,8 +237,8 @@ func (e *sectionEncoder) beginStruct(next clockRange) {
 }
 
 // flushSection appends the section to buffer and resets the encoder.
-func (e *sectionEncoder) flushSection(buffer []byte, client uint64) []byte {
-	buffer = append(appendUints(buffer, e.structCount, client, e.start), e.body...)
-	*e = sectionEncoder{body: e.body[:0]}
-	return buffer
+func (e *sectionEncoder) flushSection(buffer *rope, client uint64) {
+	buffer.tail = appendUints(buffer.tail, e.structCount, client, e.start)
+	buffer.takeRope(&e.body)
+	*e = sectionEncoder{body: e.body}
 }

@@ -4,11 +4,17 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
 	acceptBatchSize = 16
-	acceptBatchCost = 160 * time.Microsecond
+	acceptBatchCost = 320 * time.Microsecond
+
+	// readBatchInterval leaves half of a client's timeout for the answer to a ping that has waited meanwhile.
+	readBatchInterval = timeouts.ClientSilence / 2
+	// minBatchedRequests in that interval exceeds what a person types.
+	minBatchedRequests = 3
 
 	pongDelayStep  = 100 * time.Millisecond
 	pongDelayCount = 3
@@ -17,13 +23,32 @@ const (
 )
 
 // GetAcceptPause returns how long a listener waits before it accepts connection number acceptedCount. The
-// pauses grow with the node's delay, up to where it accepts 1,500 connections a second. The kernel's queue
-// of 4,096 then still drains within a request's timeout.
+// pauses grow while the node is short of CPU, but not with a backlog of reads. Connections wait for that
+// in AdmitHandshake, because those that overflow the kernel's queue return only after up to half a minute.
 func (g *Gate) GetAcceptPause(acceptedCount int) time.Duration {
 	if acceptedCount%acceptBatchSize != 0 {
 		return 0
 	}
-	return g.GetInterval(admission.Read, acceptBatchCost)
+	return g.GetInterval(admission.Control, acceptBatchCost)
+}
+
+// ReadPacer makes a busy node read the socket of a client that sends a lot in batches. System calls are most
+// of the cost of a refusal, so refusing a flood one request at a time would take the CPU from admitted work.
+type ReadPacer struct {
+	// requestCount requests have arrived in the interval that lasts until intervalEnd.
+	requestCount int
+	intervalEnd  time.Duration
+}
+
+// ChoosePause returns how long a reader waits that has just emptied its socket of requestCount requests.
+func (p *ReadPacer) ChoosePause(now time.Duration, requestCount int) time.Duration {
+	if now >= p.intervalEnd {
+		p.requestCount, p.intervalEnd = 0, now+readBatchInterval
+	}
+	if p.requestCount += requestCount; p.requestCount < minBatchedRequests {
+		return 0
+	}
+	return p.intervalEnd - now
 }
 
 // PongPacer slows the pings of one client that ignores Busy, which would send ten a second. Such a client

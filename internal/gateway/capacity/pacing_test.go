@@ -27,3 +27,15 @@ func TestDelayedPongsSlowAClientsPingsAndNeverTimeOut(t *testing.T) {
 		require.Zero(t, pongs.ChooseDelay(time.Since(startedAt), false))
 	})
 }
+
+func TestOnlyAFloodIsReadInBatches(t *testing.T) {
+	for interval, expectedReadCount := range map[time.Duration]int{100 * time.Millisecond: 600, time.Millisecond: 400} {
+		var reads capacity.ReadPacer
+		readCount := 0
+		for now, requestCount := time.Duration(0), 1; now < time.Minute; readCount++ {
+			elapsed := max(interval, reads.ChoosePause(now, requestCount))
+			now, requestCount = now+elapsed, int(elapsed/interval)
+		}
+		require.InDelta(t, expectedReadCount, readCount, 3, "a request every %v", interval)
+	}
+}

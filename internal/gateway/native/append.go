@@ -91,7 +91,6 @@ func (s *session) validateAppend(request *protocol.Append) *protocol.Error {
 
 // sendResult runs on the event loop if response has acks.
 func (s *session) sendResult(firstClientSeq uint64, response *wire.Response, failure *protocol.Error) {
-	s.connection.config.CountError(failure)
 	m := resultPool.Get().(*resultMessage)
 	m.message.Id = s.id
 	m.message.Body = &m.body
@@ -115,7 +114,7 @@ func (s *session) sendResult(firstClientSeq uint64, response *wire.Response, fai
 		}
 		m.result.Acks = append(m.result.Acks, converted)
 	}
-	s.connection.sendMessage(&m.message)
+	s.connection.sendAnswer(&m.message, failure)
 	*m = resultMessage{}
 	resultPool.Put(m)
 }

@@ -8,15 +8,18 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
 	// noticeFlushDelay lets a first notice share the write of an answer. A client pings after 100 ms.
 	noticeFlushDelay = 50 * time.Millisecond
-	// A notice is repeated after minNoticeInterval, or after noticeSpacing for each connection that gets
-	// notices. That keeps their writes to about a tenth of a core.
-	minNoticeInterval = 400 * time.Millisecond
-	noticeSpacing     = 200 * time.Microsecond
+	// Notices take at most 1/noticeShare of a core, and less of one that is short of time. So their interval
+	// grows, within these bounds, with the number of connections that get them.
+	minNoticeInterval, maxNoticeInterval = 400 * time.Millisecond, timeouts.Request
+	noticeCost                           = 20 * time.Microsecond
+	noticeShare                          = 10
 	// noticeMargin is how late the next notice may be.
 	noticeMargin = 300 * time.Millisecond
 	// The connections that get notices may have busyRequestCount Opens and Requests together.
@@ -38,9 +41,12 @@ type busyState struct {
 	noticeDueAt time.Time
 
 	// The reader owns the remaining fields.
-	pongs       capacity.PongPacer
-	spillTicket uint64
-	isSpilled   bool
+	pongs capacity.PongPacer
+	reads capacity.ReadPacer
+	// requestCounts has the requests of each class since the input was last empty.
+	requestCounts [admission.Read + 1]int
+	spillTicket   uint64
+	isSpilled     bool
 }
 
 // spillClient asks the client once to use another site, if its ticket is spilled. It runs for each open,
@@ -53,13 +59,33 @@ func (c *connection) spillClient() {
 	}
 }
 
-// reportLoad runs on the reader after each frame, so an idle node needs no timer. A client whose request
+// handleLoad runs on the reader after each frame, so an idle node needs no timer. A client whose request
 // arrived before the node became busy soon sends a Ping.
-func (c *connection) reportLoad() {
-	if !c.config.Gate.IsBusy() {
+func (c *connection) handleLoad() {
+	isBusy := c.config.Gate.IsBusy()
+	if isBusy {
+		c.spillClient()
+		c.startNotices()
+	}
+	if c.socket.HasBufferedInput() {
 		return
 	}
-	c.spillClient()
+	if isBusy {
+		c.pauseFlood()
+	}
+	clear(c.busy.requestCounts[:])
+}
+
+// pauseFlood counts edits only if they wait too, so that a backlog of reads does not delay them.
+func (c *connection) pauseFlood() {
+	requestCount := c.busy.requestCounts[admission.Read]
+	if c.config.Gate.GetDelay(admission.Edit) >= admission.BusyDelay {
+		requestCount += c.busy.requestCounts[admission.Edit]
+	}
+	time.Sleep(c.busy.reads.ChoosePause(time.Since(c.startedAt), requestCount))
+}
+
+func (c *connection) startNotices() {
 	c.busy.mutex.Lock()
 	defer c.busy.mutex.Unlock()
 	if !c.busy.isNotifying {
@@ -73,7 +99,8 @@ func (c *connection) reportLoad() {
 // enqueueNotice requires busyState.mutex.
 func (c *connection) enqueueNotice() {
 	notifiedCount := c.notifiedCount.Load()
-	interval := max(minNoticeInterval, time.Duration(notifiedCount)*noticeSpacing)
+	cost := time.Duration(notifiedCount) * noticeCost
+	interval := min(max(minNoticeInterval, noticeShare*cost, c.config.Gate.GetInterval(admission.Control, cost)), maxNoticeInterval)
 	c.busy.noticeDueAt = time.Now().Add(interval)
 	c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Busy{Busy: &protocol.Busy{
 		DurationMs: uint32((interval + noticeMargin).Milliseconds()), MaxRequests: uint32(max(1, busyRequestCount/notifiedCount)),

@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/upload"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // connection is one client connection.
@@ -64,8 +65,7 @@ func classifyReadError(err error) *protocol.Error {
 func (c *connection) goAway(failure *protocol.Error) {
 	closeCode := socket.CloseGoingAway
 	if failure != nil && c.socket.Context().Err() == nil {
-		c.config.CountError(failure)
-		c.sendMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_GoAway{GoAway: failure}})
+		c.sendAnswer(&protocol.ServerMessage{Body: &protocol.ServerMessage_GoAway{GoAway: failure}}, failure)
 		if failure.Code == protocol.CodeMessageTooLarge {
 			closeCode = socket.CloseMessageTooLarge
 		} else if !failure.Retryable {
@@ -89,7 +89,7 @@ func (c *connection) readFrame() error {
 		size, headerErr := readMessageSize(frame)
 		switch {
 		case errors.Is(headerErr, io.EOF):
-			c.reportLoad()
+			c.handleLoad()
 			return nil
 		case headerErr != nil:
 			err = headerErr
@@ -135,12 +135,14 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 			return newViolation("the ID %d of an Open or Request is not above the previous one, %d", message.Id, c.lastID)
 		}
 		c.lastID = message.Id
+		c.busy.requestCounts[admission.Read]++
 		c.socket.WaitForDrain() // Their answers are large.
 	} else if message.GetPing() == nil && (message.Id == 0 || message.Id > c.lastID) {
 		return newViolation("no Open has had the ID %d", message.Id)
 	}
 	switch body := message.Body.(type) {
 	case *protocol.ClientMessage_Append:
+		c.busy.requestCounts[admission.Edit]++
 		return c.handleAppend(message.Id, body.Append, size)
 	case *protocol.ClientMessage_Request:
 		return c.handleRequest(message.Id, body.Request)

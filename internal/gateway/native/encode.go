@@ -22,9 +22,17 @@ type scratch [socket.MaxCopiedBytes]byte
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
-func (c *connection) sendMessage(message *protocol.ServerMessage) {
+func (c *connection) sendMessage(message *protocol.ServerMessage) { c.sendAnswer(message, nil) }
+
+// sendAnswer sends a message that has failure, which may be nil. The refusals of a flood share their writes.
+func (c *connection) sendAnswer(message *protocol.ServerMessage, failure *protocol.Error) {
+	c.config.CountError(failure)
 	buffer := scratchPool.Get().(*scratch)
-	c.socket.Send(protocol.AppendToFrame(buffer[:0], message))
+	if encoded := protocol.AppendToFrame(buffer[:0], message); failure.GetCode() == protocol.CodeOverloaded {
+		c.socket.SendDelivery(encoded)
+	} else {
+		c.socket.Send(encoded)
+	}
 	scratchPool.Put(buffer)
 }
 

@@ -76,8 +76,7 @@ func (s *session) HandlePresence(changes []*wire.Presence) {
 }
 
 func (s *session) HandlePresenceRefusal(failure *protocol.Error) {
-	s.connection.config.CountError(failure)
-	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_PresenceRefused{PresenceRefused: failure}})
+	s.connection.sendAnswer(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_PresenceRefused{PresenceRefused: failure}}, failure)
 }
 
 func (s *session) HandleError(cause *wire.Error) {
@@ -87,8 +86,7 @@ func (s *session) HandleError(cause *wire.Error) {
 		go c.withSession(s.id, func(*session) { s.endSession(failure) })
 		return
 	}
-	c.config.CountError(failure)
-	c.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Stalled{Stalled: failure}})
+	c.sendAnswer(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Stalled{Stalled: failure}}, failure)
 }
 
 // resumeSessions resumes paused sessions until none is left or the socket is congested again.

@@ -103,6 +103,5 @@ func convertRequest(request *protocol.Request) (*wire.Request, auth.Permission, 
 }
 
 func (c *connection) sendResponse(id uint32, response *protocol.Response) {
-	c.config.CountError(response.Error)
-	c.sendMessage(&protocol.ServerMessage{Id: id, Body: &protocol.ServerMessage_Response{Response: response}})
+	c.sendAnswer(&protocol.ServerMessage{Id: id, Body: &protocol.ServerMessage_Response{Response: response}}, response.Error)
 }

@@ -158,6 +158,5 @@ func (s *session) endSession(failure *protocol.Error) {
 }
 
 func (s *session) sendClosed(failure *protocol.Error) {
-	s.connection.config.CountError(failure)
-	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Closed{Closed: failure}})
+	s.connection.sendAnswer(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Closed{Closed: failure}}, failure)
 }

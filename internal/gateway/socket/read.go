@@ -73,6 +73,9 @@ func (c *Conn) NextMessage() (Message, error) {
 	return &c.message, err
 }
 
+// HasBufferedInput reports whether the next read needs no system call.
+func (c *Conn) HasBufferedInput() bool { return c.input.Buffered() > 0 }
+
 // ReadPart returns the next size bytes of the current message, or all of them if size is -1. It
 // uses scratch if that is large enough. The part counts as one message for the rate limit.
 func (c *Conn) ReadPart(scratch []byte, size int64, limit int) (data []byte, err error) {

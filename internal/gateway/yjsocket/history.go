@@ -130,6 +130,7 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 	}
 	loaded := &storedHistory{historyID: options.historyID}
 	worker := h.config.Gate.NewWorker(admission.Background)
+	loaded.document.Yield = worker.Yield
 	var lastSeq uint64
 	for read := options.first; ; read = (&wire.Read{After: loaded.seq}) {
 		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read}}

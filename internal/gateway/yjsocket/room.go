@@ -62,6 +62,7 @@ func newRoom(h *Handler, documentID string) *room {
 		released: make(chan struct{}), compactionSignal: make(chan struct{}, 1),
 		awareness: newAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
 		transfers: map[*byte]*transfer{}, bytesUntilCheck: minSavingBytes,
+		history: history{document: yjs.Document{Yield: h.config.Gate.NewWorker(admission.Read).Yield}},
 		joining: map[*connection]struct{}{}, memory: h.config.Gate.NewReservation(admission.Read),
 	}
 }

@@ -92,7 +92,7 @@ func (t *transfer) cutPart(pieces yjs.Pieces, maxBytes int) (data []byte, remain
 	part, found := t.parts[id]
 	if !found {
 		part.data, part.remainder = pieces.CutPart(maxBytes)
-		if t.partBytes+len(part.data) <= min(2*t.pieces.SizeBytes(), maxPartBytes) {
+		if t.partBytes+len(part.data) <= maxPartBytes {
 			t.parts[id] = part
 			t.partBytes += len(part.data)
 			t.memory.Resize(t.memory.GetSizeBytes() + len(part.data))
