@@ -1,7 +1,7 @@
 package host
 
 import (
-	"sync/atomic"
+	"sync/atomic" //nolint:depguard // MarkSynced runs outside the event loop.
 	"time"
 )
 

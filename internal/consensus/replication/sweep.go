@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	passDelayPerReplica = 100 * time.Microsecond
 	// bootDelayPerReplica exceeds the CPU time of recovering and reopening one replica. maxBootDelay is P5's limit for that.
 	bootDelayPerReplica = 400 * time.Microsecond
-	maxBootDelay        = 10 * time.Second
+	maxBootDelay        = timeouts.Recovery
 )
 
 // SweepHandler is the work of a Sweep.

@@ -190,3 +190,22 @@ func TestFullNodeAdmitsOnlyEdits(t *testing.T) {
 	loop.runFor(admission.MaxDelay, 0)
 	require.False(t, loop.IsOverloaded())
 }
+
+func TestStepsExcuseALongEventForALimitedTime(t *testing.T) {
+	l := newTestLoop()
+	runSteps := func(duration time.Duration) {
+		for range duration / time.Millisecond {
+			l.now += time.Millisecond
+			l.NoteStep()
+		}
+	}
+	var stalls []time.Duration
+	l.Post(admission.Control, func() {
+		for range 2 {
+			runSteps(3 * time.Second)
+			stalls = append(stalls, l.GetStallDuration().Truncate(100*time.Millisecond))
+		}
+	})
+	l.RunTurn(func() {})
+	require.Equal(t, []time.Duration{0, 6 * time.Second}, stalls)
+}

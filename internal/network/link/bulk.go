@@ -93,19 +93,11 @@ func (b *bulkChannel) hasWindow(class admission.Class) bool {
 	return backlogBytes < b.windowBytes && (uplink.excessBytes <= 0 || !uplink.isUsedBy(b.peer))
 }
 
-func (b *bulkChannel) getWindowDuration() time.Duration {
-	rtt, _ := b.peer.RTT()
-	return 2*rtt + windowMargin
-}
-
-func (b *bulkChannel) estimateTransferTime(sizeBytes int) time.Duration {
-	return time.Duration(float64(b.getWindowDuration()) * float64(sizeBytes) / float64(b.windowBytes))
-}
-
 // observeTransfer takes the time in which backlogBytes were delivered. A short one is only a
 // lower bound of the rate, because it is mostly the round trip.
 func (b *bulkChannel) observeTransfer(backlogBytes int, elapsed time.Duration) {
-	duration := b.getWindowDuration()
+	rtt, _ := b.peer.RTT()
+	duration := 2*rtt + windowMargin
 	windowBytes := int(float64(backlogBytes) * float64(duration) / float64(max(elapsed, time.Millisecond)))
 	if windowBytes > b.windowBytes || elapsed > duration && backlogBytes > minWindowBytes {
 		b.windowBytes = min(max(windowBytes, minWindowBytes), maxWindowBytes)

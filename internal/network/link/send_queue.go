@@ -1,8 +1,6 @@
 package link
 
 import (
-	"time"
-
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -97,16 +95,6 @@ func (q *SendQueue) IsFull(sizeBytes int) bool {
 func (q *SendQueue) AwaitCapacity(sizeBytes int, resume func()) {
 	q.waiters = append(q.waiters, capacityWaiter{sizeBytes, resume})
 	q.scheduleWaiters()
-}
-
-// EstimateWait returns how long the bytes that precede a large message take to leave.
-func (q *SendQueue) EstimateWait() time.Duration {
-	p := q.peer
-	backlogBytes := p.bulk.connection.getBacklogBytes()
-	for class := range q.class + 1 {
-		backlogBytes += p.queues[class].queuedBytes
-	}
-	return p.bulk.estimateTransferTime(backlogBytes)
 }
 
 func (q *SendQueue) scheduleWaiters() {

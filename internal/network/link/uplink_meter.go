@@ -52,7 +52,7 @@ func (r *reference) getQueueingDelay(sample, lateness time.Duration) time.Durati
 // countUnansweredProbe takes the age of a probe as a sample, because a full queue loses packets.
 func (r *reference) countUnansweredProbe(now, lateness time.Duration) {
 	c := r.connection
-	if queueingDelay := r.getQueueingDelay(now-r.probedAt, lateness); c.acknowledgedNumber < r.probeNumber && queueingDelay > r.queueingDelay {
+	if queueingDelay := r.getQueueingDelay(now-r.probedAt, lateness); c.acknowledgedNumber < r.probeNumber && queueingDelay > max(r.queueingDelay, minDrainDuration) {
 		r.queueingDelay, r.sentAt = queueingDelay, r.probedAt
 	}
 }
@@ -82,11 +82,19 @@ func (u *uplinkMeter) getLateness() time.Duration {
 	return u.lateness + max(0, u.uplink.manager.env.Clock.Now()-u.dueAt-time.Millisecond)
 }
 
+func (u *uplinkMeter) getReferenceRTT() (longest time.Duration) {
+	for _, r := range u.references {
+		longest = max(longest, r.connection.baseline.getValue())
+	}
+	return longest
+}
+
 func (u *uplinkMeter) runStep() {
 	m, transitBytes := u.uplink.manager, u.uplink.countBytesInTransit()
 	if u.lateness = u.getLateness(); len(u.uplink.paced) > 0 {
 		u.scheduleStep()
 	}
+	u.rate.referenceRTT = u.getReferenceRTT()
 	if u.uplink.updateCredit(); u.uplink.creditBytes < 0 || u.uplink.excessBytes > 0 {
 		u.rate.increaseRate(m.env.Clock.Now())
 	}
@@ -142,9 +150,15 @@ func findReference(references []*reference, c *connection) *reference {
 func (u *uplinkMeter) recordSample(c *connection, sentAt, sample time.Duration) {
 	m := u.uplink.manager
 	isMeasuring := u.timer.IsPending() && u.uplink.countBytesInTransit() >= minMeasuredBytes
-	// A queue that this node may have caused must not pass for the length of the path.
-	if !isMeasuring || !u.rate.isOwnQueue(sample-cmp.Or(c.baseline.getValue(), sample)) {
-		c.baseline.recordSample(m.env.Clock.Now(), sample)
+	switch now := m.env.Clock.Now(); {
+	case !isMeasuring || sample-cmp.Or(c.baseline.getValue(), sample) <= u.rate.getDrainDuration():
+		c.baseline.recordSample(now, sample)
+	case u.rate.hasPauseFailed(now):
+		// Until now, the delay might have been a queue that this node has caused.
+		for _, r := range u.references {
+			r.connection.baseline = rttBaseline{}
+		}
+		c.baseline.recordSample(now, sample)
 	}
 	if sampled := findReference(u.references, c); isMeasuring && sampled != nil && sentAt >= sampled.probedAt {
 		sampled.queueingDelay, sampled.sentAt = sampled.getQueueingDelay(sample, u.getLateness()), sentAt
@@ -159,7 +173,9 @@ func (u *uplinkMeter) updateRate() time.Duration {
 	queueingDelay, sentAt := now, now
 	for _, r := range u.references {
 		r.countUnansweredProbe(m.tracker.GetInputTime(), u.getLateness())
-		queueingDelay, sentAt = min(queueingDelay, r.queueingDelay), min(sentAt, r.sentAt)
+		if r.queueingDelay < queueingDelay {
+			queueingDelay, sentAt = r.queueingDelay, r.sentAt
+		}
 	}
 	if u.rate.recordDelay(now, sentAt, queueingDelay); u.rate.isPaused(now) {
 		u.uplink.excessBytes = float64(u.uplink.countBytesInTransit())

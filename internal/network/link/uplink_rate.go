@@ -8,11 +8,12 @@ const (
 	maxUplinkRate = 10e9 / 8
 	// The first decrease starts from assumedUplinkRate, unless deliveries have shown that the uplink is faster.
 	assumedUplinkRate = 100e6 / 8
-	// Above targetQueueingDelay, the rate falls so that the queue would drain in drainDuration.
+	// Above targetQueueingDelay, the rate falls so that the queue would drain in minDrainDuration, or in two
+	// round trips to the references. A longer queue causes a pause.
 	targetQueueingDelay = 4 * time.Millisecond
-	drainDuration       = 40 * time.Millisecond
-	maxPause            = 250 * time.Millisecond
-	maxPauseCount       = 5
+	minDrainDuration    = 40 * time.Millisecond
+	// A queue that outlasts a pause of maxPause has another cause.
+	maxPause = 2 * time.Second
 	// The increase in each uplinkProbeInterval grows to maxIncrease during the rampDuration after a decrease,
 	// so the rate stays near a limit that is still there, and soon leaves one that is not.
 	maxIncrease  = 0.04
@@ -28,11 +29,13 @@ const (
 // belongs to the node and not to a transfer, so only an uplink that has been full ever delays a message.
 type uplinkRate struct {
 	bytesPerSecond float64
-	// The last decrease takes full effect at decreasedAt. It answered a queue of decreaseDelay, which is 0
+	// referenceRTT is how long a queue takes to show.
+	referenceRTT time.Duration
+	// The last decrease took full effect at decreasedAt. It answered a queue of decreaseDelay, which is 0
 	// once that has drained.
 	decreasedAt, decreaseDelay time.Duration
-	// pauseCount counts the pauses since the queue was last empty.
-	pauseCount int
+	// pauseDeadline is 0 unless there was a pause since the queue was last empty.
+	pauseDeadline time.Duration
 	// deliveredBytes counts what other sites have acknowledged.
 	deliveredBytes   int
 	peakDeliveryRate float64
@@ -52,13 +55,18 @@ func (r *uplinkRate) recordDelay(now, sentAt, queueingDelay time.Duration) {
 	switch {
 	case sentAt <= r.decreasedAt:
 		// The last decrease had no effect on this sample.
+	case r.isPaused(now):
+		if queueingDelay <= 2*targetQueueingDelay {
+			r.decreasedAt, r.decreaseDelay, r.pauseDeadline = now, 0, 0
+		}
 	case queueingDelay <= targetQueueingDelay:
-		r.decreaseDelay, r.pauseCount = 0, 0
-	case queueingDelay > drainDuration:
-		// A pause of this length empties the queue, however wrong the rate is.
+		r.decreaseDelay, r.pauseDeadline = 0, 0
+	case r.hasPauseFailed(now):
+	// A lower rate would not help either.
+	case queueingDelay > r.getDrainDuration():
+		// A pause empties the queue however wrong the rate is, and needs no answer to pass through it.
 		r.decreaseRate(now, queueingDelay)
-		r.decreasedAt += min(queueingDelay, maxPause)
-		r.pauseCount++
+		r.pauseDeadline, r.peakDeliveryRate = now+maxPause, min(r.peakDeliveryRate, r.bytesPerSecond)
 	case queueingDelay+(sentAt-r.decreasedAt)/10 > r.decreaseDelay:
 		// The queue drains at less than a tenth of the uplink's rate.
 		r.decreaseRate(now, queueingDelay)
@@ -66,19 +74,20 @@ func (r *uplinkRate) recordDelay(now, sentAt, queueingDelay time.Duration) {
 }
 
 func (r *uplinkRate) decreaseRate(now, queueingDelay time.Duration) {
-	r.decreasedAt, r.decreaseDelay = now, queueingDelay
+	r.decreasedAt, r.decreaseDelay = now+uplinkProbeInterval, queueingDelay
 	rate := min(r.bytesPerSecond, max(2*r.peakDeliveryRate, assumedUplinkRate))
-	rate *= max(0.5, 1-float64(queueingDelay)/float64(drainDuration))
+	rate *= max(0.5, 1-float64(queueingDelay)/float64(r.getDrainDuration()))
 	// A delay that has another cause must not take the rate far below what the uplink has just delivered.
-	r.bytesPerSecond = min(r.bytesPerSecond, max(rate, r.peakDeliveryRate/float64(2+r.pauseCount), minUplinkRate))
+	r.bytesPerSecond = min(r.bytesPerSecond, max(rate, r.peakDeliveryRate/2, minUplinkRate))
 }
 
-// isOwnQueue reports whether queueingDelay is long, and pauses have yet to show that it has another cause.
-func (r *uplinkRate) isOwnQueue(queueingDelay time.Duration) bool {
-	return queueingDelay > drainDuration && r.pauseCount < maxPauseCount
+func (r *uplinkRate) hasPauseFailed(now time.Duration) bool {
+	return r.pauseDeadline != 0 && !r.isPaused(now)
 }
 
-func (r *uplinkRate) isPaused(now time.Duration) bool { return now < r.decreasedAt }
+func (r *uplinkRate) getDrainDuration() time.Duration { return max(minDrainDuration, 2*r.referenceRTT) }
+
+func (r *uplinkRate) isPaused(now time.Duration) bool { return now < r.pauseDeadline }
 
 func (r *uplinkRate) getPacingRate(now time.Duration) float64 {
 	if r.isPaused(now) {
@@ -87,10 +96,12 @@ func (r *uplinkRate) getPacingRate(now time.Duration) float64 {
 	return r.bytesPerSecond
 }
 
-// increaseRate is called in each uplinkProbeInterval in which the rate has delayed a message.
+// increaseRate is called in each uplinkProbeInterval in which the rate has delayed a message. The queue that
+// an increase builds before it shows grows with the square of referenceRTT, so distant references slow it down.
 func (r *uplinkRate) increaseRate(now time.Duration) {
+	speed := min(1, float64(2*uplinkProbeInterval)/float64(uplinkProbeInterval+r.referenceRTT))
 	if elapsed := now - r.decreasedAt; r.decreaseDelay == 0 || elapsed > baselinePeriod {
-		r.scaleRate(1 + maxIncrease*min(1, float64(elapsed)/float64(rampDuration)))
+		r.scaleRate(1 + maxIncrease*max(0.1, speed*speed)*min(1, float64(elapsed)/float64(rampDuration)))
 	}
 }
 

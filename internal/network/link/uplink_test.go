@@ -97,8 +97,8 @@ func TestLongerPathDoesNotThrottleTheUplinkForLong(t *testing.T) {
 		w.extraRTT = extraRTT
 		w.RunFor(10 * time.Second)
 		*deliveredBytes = 0
-		w.RunFor(time.Second)
-		require.Greater(t, float64(*deliveredBytes), 0.75*bytesPerSecond, "extraRTT=%v", extraRTT)
+		w.RunFor(5 * time.Second)
+		require.Greater(t, float64(*deliveredBytes)/5, 0.75*bytesPerSecond, "extraRTT=%v", extraRTT)
 	}
 }
 

@@ -27,6 +27,7 @@ type Watchdog struct {
 	config      WatchdogConfig
 	probe       *InputProbe
 	activeUntil atomic.Int64
+	dueAt       time.Duration
 	isRunning   atomic.Bool
 }
 
@@ -51,14 +52,20 @@ func (w *Watchdog) extendWatch() {
 
 func (w *Watchdog) checkScheduler() {
 	now, interval := w.config.Now(), timeouts.ProbeStep
+	if w.dueAt != 0 && now-w.dueAt >= timeouts.BusyDelay {
+		// The kernel has kept the whole process waiting.
+		w.config.Admission.ExcuseStall()
+	}
 	if delay := w.probe.MeasureDelay(now); delay >= timeouts.ProbeStep {
 		interval = timeouts.BusyNoticeInterval
 		w.extendWatch()
 		w.config.Admission.ExcuseStall()
 		w.config.AnswerUnread(host.NewBusyNotice(delay, w.config.Admission.GetStallDuration()))
 	} else if now >= time.Duration(w.activeUntil.Load()) {
+		w.dueAt = 0
 		w.isRunning.Store(false)
 		return
 	}
+	w.dueAt = now + interval
 	w.config.AfterFunc(interval, w.checkScheduler)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 // Limits that every interface enforces.
@@ -20,7 +21,7 @@ const (
 	// ClientWindowSize is how many of a client's last edits a retry can be acknowledged for.
 	ClientWindowSize = protocol.MaxUnacknowledgedEdits
 	// RequestTimeout is how long a request is retried before it gets a retryable error.
-	RequestTimeout = 5 * time.Second
+	RequestTimeout = timeouts.Request
 )
 
 // Service gives access to every document of the cluster.
