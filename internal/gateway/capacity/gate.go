@@ -33,6 +33,7 @@ const (
 // Gate is the gateway's view of the node's admission.Controller. It is safe for concurrent use.
 type Gate struct {
 	*admission.Controller
+	readers readerQueue
 
 	mutex sync.Mutex
 	// holderCounts has the number of holders of each shared buffer.

@@ -9,10 +9,11 @@ import (
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
-// Arrival is what the first request of a connection inherits from its handshake. It is zero for later ones.
+// Arrival is what has happened to an HTTP request before its handler.
 type Arrival struct {
 	// Wait has passed since the request reached the kernel.
-	Wait       time.Duration
+	Wait time.Duration
+	// IsAdmitted is set for the first request of a connection whose handshake was admitted.
 	IsAdmitted bool
 }
 

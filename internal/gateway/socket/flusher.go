@@ -13,10 +13,7 @@ const (
 	connectionsPerWorker = 128
 	// flushBatchSize is how many connections a worker takes at once.
 	flushBatchSize = 8
-	// A worker writes for as long as its last yield took, within these bounds, and then yields again. It
-	// so delays an ack by little, and still gets half of a processor whose event loop is saturated.
-	minTimeSlice = 150 * time.Microsecond
-	maxTimeSlice = 4 * time.Millisecond
+	maxTimeSlice   = 4 * time.Millisecond
 )
 
 // flusher writes the deliveries to many subscribers outside the event loop. A connection is pending at
@@ -39,15 +36,12 @@ func (f *flusher) addConnections(conns ...*Conn) {
 
 func (f *flusher) runWorker() {
 	var batch [flushBatchSize]*Conn
-	startedAt, timeSlice := time.Now(), minTimeSlice
+	slice := nonblocking.StartTimeSlice(maxTimeSlice)
 	for count := f.takePending(batch[:]); count > 0; count = f.takePending(batch[:]) {
 		for _, conn := range batch[:count] {
 			conn.flushScheduled(priorityDelivery)
 		}
-		if elapsed := time.Since(startedAt); elapsed > timeSlice {
-			nonblocking.Yield()
-			startedAt, timeSlice = time.Now(), min(max(time.Since(startedAt)-elapsed, minTimeSlice), maxTimeSlice)
-		}
+		slice.YieldIfExpired()
 	}
 }
 

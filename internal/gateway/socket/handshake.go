@@ -3,6 +3,7 @@ package socket
 import (
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/bivane/fabric/internal/gateway/capacity"
 )
@@ -32,10 +33,11 @@ func (c *backlogConn) admitHandshake(isTLS bool) bool {
 	return !isTLS || !getPeerState(c.Stream).hasClosed && (c.arrival.IsAdmitted || !gate.IsBusy() || gate.IsHung())
 }
 
-// TakeArrival returns what r inherits from its connection's handshake. A second call returns zero.
+// TakeArrival returns what has happened to r before its handler. A second call returns zero.
 func TakeArrival(r *http.Request) (arrival capacity.Arrival) {
 	if conn, found := r.Context().Value(connKey{}).(*backlogConn); found {
 		arrival, conn.arrival = conn.arrival, arrival
+		arrival.Wait = max(arrival.Wait, time.Duration(conn.readWait.Swap(0)))
 	}
 	return arrival
 }

@@ -59,7 +59,11 @@ func (l *listener) Accept() (net.Conn, error) {
 			onUpgrade()
 			l.openCount.Add(-1)
 		})
-		return &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onUpgrade: onUpgrade, onClose: onClose}, nil
+		accepted := &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onUpgrade: onUpgrade, onClose: onClose}
+		if gate != nil {
+			conn.(*nonblocking.Conn).OnReadable = func() { accepted.readWait.Store(int64(gate.WaitToRead())) }
+		}
+		return accepted, nil
 	}
 }
 

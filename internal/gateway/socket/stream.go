@@ -39,6 +39,8 @@ type backlogConn struct {
 	// handshakeGate, unless it is nil, admits the connection in its first Read, which sets arrival.
 	handshakeGate *capacity.Gate
 	arrival       capacity.Arrival
+	// readWait is the time.Duration for which the last input waited to be read.
+	readWait atomic.Int64
 
 	mutex   sync.Mutex
 	backlog []byte

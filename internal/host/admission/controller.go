@@ -56,6 +56,7 @@ type Controller struct {
 	isClosed    bool
 	starts      *Queue[waitingStart]
 	loans       loans
+	clientDelay time.Duration
 	meanDelay   meanDelay
 	memory      memoryBudget
 

@@ -76,11 +76,12 @@ func (c *Controller) scheduleStarts(class Class) {
 	})
 }
 
-// getStartWait returns the age of the oldest read that PaceStart holds. The edits that it holds do not count
-// as a delay, because the edits of open sessions pass them.
+// getStartWait returns how long PaceStart holds reads: the age of the oldest, or the wait that their number
+// predicts for the next. The edits that it holds are no delay, because the edits of open sessions pass them.
 func (c *Controller) getStartWait(class Class, now time.Duration) time.Duration {
 	if class != Read || c.starts.Len(class) == 0 {
 		return 0
 	}
-	return max(0, now-c.starts.Peek(class).postedAt)
+	predicted := time.Duration(c.starts.Len(class)) * max(c.meanDelay.getValue(now), minStartDelay) / startsPerDelay
+	return max(predicted, now-c.starts.Peek(class).postedAt)
 }

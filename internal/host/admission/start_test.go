@@ -40,3 +40,20 @@ func TestRequestsStartNoFasterThanTheyFinish(t *testing.T) {
 		require.True(t, loop.isAdmitted(admission.Edit, 0))
 	}
 }
+
+func TestBurstIsRefusedAsSoonAsItsLengthPredictsALongWait(t *testing.T) {
+	loop := newTestLoop()
+	for range 100_000 {
+		loop.Post(admission.Read, func() { loop.PaceStart(admission.Read, func() bool { return true }) })
+	}
+	loop.RunTurn(func() {})
+	require.False(t, loop.isAdmitted(admission.Read, 0))
+}
+
+func TestWaitOfClientInputMakesTheNodeBusyAndRefusesNothing(t *testing.T) {
+	loop := newTestLoop()
+	loop.SetClientDelay(2 * admission.MaxDelay)
+	require.True(t, loop.IsBusy())
+	require.Zero(t, loop.GetDelay(admission.Control))
+	require.True(t, loop.isAdmitted(admission.Edit, 0))
+}

@@ -20,6 +20,8 @@ const maxCallBytes = 256 << 10
 type Conn struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// OnReadable, unless it is nil, runs in a Read that has had to wait, before its system call. It may block.
+	OnReadable func()
 }
 
 func wrapConn(conn net.Conn, err error) (net.Conn, error) {
@@ -28,7 +30,7 @@ func wrapConn(conn net.Conn, err error) (net.Conn, error) {
 	}
 	socket := conn.(*net.TCPConn)
 	raw, err := socket.SyscallConn()
-	return &Conn{socket, raw}, err
+	return &Conn{TCPConn: socket, raw: raw}, err
 }
 
 // Dial returns a Conn to address, without TCP keepalives.
@@ -44,7 +46,7 @@ func (l Listener) Accept() (net.Conn, error) { return wrapConn(l.Listener.Accept
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
-	call := socketCall{data: buffer}
+	call := socketCall{data: buffer, onReadable: c.OnReadable}
 	if err := c.raw.Read(call.read); err != nil {
 		return 0, err
 	}
@@ -88,12 +90,16 @@ func HasUnreadInput(socket syscall.RawConn) (hasInput bool) {
 }
 
 type socketCall struct {
-	data      []byte
-	byteCount int
-	err       error
+	data       []byte
+	byteCount  int
+	err        error
+	onReadable func()
 }
 
 func (c *socketCall) read(descriptor uintptr) (isDone bool) {
+	if c.err != nil && c.onReadable != nil {
+		c.onReadable()
+	}
 	c.byteCount, c.err = Read(descriptor, c.data)
 	return !errors.Is(c.err, syscall.EAGAIN)
 }

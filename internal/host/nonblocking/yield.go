@@ -3,6 +3,7 @@ package nonblocking
 import (
 	"os"
 	"sync"
+	"time"
 )
 
 // pipePool holds the two ends of empty pipes. The garbage collector closes those that it drops.
@@ -32,4 +33,26 @@ func Yield() {
 		return isDone
 	})
 	_, _ = pipe[0].Read(buffer)
+}
+
+const minTimeSlice = 150 * time.Microsecond
+
+// TimeSlice divides the work of one goroutine. Each slice lasts as long as the last Yield took, so the
+// goroutine delays an ack by little, and still gets half of a processor whose event loop is saturated.
+type TimeSlice struct {
+	limit  time.Duration
+	endsAt time.Time
+}
+
+// StartTimeSlice returns a short slice that starts now. None of its successors exceeds limit.
+func StartTimeSlice(limit time.Duration) TimeSlice {
+	return TimeSlice{limit, time.Now().Add(minTimeSlice)}
+}
+
+// YieldIfExpired calls Yield and starts the next slice, if this one has ended.
+func (s *TimeSlice) YieldIfExpired() {
+	if now := time.Now(); now.After(s.endsAt) {
+		Yield()
+		s.endsAt = time.Now().Add(min(max(time.Since(now), minTimeSlice), s.limit))
+	}
 }

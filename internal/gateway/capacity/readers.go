@@ -1,0 +1,77 @@
+package capacity
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/nonblocking"
+	"github.com/bivane/fabric/internal/host/timeouts"
+)
+
+// readerBatchSize readers are woken together.
+const readerBatchSize = 16
+
+// readerQueue holds the goroutines whose client sockets have become readable while the node is short of CPU.
+//
+// Go would run them all before it polls the network again, and with 10,000 clients that takes a second.
+// Each step of a commit would wait for such a round, and so would the peers' probes and the admin port.
+type readerQueue struct {
+	mutex   sync.Mutex
+	waiting []waitingReader
+	// isDispatching is set while the goroutine of dispatchReaders runs.
+	isDispatching bool
+}
+
+type waitingReader struct {
+	started  chan struct{}
+	queuedAt time.Time
+}
+
+// WaitToRead returns when a client's socket may be read. Waiting readers get half of the CPU time.
+func (g *Gate) WaitToRead() (wait time.Duration) {
+	isShortOfCPU := g.GetDelay(admission.Control) >= timeouts.BusyDelay
+	q := &g.readers
+	q.mutex.Lock()
+	if !isShortOfCPU && len(q.waiting) == 0 {
+		q.mutex.Unlock()
+		return 0
+	}
+	started, queuedAt := make(chan struct{}), time.Now()
+	q.waiting = append(q.waiting, waitingReader{started, queuedAt})
+	if !q.isDispatching {
+		q.isDispatching = true
+		go g.dispatchReaders()
+	}
+	q.mutex.Unlock()
+	<-started
+	return time.Since(queuedAt)
+}
+
+func (g *Gate) dispatchReaders() {
+	// The first pause lets all the other readable sockets join the queue.
+	nonblocking.Yield()
+	for slice := nonblocking.StartTimeSlice(timeouts.BusyDelay); g.wakeReaders(); slice.YieldIfExpired() {
+		runtime.Gosched()
+	}
+}
+
+// wakeReaders returns false if none waits, and dispatchReaders must then exit.
+func (g *Gate) wakeReaders() bool {
+	q := &g.readers
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isDispatching = len(q.waiting) > 0; !q.isDispatching {
+		q.waiting = nil
+		g.SetClientDelay(0)
+		return false
+	}
+	g.SetClientDelay(time.Since(q.waiting[0].queuedAt))
+	count := min(len(q.waiting), readerBatchSize)
+	for _, reader := range q.waiting[:count] {
+		close(reader.started)
+	}
+	q.waiting = q.waiting[count:]
+	return true
+}
