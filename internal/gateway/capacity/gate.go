@@ -11,6 +11,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -23,11 +24,8 @@ const (
 	// retries at once then costs little, and the rest of service.RequestTimeout suffices for its request.
 	MaxAdmissionWait = 2 * time.Second
 
-	// The event loop hangs when it has stalled for minHangDuration, plus hangFactor times its delay before
-	// the stall. A hung disk stops a fast loop abruptly, whereas an overloaded loop slows down first.
-	minHangDuration = 300 * time.Millisecond
-	maxHangDuration = 5 * time.Second
-	hangFactor      = 10
+	// hangDuration is the stall after which clients get no sign of life.
+	hangDuration = timeouts.ClientSilence
 )
 
 // Gate is the gateway's view of the node's admission.Controller. It is safe for concurrent use.
@@ -72,10 +70,7 @@ func (g *Gate) WaitToAdmitEdit(ctx context.Context, sizeBytes int) *protocol.Err
 func (g *Gate) ReleaseEdit(sizeBytes int) { g.Release(admission.Edit, sizeBytes+OperationBytes) }
 
 // IsHung reports whether the event loop seems to have stopped, and not only to be slow.
-func (g *Gate) IsHung() bool {
-	stall := g.GetStallDuration()
-	return stall > minHangDuration && stall > min(minHangDuration+hangFactor*(g.GetDelay(admission.Read)-stall), maxHangDuration)
-}
+func (g *Gate) IsHung() bool { return g.GetStallDuration() > hangDuration }
 
 func newRefusal(message string, retryAfter time.Duration) *protocol.Error {
 	return &protocol.Error{Code: protocol.CodeOverloaded, Message: message, Retryable: true, RetryAfterMs: uint32(retryAfter.Milliseconds())}

@@ -32,6 +32,18 @@ func (g *Gate) NewReservation(class admission.Class) *Reservation {
 	return &Reservation{gate: g, class: class}
 }
 
+// NewUploadReservation returns the reservation for an input of up to sizeBytes. The first few uploads get all
+// of it from the minimum of the class Edit. The others start with what is read before admission, in the class
+// Read, so that typing keeps the rest of that minimum however slow they are.
+func (g *Gate) NewUploadReservation(sizeBytes int) *Reservation {
+	reservation := g.NewReservation(admission.Edit)
+	if g.GetReservedBytes(admission.Edit)+sizeBytes > 2*protocol.MaxEditBytes {
+		reservation.class, sizeBytes = admission.Read, min(sizeBytes, MaxSmallInputBytes)
+	}
+	reservation.Resize(sizeBytes)
+	return reservation
+}
+
 // GetSizeBytes returns the current size.
 func (r *Reservation) GetSizeBytes() int { return r.sizeBytes }
 

@@ -45,7 +45,7 @@ func (g *Gate) waitForStart(post func(start func())) bool {
 		select {
 		case <-started:
 			return true
-		case <-time.After(minHangDuration):
+		case <-time.After(hangDuration):
 			if g.IsHung() {
 				return false
 			}

@@ -14,8 +14,11 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// ChunkBytes is the size up to which an input needs no budget, and so never waits for another client.
+// ChunkBytes is the size up to which an input never waits for the budget.
 const ChunkBytes = capacity.MaxSmallInputBytes
+
+// minReadBytes is as large as the read buffer of a connection, and is not worth a reservation.
+const minReadBytes = 4 << 10
 
 // firstReservationBytes holds any edit, so only a snapshot or a Yjs change reserves in several steps.
 const firstReservationBytes = protocol.MaxMessageBytes
@@ -34,8 +37,8 @@ type Source struct {
 // ReadAll reads source, which may have up to limit bytes. It fails with ErrTooLarge, capacity.ErrNoMemory or
 // an error of source. The caller releases memory when it no longer needs data, also after an error.
 //
-// Any byte that arrives within service.RequestTimeout is progress. An input reserves nothing before
-// its first chunk has arrived, and then firstReservationBytes or twice what it has sent. So a slow
+// Any byte that arrives within service.RequestTimeout is progress. An input reserves one chunk until
+// that has arrived, and then firstReservationBytes or twice what it has sent. So a slow
 // sender holds little of the budget, and an edit never waits while it holds a part of it.
 func ReadAll(ctx context.Context, gate *capacity.Gate, source Source, limit int) (data []byte, memory *capacity.Reservation, err error) {
 	if source.Size > int64(limit) {
@@ -45,10 +48,10 @@ func ReadAll(ctx context.Context, gate *capacity.Gate, source Source, limit int)
 	if source.Size < 0 {
 		end = limit + 1
 	}
-	data, err = source.readUpTo(nil, min(end, ChunkBytes), nil)
-	if err == nil && len(data) < end {
-		memory = gate.NewReservation(admission.Edit)
+	if end > minReadBytes {
+		memory = gate.NewUploadReservation(end)
 	}
+	data, err = source.readUpTo(nil, min(end, ChunkBytes), nil)
 	for err == nil && len(data) < end {
 		nextEnd := min(end, max(2*len(data), firstReservationBytes))
 		if refusal := memory.WaitToResize(ctx, min(nextEnd, limit)); refusal != nil {
@@ -70,7 +73,6 @@ func ReadAll(ctx context.Context, gate *capacity.Gate, source Source, limit int)
 // readUpTo extends data to end bytes. Unlike io.ReadFull, it keeps the end of a complete input (io.EOF)
 // distinct from a truncated one (io.ErrUnexpectedEOF from the reader).
 func (s Source) readUpTo(data []byte, end int, worker *capacity.Worker) ([]byte, error) {
-	const minReadBytes = 4 << 10
 	if s.Size >= 0 {
 		data = growBuffer(data, end, worker)
 	}

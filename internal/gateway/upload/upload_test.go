@@ -2,6 +2,7 @@ package upload_test
 
 import (
 	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,7 +42,7 @@ func TestSlowInputLeavesTheBudgetToOthers(t *testing.T) {
 		const limit, headroomBytes = 32 << 20, 128 << 20
 		gate := capacitytest.NewLoop().Gate
 		gate.SetMemory(1<<30, 0)
-		gate.Reserve(admission.Edit, gate.GetFreeBytes(admission.Edit)-limit-headroomBytes)
+		gate.Reserve(admission.Read, gate.GetFreeBytes(admission.Read)-limit-headroomBytes)
 		readInput := func(chunkCount int, interval time.Duration) {
 			data, memory, err := upload.ReadAll(t.Context(), gate, startSender(chunkCount, 1<<20, interval), limit)
 			memory.Release()
@@ -51,5 +52,27 @@ func TestSlowInputLeavesTheBudgetToOthers(t *testing.T) {
 		time.AfterFunc(3*time.Second, func() { readInput(10, 0) })
 		readInput(32, time.Second)
 		readInput(32, 0)
+	})
+}
+
+func TestSlowPastesLeaveMemoryForTypingOnAFullNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacityBytes = 1 << 30
+		gate := capacitytest.NewLoop().Gate
+		gate.SetMemory(capacityBytes, 0)
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		for range 10 {
+			uploads.Go(func() {
+				_, memory, err := upload.ReadAll(t.Context(), gate, startSender(4, 100_000, time.Second), service.MaxEditBytes)
+				memory.Release()
+				assert.NoError(t, err)
+			})
+			synctest.Wait()
+		}
+		time.Sleep(2 * time.Second)
+		require.GreaterOrEqual(t, gate.GetReservedBytes(admission.Edit)+gate.GetReservedBytes(admission.Read), 10*service.MaxEditBytes)
+		gate.SetMemory(capacityBytes, capacityBytes)
+		require.Nil(t, gate.AdmitEdit(10))
 	})
 }

@@ -66,6 +66,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 	if failure != nil {
 		return result, failure
 	}
+	memory.Resize(2 * memory.GetSizeBytes()) // The snapshot takes the headroom.
 	snapshot, failure := loaded.createSnapshot(invalidEntries)
 	if failure != nil {
 		return result, failure

@@ -29,6 +29,9 @@ const (
 type transfer struct {
 	// room.mutex guards memberCount.
 	memberCount int
+	// isFirst is set if the room had no other transfer. Such a one is never refused, because the room
+	// was admitted with headroom, and would otherwise be loaded again and again.
+	isFirst bool
 
 	divide  sync.Once
 	pieces  yjs.Pieces
@@ -58,7 +61,7 @@ func (r *room) sendUpdate(c *connection, messageType yjs.MessageType, update []b
 	}
 	shared := r.transfers[&update[0]]
 	if shared == nil {
-		shared = &transfer{memory: r.handler.config.Gate.NewReservation(admission.Read), parts: map[partID]cutPart{}}
+		shared = &transfer{isFirst: len(r.transfers) == 0, memory: r.handler.config.Gate.NewReservation(admission.Read), parts: map[partID]cutPart{}}
 		r.transfers[&update[0]] = shared
 	}
 	shared.memberCount++
@@ -80,6 +83,9 @@ func (t *transfer) divideUpdate(h *Handler, update []byte) {
 	}
 	h.config.Gate.NewWorker(admission.Read).Yield()
 	pieces := yjs.ParseValidUpdate(update).Divide()
+	if t.isFirst {
+		t.memory.Resize(pieces.MemoryBytes())
+	}
 	if t.failure = t.memory.TryResize(pieces.MemoryBytes()); t.failure == nil {
 		t.pieces = pieces
 	}
