@@ -121,9 +121,12 @@ func (c *Client) planFailover(failed *connection, cause error) racePlan {
 	if GetErrorCode(cause) == protocol.CodeSiteIsolated {
 		return plan
 	}
-	plan.preference = &preference{site: failed.hello.Site, urls: []string{failed.baseURL}, rtt: max(1, failed.rtt)}
+	plan.preference = &preference{site: failed.hello.Site, urls: []string{failed.baseURL}, rtt: max(1, failed.rtt), grace: preferenceGrace}
 	if index := c.findSite(failed); index >= 0 && !failed.isBalanced() && len(c.sites[index].URLs) > 0 {
 		plan.preference.urls = c.sites[index].URLs
+		if c.seedURLs != nil && !errors.Is(cause, errSilent) {
+			plan.preference.grace = resetGrace
+		}
 		return plan
 	}
 	// The URL has worked, while those that its nodes advertise may be private.

@@ -122,25 +122,41 @@ func (c *Client) waitWhileBusy(conn *connection) (wasBusy bool) {
 	}
 }
 
-// hasChanged reports whether conn contradicts l. After a failover, the RTT to a neighbour may differ from
-// that to l.site by as much as their distance, so the clients of a failed site do not all search.
+// hasChanged reports whether conn contradicts l. After a failover, the RTT to a neighbour may exceed
+// that to l.site as far as the triangle inequality allows, so the clients of a failed site do not all search.
 func (l *location) hasChanged(conn *connection) bool {
-	tolerance := rttTolerance + l.jitter
+	var listed *protocol.Site
 	if conn.hello.Site != l.site {
 		index := slices.IndexFunc(conn.hello.Sites, func(site *protocol.Site) bool { return site.Name == l.site })
 		if index < 0 {
 			return true
 		}
-		tolerance += convertMilliseconds(conn.hello.Sites[index].RttMs)
+		listed = conn.hello.Sites[index]
 	} else if conn.hello.GetNetworkId() != l.networkID {
 		return true
 	}
-	computeExcess := func(result measurement) time.Duration { return (result.rtt - l.rtt).Abs() - tolerance - result.jitter }
+	distance := convertMilliseconds(listed.GetRttMs())
+	minRTT, maxRTT := max(l.rtt, distance-l.rtt), l.rtt+distance
+	computeExcess := func(result measurement) time.Duration {
+		return max(minRTT-result.rtt, result.rtt-maxRTT) - rttTolerance - l.jitter - result.jitter
+	}
 	result, err := conn.measureRTT(conn.ctx, func(result measurement) bool {
 		excess := computeExcess(result)
 		return excess <= 0 || result.isReliable() && excess > maxRecheckedError || result.sampleCount == recheckSampleCount
 	})
-	return err == nil && computeExcess(result) > 0
+	return err == nil && computeExcess(result) > 0 && (conn.hello.Site == l.site || l.confirmChange(conn, listed))
+}
+
+// confirmChange measures site, which is l.site, itself. If it does not answer, conn is the result of a failover.
+func (l *location) confirmChange(conn *connection, site *protocol.Site) bool {
+	ctx, cancel := context.WithTimeout(conn.ctx, dialTimeout)
+	defer cancel()
+	probe, err := conn.client.dialProbe(ctx, convertSite(site, conn.baseURL))
+	if err != nil {
+		return false
+	}
+	context.AfterFunc(ctx, func() { probe.close(errProbeEnded) })
+	return probe.hello.Site != l.site || l.hasChanged(probe)
 }
 
 // setHome records the result of a search. If a nearer site may have been missed, the next search

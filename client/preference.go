@@ -13,6 +13,9 @@ import (
 const (
 	// preferenceGrace is by how much another site must answer earlier than the preferred one.
 	preferenceGrace = 50 * time.Millisecond
+	// resetGrace applies after a connection was closed. A site that has crashed refuses at once, so one that
+	// is only slow suggests that the client has travelled, which its RTT to that site then shows.
+	resetGrace = 400 * time.Millisecond
 	// Attempts that start within maxSimultaneousGap meet the same network.
 	maxSimultaneousGap = 5 * time.Millisecond
 	// While no node answers, the preferred site gets a new attempt after each retryInterval, because one that
@@ -40,6 +43,8 @@ type preference struct {
 	urls []string
 	// rtt is 0 before the first connection.
 	rtt time.Duration
+	// grace is how long an attempt that is in progress may still take once another site has answered.
+	grace time.Duration
 	// extraAttemptCount is the number of attempts that a load balancer gets to choose a node that works.
 	extraAttemptCount int
 }
@@ -109,9 +114,15 @@ func (c *Client) waitForPreferredSite(ctx context.Context, r *race, conn *connec
 	if lag := conn.handshakeDuration - r.preferred.getIdleDuration(); lag < -maxSimultaneousGap {
 		attemptCount++
 	} else {
-		waitFor(ctx, lag+preferenceGrace, r.preferred.last.Load().failed)
+		waitFor(ctx, lag+p.grace, r.preferred.last.Load().failed)
 	}
 	for range attemptCount {
-		c.dialPreferredSite(ctx, r, conn.handshakeDuration+preferenceGrace)
+		// The failover must not depend on how promptly a connection of Config.Dial obeys its deadline.
+		timeout, finished := conn.handshakeDuration+preferenceGrace, make(chan struct{})
+		go func() {
+			defer close(finished)
+			c.dialPreferredSite(ctx, r, timeout)
+		}()
+		waitFor(ctx, timeout, finished)
 	}
 }

@@ -58,6 +58,24 @@ func TestLaptopThatWakesElsewhereFindsItsNearestSite(t *testing.T) {
 	}
 }
 
+func TestJourneyToNeighbourIsNotTakenForFailover(t *testing.T) {
+	for expectedSite, isReset := range map[string]bool{"6-4": false, "5-4": true} {
+		runAtHome(t, 10, 1, func(t *testing.T, network *gridNetwork, _ *client.Client, session *client.Session) {
+			network.applyChange(func() {
+				if network.user, network.generation = network.positions[expectedSite], 1; isReset {
+					network.nodeEnds[homeSite].Close()
+				}
+			})
+			submitEdit(t, session, "x")
+			time.Sleep(2 * time.Second)
+			require.Equal(t, expectedSite, appendEdit(t, session, "x").EntrySite)
+			network.takeDialedSites()
+			time.Sleep(time.Minute)
+			require.Empty(t, network.takeDialedSites())
+		})
+	}
+}
+
 func TestFirstAckAfterOutageComesFromSameSiteWithinOneSecond(t *testing.T) {
 	for _, outcome := range []dialOutcome{ignored, reset} {
 		for _, outageMs := range []time.Duration{0, 200, 450, 700, 1100, 2500, 10_000, 50_000} {

@@ -63,6 +63,7 @@ refuses one or another site answers, and a process runs at most 64. A node that 
 | A fixed 50 ms of grace | With an 80 ms access RTT, a neighbour won against a later attempt at the own site | The wait counts from the start of that attempt |
 | Any failed attempt ended the grace | One from the outage timed out at that moment | Only the latest attempt counts |
 | A successful HTTP check cancelled every earlier WebSocket | The second check reused its connection, and overtook a healthy handshake. At 60 to 70 ms, Chromium was at another site after 10 of 14 outages | An attempt is safe for five times the duration of its own check |
+| Any RTT within the distance between two sites looked like a failover | A user who had travelled toward the neighbour waited 4 to 30 s, and was then sent back before the search | An RTT that the triangle inequality rules out makes the client measure its own site. A site that has closed the connection gets 400 ms of grace. After a silent loss, a journey that mirrors the old position still waits |
 | New attempts every 450 ms before the first connection | A distant seed got two useless connections, and a page load opened up to 14 | They start after 1.3 s, which a first visit now waits if a load balancer chooses a node that hangs |
 
 Chromium allows one pending WebSocket for each address, and delays new ones by up to 5 s after many failures. That is why a browser

@@ -15,6 +15,8 @@ const MAX_DIAL_TIMEOUT_MS = 20_000;
 
 /** By this much must another site answer earlier than the preferred one. */
 const PREFERENCE_GRACE_MS = 50;
+/** Replaces that with Preference.isRefusalExpected. */
+const RESET_GRACE_MS = 400;
 /** Attempts that start within this time meet the same network. */
 const MAX_SIMULTANEOUS_GAP_MS = 5;
 /**
@@ -154,7 +156,8 @@ export class DialRace {
       attemptCount++;
     } else {
       const extraMs = lagMs > MAX_SIMULTANEOUS_GAP_MS ? timeoutMs / 2 : 0;
-      const elapsed = sleep(lagMs + extraMs + PREFERENCE_GRACE_MS, this.signal);
+      const graceMs = preference.isRefusalExpected ? RESET_GRACE_MS : PREFERENCE_GRACE_MS;
+      const elapsed = sleep(lagMs + extraMs + graceMs, this.signal);
       await Promise.race([elapsed, this.preferred.failed.promise]);
     }
     while (attemptCount-- > 0) {

@@ -31,6 +31,8 @@ export interface Preference {
   urls: string[];
   /** How many more attempts a load balancer gets to choose a node that works. */
   extraAttemptCount: number;
+  /** The site would refuse at once if it had failed, so a slow answer suggests that the client has travelled. */
+  isRefusalExpected?: boolean;
 }
 
 /** Describes a DialRace. */
@@ -123,7 +125,9 @@ export class SiteRanking {
     // If the whole site is silent, each extra attempt delays the failover.
     const balancedCount = code === "node_silent" ? 1 : BALANCED_ATTEMPT_COUNT;
     const extraAttemptCount = isBalanced ? balancedCount : 0;
-    return { firstCount: RACE_WIDTH, preference: { site: hello.site, urls, extraAttemptCount } };
+    const isRefusalExpected = listed && !isBalanced && code !== "node_silent";
+    const preference = { site: hello.site, urls, extraAttemptCount, isRefusalExpected };
+    return { firstCount: RACE_WIDTH, preference };
   }
 
   /** Like recordFailure, and obeys the retry hint of an overloaded node. */

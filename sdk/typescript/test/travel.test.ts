@@ -49,7 +49,8 @@ async function startTraveller() {
     await page.goto(pageUrl);
     await page.evaluate((url) => {
       const reportConnect = Reflect.get(window, "reportConnect") as (site: string) => void;
-      app.createClient({ urls: [url] });
+      // Periodic attempts must not hide a change that the client has missed.
+      app.createClient({ urls: [url], returnIntervalMs: 600_000 });
       app.client.on("connect", ({ site }) => reportConnect(site));
       app.openDocument("notes");
     }, proxies[0]!.url);

@@ -1,9 +1,14 @@
-import { sleep } from "../async.ts";
+import { raceAbort, sleep } from "../async.ts";
 import { addJitter, drawSpreadDelayMs } from "../backoff.ts";
-import type { Connection } from "../connection.ts";
+import { Connection } from "../connection.ts";
 import { restrictUrls, SEARCH_INTERVAL_MS, type Site, type SiteRanking } from "../sites.ts";
 import { normalizeSite } from "../validation.ts";
-import { measureConnection, RELIABLE_SAMPLE_COUNT, type Measurement } from "./measurement.ts";
+import {
+  measureConnection,
+  PROBE_TIMEOUT_MS,
+  RELIABLE_SAMPLE_COUNT,
+  type Measurement,
+} from "./measurement.ts";
 import { MARGIN_MS } from "./search-rule.ts";
 import { searchSites } from "./search.ts";
 
@@ -66,9 +71,23 @@ export class Locator {
     while (current.throttle.isBusy && performance.now() < deadline) {
       await sleep(current.throttle.remainingMs, current.signal);
     }
-    const hasMoved = !this.home || (await contradictsHome(current, this.home));
+    const hasMoved = !this.home || (await this.hasMoved(current, this.home));
     if (!hasMoved && (!this.isSearchDue || this.ranking.isAvoidingAnySite)) return undefined;
     return this.findNearerSite(current, hasMoved, wasBusy);
+  }
+
+  /** At a neighbour, the home site must confirm a change. If it does not answer, there was a failover. */
+  private async hasMoved(current: Connection, home: Home): Promise<boolean> {
+    if (!(await contradictsHome(current, home))) return false;
+    const isAtNeighbour = current.hello.sites.findIndex(({ name }) => name === home.site.name) > 0;
+    if (!isAtNeighbour) return true;
+    const url = this.ranking.selectUrl(home.site) ?? home.site.urls[0]!;
+    const probe = new Connection(url, PROBE_TIMEOUT_MS, "");
+    probe.onSilence = () => probe.close();
+    const result = probe.opened.promise.then(() => contradictsHome(probe, home));
+    return raceAbort(result, current.signal)
+      .catch(() => false)
+      .finally(() => probe.close());
   }
 
   private async findNearerSite(
@@ -115,16 +134,18 @@ export class Locator {
 }
 
 /**
- * After a failover, the RTT to a neighbour may differ from that to the home site by as much as their
- * distance, so the clients of a failed site do not all search.
+ * After a failover, the RTT to a neighbour may exceed that to the home site as far as the triangle
+ * inequality allows, so the clients of a failed site do not all search.
  */
 async function contradictsHome(connection: Connection, home: Home): Promise<boolean> {
   const { site, sites, networkId } = connection.hello;
   const isAtHome = site === home.site.name;
   const distanceMs = isAtHome ? 0 : sites.find(({ name }) => name === home.site.name)?.rttMs;
   if (distanceMs === undefined || (isAtHome && networkId !== home.networkId)) return true;
+  const minRttMs = Math.max(home.rttMs, distanceMs - home.rttMs);
+  const maxRttMs = home.rttMs + distanceMs;
   const computeExcessMs = ({ rttMs, jitterMs }: Measurement) =>
-    Math.abs(rttMs - home.rttMs) - RTT_TOLERANCE_MS - distanceMs - home.jitterMs - jitterMs;
+    Math.max(minRttMs - rttMs, rttMs - maxRttMs) - RTT_TOLERANCE_MS - home.jitterMs - jitterMs;
   await connection.waitForTransfers();
   const result = await measureConnection(connection, connection.signal, (partial, sampleCount) => {
     const excessMs = computeExcessMs(partial);
