@@ -211,7 +211,7 @@ func (t *tracker) haveEditorsLeft(entries []weightedSite, target candidate, loca
 // waits while the links are congested, and if the gain is small, while the node is short of CPU.
 func (t *tracker) computeFollowTime(gain time.Duration) time.Duration {
 	clock := t.placer.env.Clock
-	if t.placer.links.IsBusy() {
+	if t.placer.links.GetDelay() >= admission.BusyDelay {
 		return min(clock.Now()+busyRetryDelay, t.changedAt+maxCongestedDelay)
 	}
 	if gain < minDisplacedGain && t.placer.env.Admission.GetDelay(admission.Move) > minFollowGain {
