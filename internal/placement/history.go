@@ -81,8 +81,11 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 	}
 	// Closed sessions and commands are facts. The other reasons are predictions, which can be wrong.
 	isPrediction := reason == wire.MoveReason_MOVE_REASON_SAVING || reason == wire.MoveReason_MOVE_REASON_EDITORS_LEFT && !t.hasSessions()
-	if source := p.overlay.PeekSite(previous.SourceSite); isPrediction && source != nil &&
-		p.overlay.EstimateRTT(source, target) < p.overlay.EstimateRTT(source, p.overlay.LocalSite()) {
+	source, local := p.overlay.PeekSite(previous.SourceSite), p.overlay.LocalSite()
+	isBackward := source != nil && p.overlay.EstimateRTT(source, target) < p.overlay.EstimateRTT(source, local)
+	// A second move for the same editors corrects the first in any direction, as in a cycle of three sites.
+	isCorrection := len(entries) > 1 && t.wasMovedFor(entries) && previous.PeopleDigest == t.peopleDigest && !local.HasImpairedNode()
+	if isPrediction && (isBackward || isCorrection) {
 		next.ReversalCount = min(next.ReversalCount+1, maxReversalCount)
 		p.reversalCount++
 	}

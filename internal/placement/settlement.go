@@ -45,6 +45,10 @@ func (t *tracker) restrictCandidates(entries []weightedSite, candidates []candid
 		t.gainSince = 0
 		return candidates, false
 	}
+	if t.countReversals() > 1 && !t.isFailover && !p.overlay.LocalSite().HasImpairedNode() {
+		// The delay follows the document, so it probably comes from the document's own load.
+		return candidates, true
+	}
 	urgent := slices.DeleteFunc(slices.Clone(candidates), func(listed candidate) bool {
 		return float64(localCost-listed.cost) < minUrgentGain*float64(localCost) ||
 			slices.ContainsFunc(entries, func(entry weightedSite) bool { return p.estimateGain(entry.Site, listed.site) < -maxUrgentLoss })
