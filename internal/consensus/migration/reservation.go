@@ -18,7 +18,7 @@ const (
 	// followerCost is the CPU time that a move costs a new voter. ownerCost adds the election, the
 	// publication of the record and the subscriptions that follow.
 	followerCost = 500 * time.Microsecond
-	ownerCost    = 10 * time.Millisecond
+	ownerCost    = 6 * time.Millisecond
 )
 
 // Reserve asks each of nodes to admit a replica of key. The first also reserves the followers that

@@ -20,7 +20,7 @@ type document struct {
 	transfers []*transfer
 	loads     map[loadID]*load
 	userCount int
-	// isForBackup is set while only a backup has read the document.
+	// isForBackup is set while a backup is the document's only reader at this node.
 	isForBackup bool
 	usedAt      time.Duration
 }
@@ -32,7 +32,7 @@ func (c *Cache) acquireDocument(key string) *document {
 		d = &document{cache: c, key: key}
 		c.documents[key] = d
 	}
-	d.usedAt, d.isForBackup = c.env.Clock.Now(), false
+	d.usedAt = c.env.Clock.Now()
 	return d.acquire()
 }
 

@@ -29,6 +29,7 @@ var errMissing = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the docum
 func (c *Cache) Read(key string, request *wire.Request, upstream Upstream, size PageSize, done func(*wire.Response)) {
 	c.statistics.Reads++
 	d := c.acquireDocument(key)
+	d.isForBackup = false
 	d.attemptRead(request, upstream, size, 1, func(response *wire.Response) {
 		done(response)
 		d.release()
