@@ -98,13 +98,13 @@ func TestHTTPRequestWaitsForMemoryThatIsSoonFree(t *testing.T) {
 func TestSpilledClientIsAskedOnceToUseAnotherSite(t *testing.T) {
 	s := startGateway(t, gateway.Config{IsSpilled: func(uint64) bool { return true }}).dialSocket()
 	var durations []uint32
-	s.sendMessages(`ping {nonce: 1}`)
-	require.NotNil(t, s.readMessage().GetPong(), "a client that opens nothing new stays")
 	for index := range 3 {
-		s.sendMessages(fmt.Sprintf(`id: %d open {document_id: "notes"}`, index+1), `ping {nonce: 1}`)
+		s.sendMessages(fmt.Sprintf(`id: %d open {document_id: "notes" client_id: "viewer"}`, index+1), `ping {nonce: 1}`)
 		for message := s.readMessage(); message.GetPong() == nil; message = s.readMessage() {
 			if message.Id == 0 {
 				durations = append(durations, message.GetAvoidSiteMs())
+			} else {
+				require.Contains(t, message.String(), "the site stays busy")
 			}
 		}
 	}

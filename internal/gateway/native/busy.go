@@ -1,7 +1,6 @@
 package native
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +23,6 @@ const (
 	noticeMargin = 300 * time.Millisecond
 	// The connections that get notices may have busyRequestCount Opens and Requests together.
 	busyRequestCount = 4096
-
-	// The clients of a site that stays busy return to it after a random time between these.
-	minAvoidDuration, maxAvoidDuration = time.Minute, 10 * time.Minute
 )
 
 // busyState is what a connection has told its client of the node's load. None of it uses the event loop.
@@ -45,26 +41,16 @@ type busyState struct {
 	reads capacity.ReadPacer
 	// requestCounts has the requests of each class since the input was last empty.
 	requestCounts [admission.Read + 1]int
-	spillTicket   uint64
-	isSpilled     bool
-}
-
-// spillClient asks the client once to use another site, if its ticket is spilled. It runs for each open,
-// and for other requests only while the node is busy, so a typist that was here first normally stays.
-func (c *connection) spillClient() {
-	if isSpilled := c.config.IsSpilled; isSpilled != nil && !c.busy.isSpilled && isSpilled(c.busy.spillTicket) {
-		c.busy.isSpilled = true
-		duration := minAvoidDuration + rand.N(maxAvoidDuration-minAvoidDuration)
-		c.sendMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_AvoidSiteMs{AvoidSiteMs: uint32(duration.Milliseconds())}})
-	}
 }
 
 // handleLoad runs on the reader after each frame, so an idle node needs no timer. A client whose request
 // arrived before the node became busy soon sends a Ping.
 func (c *connection) handleLoad() {
 	isBusy := c.config.Gate.IsBusy()
-	if isBusy {
+	if isBusy || time.Since(c.spill.connectedAt) < newClientPeriod {
 		c.spillClient()
+	}
+	if isBusy {
 		c.startNotices()
 	}
 	if c.socket.HasBufferedInput() {

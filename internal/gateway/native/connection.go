@@ -23,6 +23,7 @@ type connection struct {
 	// upload is nil unless the reader's next message must be a Yjs update.
 	upload *announcedUpload
 	busy   busyState
+	spill  spillState
 
 	// mutex guards sessions and orders calls to the Service. Those may block, so the event loop
 	// never takes it.
@@ -147,7 +148,6 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 	case *protocol.ClientMessage_Request:
 		return c.handleRequest(message.Id, body.Request)
 	case *protocol.ClientMessage_Open:
-		c.spillClient()
 		c.handleOpen(message.Id, body.Open)
 	case *protocol.ClientMessage_SetPresence:
 		c.withSession(message.Id, func(s *session) { s.setPresence(body.SetPresence) })

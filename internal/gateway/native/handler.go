@@ -92,7 +92,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, failure)
 		return
 	}
-	c := &connection{Handler: h, sessions: map[uint32]*session{}, busy: busyState{spillTicket: rand.Uint64()}}
+	c := &connection{Handler: h, sessions: map[uint32]*session{}, spill: spillState{ticket: rand.Uint64(), connectedAt: time.Now()}}
 	// OnShutdown may run as soon as Upgrade has registered the connection.
 	upgraded := make(chan struct{})
 	defer close(upgraded)

@@ -55,6 +55,9 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 		failure = protocol.NewError(protocol.CodeInvalidRequest, "keep_deleted requires editor and yjs")
 	}
 	if failure == nil {
+		failure = c.spillOpen()
+	}
+	if failure == nil {
 		failure = s.authorizeToken(open.Token)
 	}
 	if failure != nil {
