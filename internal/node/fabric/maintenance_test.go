@@ -94,3 +94,25 @@ func TestRestoredSnapshotStaysOpaque(t *testing.T) {
 		require.Equal(t, skipsOpaque, c.Submit(c.Nodes()[0], "copy/"+documentID, read).Page.Snapshot == nil)
 	}
 }
+
+func TestBackupLearnsTheSizeFirstAndLeavesNothingInTheCache(t *testing.T) {
+	c := newCluster(t)
+	snapshot := makeLargeSnapshot(1, 1)
+	c.appendEdits(0, 1, "a")
+	c.startSnapshots(0, snapshot)()
+	for _, node := range c.getSiteNodes(0) {
+		readDocument := func(maxSizeBytes uint64) (response *wire.Response) {
+			request := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Backup: &wire.Backup{MaxSizeBytes: maxSizeBytes}}}}
+			call := &wire.MaintenanceCall{Key: location.DocumentKey(documentID), Operation: &wire.MaintenanceCall_Request{Request: request}}
+			node.Do(func() {
+				getFabric(node).Maintenance().Execute(call, func(result *wire.MaintenanceResult) { response = result.Response })
+			})
+			require.True(t, c.RunUntil(10*time.Second, func() bool { return response != nil }))
+			require.Zero(t, getFabric(node).Statistics().Cache.SizeBytes)
+			return response
+		}
+		require.InEpsilon(t, len(snapshot.Data), readDocument(1<<20).Error.GetSizeBytes(), 0.01)
+		require.Len(t, readDocument(0).Page.Snapshot.Data, len(snapshot.Data))
+		c.RunFor(65 * time.Second)
+	}
+}

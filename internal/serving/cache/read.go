@@ -80,7 +80,7 @@ func (c *Cache) ReadForBackup(key string, request *wire.Request, done func(*wire
 	c.Read(key, request, c.sources.ChooseUpstream(key, wire.Tier_TIER_GATEWAY), SmallPage, func(response *wire.Response) {
 		endSeq := max(request.GetRead().After, response.Page.GetSnapshot().GetSeq()) + uint64(len(response.Page.GetEdits()))
 		if d := c.documents[key]; d.isForBackup && endSeq == response.Page.GetSeq() {
-			d.removeSegments(func(s *segment) bool { return s.pinCount == 0 })
+			d.removeSegments(func(s *segment) bool { return s.missingBytes == 0 })
 		}
 		if shared := response.Page.GetSnapshot(); shared != nil {
 			response.Page.Snapshot = &wire.Snapshot{Seq: shared.Seq, Data: shared.Data, IsOpaque: response.IsSnapshotOpaque}
