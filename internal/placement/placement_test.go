@@ -9,6 +9,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/baseline"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
 )
@@ -181,10 +182,17 @@ func TestSpilledDocumentFollowsAtItsNextEditOnceTheSiteCanHost(t *testing.T) {
 	c.waitForOwner(east, 3*time.Second)
 }
 
+// keepEditsActive gives the node of site the edit events that a gateway would post for its typists.
+func (c *cluster) keepEditsActive(site int) {
+	c.Nodes()[site].Environment().Admission.Post(admission.Edit, func() {})
+	c.AfterFunc(time.Second, func() { c.keepEditsActive(site) })
+}
+
 func TestSiteThatFillsInAStormSpillsItsQueue(t *testing.T) {
 	const documentCount = 300
 	c := startCluster(t, placement.Config{})
 	c.openDocuments(east, c.createDocuments(documentCount))
+	c.keepEditsActive(east)
 	c.RunFor(time.Second)
 	c.runAt(east, func(f *fabric.Fabric) { f.SetDiskLow(true) })
 	c.RunFor(10 * time.Second)
@@ -196,12 +204,13 @@ func TestStormIsPacedAtASiteThatHoldsItsReplicas(t *testing.T) {
 	const holder = west + 2
 	c := startCluster(t, placement.Config{})
 	c.openDocuments(holder, c.createDocuments(300))
+	c.keepEditsActive(holder)
 	// Each move ends one commit of the home shard after its admission, so the rate shows in a later second.
 	c.RunFor(time.Second)
 	firstCount := c.moveCounts[holder]
-	require.LessOrEqual(t, firstCount, 110)
+	require.LessOrEqual(t, firstCount, 143)
 	c.RunFor(time.Second)
-	require.InDelta(t, 100, c.moveCounts[holder]-firstCount, 10)
+	require.InDelta(t, 133, c.moveCounts[holder]-firstCount, 10)
 	c.RunFor(2 * time.Second)
 	require.Equal(t, 300, c.moveCounts[holder])
 }

@@ -17,8 +17,8 @@ const (
 	maxReserveWait = reserveTimeout * 3 / 4
 	// followerCost is the CPU time that a move costs a new voter. ownerCost adds the election, the
 	// publication of the record and the subscriptions that follow.
-	followerCost = 500 * time.Microsecond
-	ownerCost    = 6 * time.Millisecond
+	followerCost = time.Millisecond
+	ownerCost    = 2500 * time.Microsecond
 )
 
 // Reserve asks each of nodes to admit a replica of key. The first also reserves the followers that

@@ -8,6 +8,7 @@ package admission
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -46,6 +47,8 @@ type Controller struct {
 	// pacers and inputDelay belong to the event loop.
 	inputDelay time.Duration
 	pacers     [ClassCount]pacer
+	// editsActiveUntil is editActivityPeriod after the last event of the class Edit.
+	editsActiveUntil atomic.Int64
 	// startTokens and eventWait belong to the event loop too.
 	startTokens [ClassCount]startTokens
 	eventWait   time.Duration

@@ -209,3 +209,14 @@ func TestStepsExcuseALongEventForALimitedTime(t *testing.T) {
 	l.RunTurn(func() {})
 	require.Equal(t, []time.Duration{0, 6 * time.Second}, stalls)
 }
+
+func TestDeferredWorkLeavesHeadroomOnlyWhileTheNodeHasEdits(t *testing.T) {
+	loop := newTestLoop()
+	loop.Post(admission.Edit, func() {})
+	loop.runFor(time.Second, 0)
+	require.Equal(t, time.Millisecond, loop.GetInterval(admission.Read, time.Millisecond))
+	require.Equal(t, 2*time.Millisecond, loop.GetInterval(admission.Repair, time.Millisecond))
+	require.Equal(t, 4*time.Millisecond, loop.GetInterval(admission.Background, time.Millisecond))
+	loop.runFor(2*time.Second, 0)
+	require.Equal(t, time.Millisecond, loop.GetInterval(admission.Background, time.Millisecond))
+}

@@ -105,6 +105,9 @@ func (c *Controller) runEvents() {
 		clock.SetNow(c.config.Now())
 		c.mutex.Lock()
 		c.progress.finishedAt.Store(int64(clock.Now()))
+		if class == Edit {
+			c.editsActiveUntil.Store(int64(clock.Now() + editActivityPeriod))
+		}
 		c.runDurations[class] += clock.Now() - eventStartedAt
 		c.events.Charge(class, int64(clock.Now()-eventStartedAt))
 	}

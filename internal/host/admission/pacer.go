@@ -10,6 +10,8 @@ const (
 	halfSpeedDelay = 4 * time.Millisecond
 	// maxSlowdown gives each class its minimum share of a node that is always short of CPU.
 	maxSlowdown = 64
+	// editActivityPeriod is how long after an edit the node expects another.
+	editActivityPeriod = 2 * time.Second
 )
 
 // pacer holds the deferred steps of one class. Its timer is pending while it has steps.
@@ -26,8 +28,15 @@ type deferredStep struct {
 
 // GetInterval returns the time from the start of one step of the node's own work to the start of the
 // next, if each costs the node cost of CPU. That is cost on an idle node, and grows with the delay.
+//
+// Work that uses all the CPU delays each hop of an edit by less than the delay can measure, but by several
+// milliseconds in all. While the node has edits, repairs therefore get half of it at most, moves a third
+// and background work a quarter.
 func (c *Controller) GetInterval(class Class, cost time.Duration) time.Duration {
 	slowdown := 1 + float64(class.getCostFactor())*float64(c.GetDelay(class))/float64(halfSpeedDelay)
+	if class >= Repair && c.config.Now() < time.Duration(c.editsActiveUntil.Load()) {
+		slowdown = max(slowdown, float64(2+class-Repair))
+	}
 	return time.Duration(float64(cost) * min(slowdown, maxSlowdown))
 }
 
