@@ -132,6 +132,17 @@ func (s *Sweep) resolveState(key string, value []byte) *wire.ReplicaState {
 func (s *Sweep) endVisit() {
 	s.activeCount--
 	if s.activeCount == 0 || !s.isScanned && s.activeCount < s.concurrency {
-		s.stepTimer.RunWithin(s.engine.env.Admission.GetInterval(admission.Repair, sweepPause))
+		s.stepTimer.RunWithin(s.getPause())
 	}
+}
+
+// getPause lets a pass wait as long as requests do. A recovery does not, because a replica that a request
+// reaches first recovers alone, at a higher cost.
+func (s *Sweep) getPause() time.Duration {
+	controller := s.engine.env.Admission
+	pause := controller.GetInterval(admission.Repair, sweepPause)
+	if s.engine.statistics.RecoveringReplicas > 0 {
+		return pause
+	}
+	return max(pause, min(controller.GetDelay(admission.Read), admission.MaxDelay))
 }

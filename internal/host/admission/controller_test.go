@@ -202,12 +202,12 @@ func TestStepsExcuseALongEventForALimitedTime(t *testing.T) {
 	var stalls []time.Duration
 	l.Post(admission.Control, func() {
 		for range 2 {
-			runSteps(3 * time.Second)
+			runSteps(6 * time.Second)
 			stalls = append(stalls, l.GetStallDuration().Truncate(100*time.Millisecond))
 		}
 	})
 	l.RunTurn(func() {})
-	require.Equal(t, []time.Duration{0, 6 * time.Second}, stalls)
+	require.Equal(t, []time.Duration{0, 12 * time.Second}, stalls)
 }
 
 func TestDeferredWorkLeavesHeadroomOnlyWhileTheNodeHasEdits(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxExcusedStall ends the excuses of a loop that works or waits for the CPU but never finishes an event.
-	maxExcusedStall = 5 * time.Second
+	maxExcusedStall = 10 * time.Second
 	// stepsPerExcuse saves most steps the reading of the clock.
 	stepsPerExcuse = 16
 )

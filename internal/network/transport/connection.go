@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -44,6 +45,8 @@ type connection struct {
 	socket    *bufferedSocket
 	stream    *tls.Conn
 	unhandled *semaphore.Weighted
+	// checkedAt is the start of the last AnswerUnread that has reached the connection.
+	checkedAt atomic.Int64
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex             sync.Mutex

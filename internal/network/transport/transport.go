@@ -7,6 +7,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -127,8 +128,11 @@ func (t *Transport) AnswerUnread(notice *wire.Frame) {
 	t.mutex.Lock()
 	connections := slices.Collect(maps.Values(t.connections))
 	t.mutex.Unlock()
+	// A call may be preempted for seconds, so the next one starts with the connections that it has not reached.
+	slices.SortFunc(connections, func(a, b *connection) int { return cmp.Compare(a.checkedAt.Load(), b.checkedAt.Load()) })
+	now := int64(t.config.Now())
 	for _, c := range connections {
-		if c.hasUnreadInput() {
+		if checkedAt := c.checkedAt.Load(); checkedAt <= now && c.checkedAt.CompareAndSwap(checkedAt, now) && c.hasUnreadInput() {
 			if err := c.sendNotice(notice); err != nil {
 				c.cancel(err)
 			}

@@ -51,21 +51,28 @@ func (w *Watchdog) extendWatch() {
 }
 
 func (w *Watchdog) checkScheduler() {
-	now, interval := w.config.Now(), timeouts.ProbeStep
-	if w.dueAt != 0 && now-w.dueAt >= timeouts.BusyDelay {
-		// The kernel has kept the whole process waiting.
-		w.config.Admission.ExcuseStall()
-	}
-	if delay := w.probe.MeasureDelay(now); delay >= timeouts.ProbeStep {
-		interval = timeouts.BusyNoticeInterval
+	now := w.config.Now()
+	delay := w.probe.MeasureDelay(now)
+	isStarved := delay >= timeouts.ProbeStep
+	// A late timer means that the kernel has kept the whole process waiting.
+	if isStarved || w.dueAt != 0 && now-w.dueAt >= timeouts.BusyDelay {
 		w.extendWatch()
 		w.config.Admission.ExcuseStall()
+	}
+	switch {
+	case isStarved:
+		// The next check must not depend on this goroutine, which joins the others if it is preempted.
+		w.scheduleCheck(now, timeouts.BusyNoticeInterval)
 		w.config.AnswerUnread(host.NewBusyNotice(delay, w.config.Admission.GetStallDuration()))
-	} else if now >= time.Duration(w.activeUntil.Load()) {
+	case now < time.Duration(w.activeUntil.Load()):
+		w.scheduleCheck(now, timeouts.ProbeStep)
+	default:
 		w.dueAt = 0
 		w.isRunning.Store(false)
-		return
 	}
-	w.dueAt = now + interval
-	w.config.AfterFunc(interval, w.checkScheduler)
+}
+
+func (w *Watchdog) scheduleCheck(now, delay time.Duration) {
+	w.dueAt = now + delay
+	w.config.AfterFunc(delay, w.checkScheduler)
 }
