@@ -14,6 +14,8 @@ import (
 	"github.com/bivane/fabric/internal/harness/checker"
 )
 
+const ballastBytes = 256 << 20
+
 // A ballast of untouched memory counts as live heap, so that at least as much is allocated between
 // garbage collections. Each of those delays all of the generator's clients.
 const (
@@ -23,6 +25,8 @@ const (
 
 // generator is the state of one generator process. Times count from the end of warmup.
 type generator struct {
+	// ballast is never touched. It spaces the garbage collections of a small heap through which gigabytes of pages pass.
+	ballast     []byte
 	job         *Job
 	world       *workload.World
 	documents   []*document
@@ -56,6 +60,9 @@ func newGenerator(ctx context.Context, job *Job) (*generator, error) {
 				g.recorder.recordViolation(violation, g.getTime())
 			}
 		},
+	}
+	if job.Index >= job.Count-len(job.DedicatedDocuments) {
+		g.ballast = make([]byte, ballastBytes)
 	}
 	isOwn := func(number int, documentID string, centre int) bool {
 		return job.NodeHosts.FindDocumentHost(documentID, centre) == job.HostIndex && job.findGenerator(number, documentID) == job.Index

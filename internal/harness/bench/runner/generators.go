@@ -23,7 +23,7 @@ const (
 	messagesPerGenerator = 20_000
 	sessionsPerGenerator = 50_000
 	// readEditsPerMessage edits of a read cost as much as one edit or delivery.
-	readEditsPerMessage = 100
+	readEditsPerMessage = 50
 	// A host preloads, opens and verifies this many documents at once.
 	concurrencyPerNode = 32
 	minConcurrency     = 512
@@ -69,10 +69,6 @@ func (r *runner) startGenerators() error {
 	for job.Index = range job.Count {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
 		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", job.Processors))
-		if job.Index >= job.Count-len(job.DedicatedDocuments) {
-			// Its pages are gigabytes of garbage a second. A heap of constant size needs few collections and no page faults.
-			command.Env = append(command.Env, "GOGC=off", "GOMEMLIMIT=1GiB")
-		}
 		command.Stderr = os.Stderr
 		if err := r.generators.startProcess(command, job); err != nil {
 			return fmt.Errorf("start a generator: %w", err)
