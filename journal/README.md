@@ -21,6 +21,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [link-liveness.md](link-liveness.md): detecting a failed peer without fast heartbeats.
 - [link-backlog.md](link-backlog.md): limiting a link's queue by the time that it takes to send.
 - [network-congestion.md](network-congestion.md): backing off when the network is saturated.
+- [busy-peers.md](busy-peers.md): telling a busy peer from a failed one.
+- [uplink.md](uplink.md): ordering and pacing large messages at a measured rate.
 - [overlay-routing.md](overlay-routing.md): how the overlay chooses the next hop.
 - [overlay-upkeep.md](overlay-upkeep.md): lazy or periodic maintenance of the routing table.
 - [coordinates.md](coordinates.md): network coordinates that converge in seconds.
