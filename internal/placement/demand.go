@@ -32,7 +32,8 @@ const (
 	maxSessionlessTimeout = 15 * time.Minute
 
 	// anonymousID is the person that stands for a site's writers with neither a session nor a subject.
-	anonymousID    = 0
+	anonymousID = 0
+	// maxEntryCount is the width of weigher.nearMasks.
 	maxEntryCount  = 64
 	maxPersonCount = 3 * wire.MaxReportedPeople
 )
@@ -41,96 +42,6 @@ const (
 // pause, because in real time the silences of people who type rarely would look like departures.
 type instant struct {
 	real, typing, fluent time.Duration
-}
-
-// attendance is how a person is connected at an entry site.
-type attendance uint8
-
-const (
-	attendanceSessionless attendance = iota
-	attendanceVisible
-	attendanceHidden
-	// attendanceDeparted lasts from the end of the person's last session until entry.returnDeadline.
-	attendanceDeparted
-)
-
-// person is a token's subject, or else a client, at one entry site.
-type person struct {
-	id         uint32
-	attendance attendance
-	hasTyped   bool
-	// isGathered is set if somebody at another site opened the document at the same time, which
-	// is before gatheringDeadline.
-	isGathered        bool
-	gatheringDeadline time.Duration
-	// isSuperseded is set while the person's later session at another site has typed last. isShared is set
-	// once this one has typed nevertheless, so that the ID is in use at both sites.
-	isSuperseded, isShared bool
-	// Until reportDeadline, a new session explains the edit that has set isShared.
-	reportDeadline time.Duration
-	// activeAt is the time of the last edit, or of the open before the first.
-	activeAt instant
-	// skippedTime is how long others at this site have typed since the open. It ends at the first edit.
-	skippedTime time.Duration
-	// A tab that was hidden at hiddenAt keeps its weight for hiddenTimeout.
-	hiddenAt, hiddenTimeout time.Duration
-}
-
-func (p *person) hasSession() bool {
-	return p.attendance == attendanceVisible || p.attendance == attendanceHidden
-}
-
-// entry is the demand from one entry site.
-type entry struct {
-	site   string
-	people []*person
-	// sessionCount includes the sessions of bots.
-	sessionCount int
-	// If hasTyped is set, the site's typing interval lasts from startedAt to typedAt. Two sites whose
-	// intervals overlap have alternated.
-	hasTyped           bool
-	startedAt, typedAt instant
-	// departedAt is when a person last left. Those who have left are awaited until returnDeadline.
-	departedAt, returnDeadline time.Duration
-	// isCutOff is set from the start of an outagePeriod until the site subscribes again.
-	isCutOff bool
-
-	// requestCount, requestedAt and requestGap describe the requests that arrived without a session.
-	requestCount            int
-	requestedAt, requestGap time.Duration
-	// newEditCount counts the edits since the last review.
-	newEditCount int
-}
-
-func (e *entry) findPerson(id uint32) *person {
-	for _, p := range e.people {
-		if p.id == id {
-			return p
-		}
-	}
-	return nil
-}
-
-// addPerson returns a new person, which e does not retain if it has too many.
-func (e *entry) addPerson(id uint32) *person {
-	added := &person{id: id}
-	if len(e.people) < maxPersonCount {
-		e.people = append(e.people, added)
-	}
-	return added
-}
-
-func (e *entry) hasSessions() bool { return slices.ContainsFunc(e.people, (*person).hasSession) }
-
-// recordRequest reports whether the request may have given weight to the site's sessionless writers.
-func (e *entry) recordRequest(now time.Duration) bool {
-	gap := now - e.requestedAt
-	e.requestCount++
-	if e.requestCount > 1 {
-		e.requestGap = max(gap, e.requestGap-gap/4)
-	}
-	e.requestedAt = now
-	return e.requestCount == minRequestCount || gap >= minSessionlessTimeout
 }
 
 // demand records what an owner has seen of one document's editors. A weigher turns that into weights.
@@ -308,18 +219,6 @@ func (d *demand) recordEdits(site string, edits *wire.Append, now time.Duration)
 		d.supersedeSessions(e, id)
 	}
 	return hasChanged
-}
-
-// recordTyping extends the typing interval. Each second with an edit adds to the skippedTime of the silent.
-func (e *entry) recordTyping(at instant) {
-	if at.real/time.Second != e.typedAt.real/time.Second {
-		for _, p := range e.people {
-			if !p.hasTyped {
-				p.skippedTime += time.Second
-			}
-		}
-	}
-	e.typedAt = at
 }
 
 // supersedeSessions handles the first edit of a person at e. Its sessions at other sites have probably

@@ -150,3 +150,35 @@ func TestSpillingSiteGetsNeitherOwnerNorFollower(t *testing.T) {
 	editor.typeFor(10 * time.Second)
 	require.Equal(t, east, c.owner)
 }
+
+// The links to the site's neighbours stay fast, so the site publishes no impairment.
+func TestShortSpikesDoNotMoveASettledDocument(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	for _, site := range []int{west, east} {
+		c.openSession(site, true).startTyping(time.Hour, 300*time.Millisecond)
+	}
+	for range 4 {
+		c.RunFor(25 * time.Second)
+		for site := middle; site < east; site++ {
+			c.extraRTTs[[2]int{site, east}] = 90 * time.Millisecond
+		}
+		c.RunFor(25 * time.Second)
+		clear(c.extraRTTs)
+	}
+	require.Equal(t, 1, c.moveCount)
+}
+
+func TestSiteThatIsIsolatedRepeatedlyGetsItsDocumentBackOnlyAfterwards(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	c.allowsErrors = true
+	c.openSession(west, true).startTyping(time.Hour, 300*time.Millisecond)
+	for range 6 {
+		c.RunFor(15 * time.Second)
+		partition := c.Isolate(c.Nodes()[west])
+		c.RunFor(5 * time.Second)
+		c.appendWithoutSession(west + 1)
+		partition.Heal()
+	}
+	c.waitForOwner(west, time.Minute)
+	require.LessOrEqual(t, c.moveCount, 2)
+}

@@ -47,6 +47,7 @@ type Placer struct {
 	trackers     map[*replication.Replica]*tracker
 	closedDemand *simplelru.LRU[string, demand]
 	measurements *simplelru.LRU[sitePair, measurement]
+	surveys      map[sitePair]*pendingSurvey
 	// pingedSites holds the sites to which confirmRTTs has a ping in flight.
 	pingedSites map[string]bool
 
@@ -61,6 +62,7 @@ func New(
 	p := &Placer{env: env, links: links, overlay: ring, migrator: migrator, editors: editors, config: config, replicaCount: replicaCount}
 	p.Impairments = impairment.NewMonitor(env, links, ring)
 	p.trackers, p.pingedSites = map[*replication.Replica]*tracker{}, map[string]bool{}
+	p.surveys = map[sitePair]*pendingSurvey{}
 	// NewLRU fails only for a size below 1.
 	p.closedDemand, _ = simplelru.NewLRU[string, demand](closedDemandCount, nil)
 	p.measurements, _ = simplelru.NewLRU[sitePair, measurement](measurementCacheSize, nil)

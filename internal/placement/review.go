@@ -97,8 +97,10 @@ func (t *tracker) reviewOwner() {
 	}
 	expectedEditCount := t.countExpectedEdits(entries)
 	hasDemand := t.editCount+expectedEditCount >= minEditCount
-	if t.surveyCount == 0 && len(candidates) > 0 && (hasDemand || t.haveEditorsLeft(entries, candidates[0], localCost)) {
-		t.startSurvey(entries, candidates)
+	if t.surveyCount == 0 && len(candidates) > 0 && (hasDemand || t.haveEditorsLeft(entries, candidates[0], localCost)) &&
+		t.startSurvey(entries, candidates) {
+		t.scheduleReview(stableReviewInterval)
+		return
 	}
 	t.isStable = t.editCount >= minEditCount && !isHandoffPending
 	if target == nil || !t.justifiesOwnerMove(localCost-target.cost, localCost, needsPersistence) {

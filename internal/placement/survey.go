@@ -99,29 +99,61 @@ func (p *Placer) isMeasured(entries []weightedSite, site *overlay.Site) bool {
 	return true
 }
 
-// startSurvey measures the best of candidates, and reviews the document again afterwards.
-func (t *tracker) startSurvey(entries []weightedSite, candidates []candidate) {
+// pendingSurvey is a survey in flight, which all documents that need one of its pairs share.
+type pendingSurvey struct {
+	waiters []*tracker
+}
+
+func (s *pendingSurvey) addWaiter(t *tracker) {
+	if len(s.waiters) == 0 || s.waiters[len(s.waiters)-1] != t {
+		s.waiters = append(s.waiters, t)
+		t.surveyCount++
+	}
+}
+
+// startSurvey measures the best of candidates, and reviews the document again afterwards. It reports
+// whether it has left out a site because that is busy.
+func (t *tracker) startSurvey(entries []weightedSite, candidates []candidate) (isPostponed bool) {
 	p, position := t.placer, location.Position(t.replica.Key())
 	for _, entry := range entries[:min(len(entries), maxSurveyedEntries)] {
 		var nodes []*wire.Node
 		for _, listed := range candidates[:min(len(candidates), shortlistLength)] {
-			if _, isMeasured := p.estimateRTT(entry.Site, listed.site); !isMeasured {
+			if pending := p.surveys[makeSitePair(entry.RingID(), listed.site.RingID())]; pending != nil {
+				pending.addWaiter(t)
+			} else if _, isMeasured := p.estimateRTT(entry.Site, listed.site); !isMeasured {
 				nodes = append(nodes, p.overlay.HostPeer(listed.site, position).Node())
 			}
 		}
-		surveyor := p.overlay.RangePeer(entry.Site, position)
-		if len(nodes) == 0 || surveyor == nil {
-			continue
+		switch surveyor := p.overlay.RangePeer(entry.Site, position); {
+		case len(nodes) == 0 || surveyor == nil:
+		case surveyor.IsBusy():
+			isPostponed = true
+		default:
+			p.sendSurvey(entry.Site, surveyor, nodes).addWaiter(t)
 		}
-		t.surveyCount++
-		surveyor.Call(newSurvey(nodes), 2*surveyTimeout, func(reply *wire.Message, _ error) {
-			p.storeSurvey(entry.Site, nodes, reply.GetSurveyResult())
+	}
+	return isPostponed
+}
+
+func (p *Placer) sendSurvey(site *overlay.Site, surveyor *link.Peer, nodes []*wire.Node) *pendingSurvey {
+	pending := &pendingSurvey{}
+	getPair := func(node *wire.Node) sitePair { return makeSitePair(site.RingID(), overlay.ComputeRingID(node.Site)) }
+	for _, node := range nodes {
+		p.surveys[getPair(node)] = pending
+	}
+	surveyor.Call(newSurvey(nodes), 2*surveyTimeout, func(reply *wire.Message, _ error) {
+		for _, node := range nodes {
+			delete(p.surveys, getPair(node))
+		}
+		p.storeSurvey(site, nodes, reply.GetSurveyResult())
+		for _, t := range pending.waiters {
 			t.surveyCount--
 			if t.surveyCount == 0 {
 				t.scheduleReview(0)
 			}
-		})
-	}
+		}
+	})
+	return pending
 }
 
 func newSurvey(nodes []*wire.Node) *wire.Message {

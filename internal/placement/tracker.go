@@ -153,8 +153,8 @@ func (t *tracker) countReversals() float64 {
 }
 
 // newWeigher returns a weigher with the timeouts that follow reversalCount reversals.
-func (t *tracker) newWeigher(reversalCount float64) weigher {
-	return weigher{&t.demand, t.placer.env.Clock.Now(), math.Pow(reversalBase, reversalCount), t.placer.areNear}
+func (t *tracker) newWeigher(reversalCount float64) *weigher {
+	return newWeigher(&t.demand, t.placer.env.Clock.Now(), math.Pow(reversalBase, reversalCount), t.placer.areNear)
 }
 
 // weighEntries returns the entry sites that have editors, the heaviest first.

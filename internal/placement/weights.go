@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -28,13 +29,44 @@ type weigher struct {
 	now time.Duration
 	// reversalFactor extends the timeout of sessionless writers, which send no close.
 	reversalFactor float64
-	// areNear reports whether two sites are in one region.
-	areNear func(a, b string) bool
+	// presentAt is the last activity of anybody who is neither hidden nor gone.
+	presentAt time.Duration
+	// These are indexed like entries. Bit j of nearMasks[i] is set if the sites i and j are in one region.
+	// groupStarts[i] is when site i, or one that works with it, began to type.
+	nearMasks   []uint64
+	groupStarts []instant
+}
+
+const never = time.Duration(math.MinInt64)
+
+// newWeigher returns a weigher that is valid until d changes.
+func newWeigher(d *demand, now time.Duration, reversalFactor float64, areNear func(a, b string) bool) *weigher {
+	w := &weigher{d, now, reversalFactor, never, make([]uint64, len(d.entries)), make([]instant, len(d.entries))}
+	for index, e := range d.entries {
+		w.groupStarts[index] = e.startedAt
+		for otherIndex, other := range d.entries {
+			// A site works with e if it was still typing when e began, or is near and had only just paused.
+			minTypedAt := e.startedAt.real + inFlightPeriod
+			if other == e || other.hasTyped && areNear(e.site, other.site) {
+				w.nearMasks[index] |= 1 << otherIndex
+				minTypedAt -= handoffPeriod
+			}
+			if other.hasTyped && other.typedAt.real > minTypedAt && other.startedAt.real < w.groupStarts[index].real {
+				w.groupStarts[index] = other.startedAt
+			}
+		}
+		for _, p := range e.people {
+			if p.attendance == attendanceVisible || p.attendance == attendanceSessionless && p.hasTyped {
+				w.presentAt = max(w.presentAt, p.activeAt.real)
+			}
+		}
+	}
+	return w
 }
 
 // weighEntries returns the weight of each of the demand's entries, and a hash of the people who have
 // weight or are awaited. The hash does not depend on the sites at which people have sessions.
-func (w weigher) weighEntries() (weights []float64, peopleDigest uint32) {
+func (w *weigher) weighEntries() (weights []float64, peopleDigest uint32) {
 	counted := make([][]*person, len(w.entries))
 	siteCounts := map[uint32]int{}
 	for index, e := range w.entries {
@@ -73,7 +105,7 @@ func (w weigher) weighEntries() (weights []float64, peopleDigest uint32) {
 // listCountedSessions returns the people of e who have a session and weight. Those who have never typed
 // may be readers or one person's tabs, so they count as one, and not beside a typist. People who gather
 // from several sites are expected to type, and count from the start, which saves a second move.
-func (w weigher) listCountedSessions(e *entry) (counted []*person) {
+func (w *weigher) listCountedSessions(e *entry) (counted []*person) {
 	var silent []*person
 	for _, p := range e.people {
 		switch {
@@ -98,7 +130,7 @@ func (w weigher) listCountedSessions(e *entry) (counted []*person) {
 
 // listCountedWriters returns the people of e who have weight without a session. The last writer of a
 // document keeps it until somebody else has some.
-func (w weigher) listCountedWriters(e *entry, hasSessions bool) (counted []*person) {
+func (w *weigher) listCountedWriters(e *entry, hasSessions bool) (counted []*person) {
 	if e.requestCount < minRequestCount {
 		return nil
 	}
@@ -114,12 +146,12 @@ func (w weigher) listCountedWriters(e *entry, hasSessions bool) (counted []*pers
 	return counted
 }
 
-func (w weigher) getSessionlessTimeout(e *entry) time.Duration {
+func (w *weigher) getSessionlessTimeout(e *entry) time.Duration {
 	return min(max(time.Duration(w.reversalFactor*float64(minSessionlessTimeout)), 2*e.requestGap), maxSessionlessTimeout)
 }
 
 // isActive reports whether p, who has or had a session at e, is still expected to type there.
-func (w weigher) isActive(e *entry, p *person) bool {
+func (w *weigher) isActive(e *entry, p *person) bool {
 	if p.isSuperseded || w.typedAt.typing-p.activeAt.typing >= collaborationTimeout || p.hiddenAt != 0 && w.hasHiddenTabYielded(p) {
 		return false
 	}
@@ -128,13 +160,8 @@ func (w weigher) isActive(e *entry, p *person) bool {
 }
 
 // hasHiddenTabYielded reports whether somebody who is not hidden has been active since p's timeout.
-func (w weigher) hasHiddenTabYielded(p *person) bool {
-	return slices.ContainsFunc(w.entries, func(e *entry) bool {
-		return slices.ContainsFunc(e.people, func(other *person) bool {
-			isPresent := other.attendance == attendanceVisible || other.attendance == attendanceSessionless && other.hasTyped
-			return isPresent && (!p.hasTyped || other.activeAt.real >= p.hiddenAt+p.hiddenTimeout)
-		})
-	})
+func (w *weigher) hasHiddenTabYielded(p *person) bool {
+	return w.presentAt != never && (!p.hasTyped || w.presentAt >= p.hiddenAt+p.hiddenTimeout)
 }
 
 // silence is the time in which neither a person nor anybody who works with that person has typed.
@@ -145,30 +172,21 @@ type silence struct {
 	soloDuration  time.Duration
 }
 
-// isPartner reports whether the edits of other show that the work of p at e continues.
-func (w weigher) isPartner(e *entry, p *person, other *entry) bool {
-	return other == e || p.hasTyped && other.startedAt.real < e.typedAt.real-inFlightPeriod || w.areNear(e.site, other.site)
-}
-
-func (w weigher) measureSilence(e *entry, p *person) silence {
-	result := silence{start: p.activeAt}
-	var successors []*entry
-	for _, other := range w.entries {
-		switch {
-		case !other.hasTyped || other.typedAt.real <= result.start.real:
-		case w.isPartner(e, p, other):
+func (w *weigher) measureSilence(e *entry, p *person) silence {
+	result, nearMask := silence{start: p.activeAt}, w.nearMasks[slices.Index(w.entries, e)]
+	for index, other := range w.entries {
+		isPartner := nearMask&(1<<index) != 0 || p.hasTyped && other.startedAt.real < e.typedAt.real-inFlightPeriod
+		if isPartner && other.hasTyped && other.typedAt.real > result.start.real {
 			result.start = other.typedAt
-		default:
-			successors = append(successors, other)
 		}
 	}
-	for _, successor := range successors {
-		if successor.typedAt.real <= result.start.real {
+	for index, successor := range w.entries {
+		if !successor.hasTyped || successor.typedAt.real <= result.start.real {
 			continue
 		}
-		start := w.findGroupStart(successor, successors)
+		start := w.groupStarts[index]
 		duration := successor.typedAt.real - max(start.real, result.start.real)
-		if p.isGathered && w.now-p.gatheringDeadline < idleTimeout {
+		if p.isGathered && w.activeAt-p.gatheringDeadline < idleTimeout {
 			// In a meeting, two bursts with a long pause between them do not show that the others have left.
 			duration = successor.typedAt.fluent - max(start.fluent, result.start.fluent)
 		}
@@ -177,26 +195,15 @@ func (w weigher) measureSilence(e *entry, p *person) silence {
 	return result
 }
 
-// findGroupStart returns when e, or one of others that is near it or has alternated with it, began to type.
-func (w weigher) findGroupStart(e *entry, others []*entry) instant {
-	start := e.startedAt
-	for _, other := range others {
-		if other.startedAt.real < start.real && (other.typedAt.real > e.startedAt.real+inFlightPeriod || w.areNear(e.site, other.site)) {
-			start = other.startedAt
-		}
-	}
-	return start
-}
-
 // mayHaveHandedOff reports whether e has typed, and since then only sites that it has not alternated with have.
-func (w weigher) mayHaveHandedOff(e *entry) bool {
+func (w *weigher) mayHaveHandedOff(e *entry) bool {
 	index := slices.IndexFunc(e.people, func(p *person) bool { return p.hasTyped && p.hasSession() })
 	return index >= 0 && w.measureSilence(e, e.people[index]).isInterrupted
 }
 
 // isAwaited reports whether an active person has left e and may be reconnecting. If others have arrived
 // at about that time or since, the departure is a handoff.
-func (w weigher) isAwaited(e *entry) bool {
+func (w *weigher) isAwaited(e *entry) bool {
 	return w.now < e.returnDeadline && w.arrivalDeadline <= e.departedAt && slices.ContainsFunc(e.people, func(p *person) bool {
 		return p.attendance == attendanceDeparted && w.isActive(e, p) && !w.isConnected(p.id)
 	})

@@ -1,0 +1,131 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// timeline drives a demand whose sites are all far apart.
+type timeline struct {
+	demand
+	now time.Duration
+}
+
+func newTimeline() *timeline { return &timeline{now: time.Hour} }
+
+func (l *timeline) reportPeople(site string, ids ...uint32) {
+	l.setEditors(l.getEntry(site), &wire.Interest{EditorCount: uint32(len(ids)), VisiblePeople: ids}, l.now)
+}
+
+func (l *timeline) typeEdits(site string, id uint32, count int, pause time.Duration) {
+	for range count {
+		l.now += pause
+		l.recordEdits(site, &wire.Append{PersonId: id}, l.now)
+	}
+}
+
+func (l *timeline) getWeigher() *weigher {
+	return newWeigher(&l.demand, l.now, 1, func(a, b string) bool { return a == b })
+}
+
+func (l *timeline) getWeights() []float64 {
+	weights, _ := l.getWeigher().weighEntries()
+	return weights
+}
+
+// moveDocument returns what the next owner knows.
+func (l *timeline) moveDocument() *timeline {
+	next := newTimeline()
+	next.restoreEntries(l.describeEntries(l.now, false), next.now, next.now, false)
+	return next
+}
+
+func TestGatheredPeopleCountUntilTheirSiteTypesWithoutThem(t *testing.T) {
+	l := newTimeline()
+	l.reportPeople("a", 1, 2, 3)
+	l.reportPeople("b", 4)
+	l.typeEdits("a", 1, 4, 20*time.Second)
+	require.Equal(t, []float64{3, 1}, l.getWeights(), "four edits in a minute are no handoff")
+	l.typeEdits("a", 1, 10, time.Second)
+	require.Equal(t, []float64{1, 1}, l.getWeights())
+	l.typeEdits("a", 1, 25, time.Second)
+	require.Equal(t, []float64{1, 0}, l.getWeights())
+}
+
+func TestAlternationIsForgottenAfterHalfAnHour(t *testing.T) {
+	l := newTimeline()
+	l.reportPeople("a", 1)
+	l.reportPeople("b", 2)
+	for range 2 {
+		l.typeEdits("a", 1, 60, time.Second)
+		l.typeEdits("b", 2, 60, time.Second)
+	}
+	require.Equal(t, []float64{1, 1}, l.getWeights())
+	for range 7 {
+		l.typeEdits("b", 2, 31, time.Minute)
+		l.typeEdits("a", 1, 46, time.Second)
+		require.Equal(t, []float64{1, 0}, l.getWeights())
+		l.typeEdits("a", 1, 31, time.Minute)
+		l.typeEdits("b", 2, 46, time.Second)
+		require.Equal(t, []float64{0, 1}, l.getWeights())
+	}
+}
+
+func TestSessionlessWritersCountBySubject(t *testing.T) {
+	l := newTimeline()
+	for _, subject := range []string{"ada", "bob", "ada", "", ""} {
+		l.recordEdits("a", &wire.Append{Subject: subject}, l.now)
+	}
+	require.Equal(t, []float64{3}, l.getWeights())
+}
+
+func TestPeopleBeyondTheHistoryAreNoNewcomers(t *testing.T) {
+	l := newTimeline()
+	reportIdleTabs := func() {
+		for id := range uint32(2 * maxPersonHistoryCount) {
+			l.reportPeople(fmt.Sprint(id), 100+id)
+		}
+	}
+	reportIdleTabs()
+	l.now += time.Hour
+	l.reportPeople("a", 1)
+	l = l.moveDocument()
+	reportIdleTabs()
+	require.NotContains(t, l.getWeights(), 1.0)
+}
+
+func TestCloseAfterAnOutageIsAwaitedUntilSomebodyArrives(t *testing.T) {
+	l := newTimeline()
+	l.reportPeople("a", 1)
+	l.typeEdits("a", 1, 10, time.Second)
+	l.outageDeadline = l.now + outagePeriod
+	l.reportPeople("a")
+	l.now += time.Minute
+	require.True(t, l.getWeigher().isAwaited(l.getEntry("a")))
+	l.reportPeople("b", 2)
+	require.False(t, l.getWeigher().isAwaited(l.getEntry("a")))
+}
+
+func BenchmarkWeighEntries(b *testing.B) {
+	for _, size := range [][2]uint32{{2, 2}, {50, 4}, {maxEntryCount, wire.MaxReportedPeople}} {
+		b.Run(fmt.Sprintf("%d sites of %d people", size[0], size[1]), func(b *testing.B) {
+			l := newTimeline()
+			for site := range size[0] {
+				var ids []uint32
+				for number := range size[1] {
+					ids = append(ids, 1+site*size[1]+number)
+				}
+				l.reportPeople(fmt.Sprint(site), ids...)
+				l.typeEdits(fmt.Sprint(site), ids[0], 2, time.Second)
+			}
+			for b.Loop() {
+				l.getWeights()
+			}
+		})
+	}
+}
