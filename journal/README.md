@@ -51,6 +51,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 ## Placement
 
 - [placement-score.md](placement-score.md): which site owns a document, and when it moves.
+- [people-weights.md](people-weights.md): weighing people instead of connections, and telling a handoff from a turn.
+- [impairments.md](impairments.md): sites whose uplink or disk is slow for a while, or flaps.
 - [convergence.md](convergence.md): changing the number of replicas, rebalancing a site and draining without a coordinator.
 
 ## Operations

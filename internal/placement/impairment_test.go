@@ -182,3 +182,18 @@ func TestSiteThatIsIsolatedRepeatedlyGetsItsDocumentBackOnlyAfterwards(t *testin
 	c.waitForOwner(west, time.Minute)
 	require.LessOrEqual(t, c.moveCount, 2)
 }
+
+// The one fast link keeps the site from publishing an impairment, and leads to a site that is full.
+func TestFollowersDoNotMoveToASiteWhoseRTTIsStale(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	editor, replicaSites := c.openSession(west, true), c.listReplicaSites()
+	c.runAt(west+3, func(f *fabric.Fabric) { f.SetDiskLow(true) })
+	for other := range sitePositionsMs {
+		c.extraRTTs[[2]int{west, other}] = 140 * time.Millisecond
+	}
+	delete(c.extraRTTs, [2]int{west, west + 3})
+	for range 15 {
+		editor.typeFor(2 * time.Second)
+		require.Equal(t, replicaSites, c.listReplicaSites())
+	}
+}
