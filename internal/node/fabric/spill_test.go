@@ -54,3 +54,13 @@ func TestRegionThatIsBusyAsAWholeSpillsNothing(t *testing.T) {
 		c.RunFor(5 * time.Second)
 	}
 }
+
+func TestSpillingEndsAtOnceWhenTheNeighboursBecomeBusy(t *testing.T) {
+	c := newCluster(t)
+	t.Cleanup(c.Close)
+	spiller := getFabric(c.Nodes()[0]).Spiller()
+	c.loadNodes(2*time.Second, c.Nodes()[0])
+	require.True(t, spiller.IsSpilled(0))
+	c.loadNodes(2*time.Second, c.Nodes()[:sitesPerArea*nodesPerSite]...)
+	require.False(t, spiller.IsSpilled(0))
+}

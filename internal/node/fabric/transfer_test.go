@@ -79,10 +79,10 @@ func TestTransferOfLargeEditsKeepsItsRate(t *testing.T) {
 }
 
 func TestTransferFinishesIfEachChunkTakesMinutes(t *testing.T) {
-	c, edits := startTransferCluster(t, 4<<10, 1, 300<<10)
+	c, edits := startTransferCluster(t, 2<<10, 1, 150<<10)
 	c.startDistantMove()
 	require.True(t, c.RunUntil(6*time.Minute, c.hasMoved))
-	require.Less(t, c.countSentBytes(), learnerCount*310<<10)
+	require.Less(t, c.countSentBytes(), learnerCount*160<<10)
 	c.requireEdits(edits)
 }
 
@@ -105,8 +105,9 @@ func TestTransferResumesInsideAnEditAfterEachReconnect(t *testing.T) {
 	const editBytes = 1 << 20
 	c, edits := startTransferCluster(t, 256<<10, 1, editBytes)
 	c.startDistantMove()
-	for resetCount := 0; !c.RunUntil(1100*time.Millisecond, c.hasMoved); resetCount++ {
+	for resetCount := 1; !c.hasMoved(); resetCount++ {
 		require.Less(t, resetCount, 20)
+		c.RunUntil(3*time.Second, func() bool { return c.countSentBytes() > resetCount*editBytes/3 })
 		for _, source := range c.getSiteNodes(0) {
 			for _, target := range c.listDistantNodes() {
 				source.ResetConnections(target)

@@ -8,12 +8,14 @@ const (
 	targetDelay = 2 * time.Millisecond
 	// A sample is busy if the delay exceeds targetDelay by neighbourFactor times that of the neighbours.
 	neighbourFactor = 4
+	// Neighbours above maxNeighbourDelay have no time for the connections and moves that spilling causes.
+	maxNeighbourDelay = 10 * time.Millisecond
 	// The delay is a moving average, which loses a fifth between two samples after a stall has ended. So a
 	// sample is busy only if it has at least minRetainedPercent of the one before, and one stall counts once.
 	minRetainedPercent = 90
 	// The share starts to rise once busy samples outnumber the others by toleratedSampleCount.
 	toleratedSampleCount = 3
-	// The share goes from 0 to 1 in riseDuration, and back in fallDuration.
+	// The share goes from 0 to 1 in riseDuration, and back in fallDuration, or as fast as it rose if the neighbours are busy.
 	riseDuration = 500 * time.Millisecond
 	fallDuration = time.Minute
 )
@@ -28,7 +30,7 @@ type rule struct {
 func (r *rule) isIdle() bool { return r.share == 0 && r.lastDelay <= targetDelay && r.busyCount == 0 }
 
 func (r *rule) recordSample(delay, neighbourDelay time.Duration) {
-	isHigh := delay > targetDelay+neighbourFactor*neighbourDelay
+	isHigh := neighbourDelay <= maxNeighbourDelay && delay > targetDelay+neighbourFactor*neighbourDelay
 	switch {
 	case !isHigh || delay < r.lastDelay*minRetainedPercent/100:
 		r.busyCount = max(0, r.busyCount-1)
@@ -37,7 +39,9 @@ func (r *rule) recordSample(delay, neighbourDelay time.Duration) {
 	default:
 		r.share = min(1, r.share+float64(sampleInterval)/float64(riseDuration))
 	}
-	if !isHigh {
+	if neighbourDelay > maxNeighbourDelay {
+		r.share = max(0, r.share-float64(sampleInterval)/float64(riseDuration))
+	} else if !isHigh {
 		r.share = max(0, r.share-float64(sampleInterval)/float64(fallDuration))
 	}
 	r.lastDelay = delay

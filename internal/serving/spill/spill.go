@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// neighbourCount sites are asked for their delay, once in each queryInterval while the node's own is high.
+	// neighbourCount sites are asked for their delay, once in each queryInterval while the node's own is high or it spills.
 	neighbourCount = 3
 	queryInterval  = 500 * time.Millisecond
+	// maxNeighbourRTT is the farthest that a client library moves.
+	maxNeighbourRTT = 30 * time.Millisecond
 )
 
 // Spiller holds the share of one node.
@@ -74,7 +76,7 @@ func newLoadReport(delay time.Duration) *wire.Message {
 
 func (s *Spiller) takeSample() {
 	now, delay, previousShare := s.env.Clock.Now(), s.env.Admission.GetDelay(admission.Read), s.rule.share
-	if delay > targetDelay && now >= s.nextQueryAt {
+	if (delay > targetDelay || previousShare > 0) && now >= s.nextQueryAt {
 		s.nextQueryAt = now + queryInterval
 		s.queryNeighbours(delay)
 	}
@@ -91,9 +93,12 @@ func (s *Spiller) takeSample() {
 func (s *Spiller) queryNeighbours(delay time.Duration) {
 	var peers []*link.Peer
 	for _, site := range s.overlay.NearestSites() {
-		if len(peers) < neighbourCount && site.CanHost() {
+		if len(peers) < neighbourCount && site.CanHost() && s.overlay.EstimateRTT(s.overlay.LocalSite(), site) <= maxNeighbourRTT {
 			peers = append(peers, s.overlay.HostPeer(site, s.env.Random.Uint64()))
 		}
+	}
+	if len(peers) == 0 {
+		s.neighbourDelay = admission.MaxDelay
 	}
 	var delays []time.Duration
 	for _, peer := range peers {
