@@ -7,9 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// loadNodes gives each of nodes a client, and events that wait about 20 ms, for duration.
+// loadNodes gives each of nodes new sessions, and events that wait about 20 ms, for duration.
 func (c *cluster) loadNodes(duration time.Duration, nodes ...*world.Node) {
 	const period = 30 * time.Millisecond
 	for range duration / period {
@@ -17,6 +18,7 @@ func (c *cluster) loadNodes(duration time.Duration, nodes ...*world.Node) {
 			node.SetCPUSlowdown(1)
 			node.Do(func() {
 				getFabric(node).Spiller().IsSpilled(0)
+				getFabric(node).Service().Open(service.OpenOptions{DocumentID: node.Self.Name, ClientID: c.Now().String(), Editor: true}, &recorder{})
 				node.Environment().Clock.AfterFunc(time.Millisecond, func() {})
 				node.ChargeCPU(period - 5*time.Millisecond)
 			})

@@ -14,7 +14,15 @@ func TestOccasionalStallsSpillNothing(t *testing.T) {
 		if delay = delay * 82 / 100; index%5 == 0 {
 			delay += 40 * time.Millisecond
 		}
-		r.recordSample(delay, 0)
+		r.recordSample(delay, 0, true)
 		require.Zero(t, r.share)
 	}
+}
+
+func TestLoadWithoutArrivalsSpillsNothing(t *testing.T) {
+	var r rule
+	for range 100 {
+		r.recordSample(time.Second, 0, false)
+	}
+	require.Zero(t, r.share)
 }

@@ -1,7 +1,9 @@
 // Package spill decides how much of its new work a node leaves to neighbouring sites.
 //
-// The share rises while the node's delay stays well above that of its neighbours, and falls slowly
-// afterwards. The comparison keeps a region that is busy as a whole from passing its clients around,
+// The share rises while sessions or documents arrive and the delay of the node's edits stays well above
+// that of its neighbours. It falls slowly afterwards.
+//
+// The comparison keeps a region that is busy as a whole from passing its clients around,
 // which would only add work (I10). journal/spill.md has the measurements.
 package spill
 
@@ -32,6 +34,10 @@ type Spiller struct {
 	overlay *overlay.Overlay
 	timer   *host.Timer
 	rule    rule
+	// countWork rises with each session and document that arrives. It last rose a second before growthEndsAt.
+	countWork    func() int
+	workCount    int
+	growthEndsAt time.Duration
 	// neighbourDelay is the median of the last answers, which are too old from nextQueryAt on.
 	neighbourDelay, nextQueryAt time.Duration
 
@@ -42,8 +48,8 @@ type Spiller struct {
 }
 
 // New returns a spiller whose share is 0.
-func New(env *host.Environment, ring *overlay.Overlay) *Spiller {
-	s := &Spiller{env: env, overlay: ring, neighbourDelay: admission.MaxDelay}
+func New(env *host.Environment, ring *overlay.Overlay, countWork func() int) *Spiller {
+	s := &Spiller{env: env, overlay: ring, countWork: countWork, neighbourDelay: admission.MaxDelay}
 	s.timer = env.Clock.NewTimer(s.takeSample)
 	return s
 }
@@ -67,7 +73,7 @@ func (s *Spiller) GetShare() float64 { return s.rule.share }
 
 // HandleQuery answers a neighbour's LoadReport with the node's own.
 func (s *Spiller) HandleQuery(from *link.Peer, message *wire.Message) {
-	from.Reply(message, newLoadReport(s.env.Admission.GetDelay(admission.Read)))
+	from.Reply(message, newLoadReport(s.env.Admission.GetDelay(admission.Edit)))
 }
 
 func newLoadReport(delay time.Duration) *wire.Message {
@@ -75,12 +81,17 @@ func newLoadReport(delay time.Duration) *wire.Message {
 }
 
 func (s *Spiller) takeSample() {
-	now, delay, previousShare := s.env.Clock.Now(), s.env.Admission.GetDelay(admission.Read), s.rule.share
+	now, delay, previousShare := s.env.Clock.Now(), s.env.Admission.GetDelay(admission.Edit), s.rule.share
 	if (delay > targetDelay || previousShare > 0) && now >= s.nextQueryAt {
 		s.nextQueryAt = now + queryInterval
 		s.queryNeighbours(delay)
 	}
-	if s.rule.recordSample(delay, s.neighbourDelay); s.rule.share != previousShare {
+	workCount := s.countWork()
+	if workCount > s.workCount {
+		s.growthEndsAt = now + time.Second
+	}
+	s.workCount = workCount
+	if s.rule.recordSample(delay, s.neighbourDelay, now < s.growthEndsAt); s.rule.share != previousShare {
 		s.ticketLimit.Store(uint64(s.rule.share * math.MaxUint32))
 		s.overlay.SetSpillShare(s.rule.share)
 	}
