@@ -45,7 +45,7 @@ func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	l.probe = NewInputProbe(newAlarm)
 	l.AnswerUnread = func(*wire.Frame) {}
 	l.watchdog = NewWatchdog(WatchdogConfig{
-		Admission: l.admission, Now: l.Now, AnswerUnread: func(notice *wire.Frame) { l.AnswerUnread(notice) },
+		Admission: l.admission, Now: l.Now, GetCPUTime: getCPUTime, AnswerUnread: func(notice *wire.Frame) { l.AnswerUnread(notice) },
 		AfterFunc: func(delay time.Duration, callback func()) { time.AfterFunc(delay, callback) },
 	}, newAlarm)
 	return l

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -14,6 +15,8 @@ import (
 type WatchdogConfig struct {
 	Admission *admission.Controller
 	Now       func() time.Duration
+	// GetCPUTime returns the CPU time that the process has used.
+	GetCPUTime func() time.Duration
 	// AfterFunc runs callback ahead of the goroutines that wait for the CPU, as Go's own timers do.
 	AfterFunc func(delay time.Duration, callback func())
 	// AnswerUnread sends notice on each peer connection whose input waits to be read.
@@ -28,7 +31,9 @@ type Watchdog struct {
 	probe       *InputProbe
 	activeUntil atomic.Int64
 	dueAt       time.Duration
-	isRunning   atomic.Bool
+	// The process had used cpuTime at checkedAt.
+	checkedAt, cpuTime time.Duration
+	isRunning          atomic.Bool
 }
 
 // NewWatchdog returns a watchdog that uses one alarm.
@@ -54,8 +59,7 @@ func (w *Watchdog) checkScheduler() {
 	now := w.config.Now()
 	delay := w.probe.MeasureDelay(now)
 	isStarved := delay >= timeouts.ProbeStep
-	// A late timer means that the kernel has kept the whole process waiting.
-	if isStarved || w.dueAt != 0 && now-w.dueAt >= timeouts.BusyDelay {
+	if w.checkProcessWait(now) || isStarved {
 		w.extendWatch()
 		w.config.Admission.ExcuseStall()
 	}
@@ -72,7 +76,23 @@ func (w *Watchdog) checkScheduler() {
 	}
 }
 
+// checkProcessWait reports whether the kernel has kept the whole process waiting since the last check. A loop
+// that spins makes timers late too, but uses CPU time meanwhile.
+func (w *Watchdog) checkProcessWait(now time.Duration) bool {
+	const minLateness = 5 * time.Millisecond
+	cpuTime := w.config.GetCPUTime()
+	hasWaited := w.dueAt != 0 && now-w.dueAt >= minLateness && cpuTime-w.cpuTime < (now-w.checkedAt)/2
+	w.checkedAt, w.cpuTime = now, cpuTime
+	return hasWaited
+}
+
 func (w *Watchdog) scheduleCheck(now, delay time.Duration) {
 	w.dueAt = now + delay
 	w.config.AfterFunc(delay, w.checkScheduler)
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

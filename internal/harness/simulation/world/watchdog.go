@@ -16,7 +16,7 @@ func (b *boot) getWatchdog() *eventloop.Watchdog {
 	}
 	goroutine := &Goroutine{processor: &b.processor}
 	b.watchdog = eventloop.NewWatchdog(eventloop.WatchdogConfig{
-		Admission: b.environment.Admission, Now: b.getUptime,
+		Admission: b.environment.Admission, Now: b.getUptime, GetCPUTime: func() time.Duration { return b.node.CPUTime },
 		AfterFunc: func(delay time.Duration, callback func()) {
 			b.node.world.AfterFunc(delay, func() {
 				goroutine.Run(0, callback)

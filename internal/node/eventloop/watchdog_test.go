@@ -1,0 +1,43 @@
+package eventloop_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
+	"github.com/bivane/fabric/internal/node/eventloop"
+)
+
+type immediateAlarm func()
+
+func (a immediateAlarm) Reset(time.Duration) { a() }
+
+func TestOnlyAWaitForTheKernelExcusesAStall(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		lateness   time.Duration
+		cpuPercent int
+		isHung     bool
+	}{
+		"blocked":  {0, 0, true},
+		"spinning": {20 * time.Millisecond, 100, true},
+		"starved":  {20 * time.Millisecond, 10, false},
+	} {
+		clock := host.NewClock(time.Time{})
+		controller := admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}})
+		controller.Post(admission.Control, func() {})
+		eventloop.NewWatchdog(eventloop.WatchdogConfig{
+			Admission: controller, Now: clock.Now,
+			GetCPUTime: func() time.Duration { return clock.Now() / 100 * time.Duration(testCase.cpuPercent) },
+			AfterFunc:  func(delay time.Duration, callback func()) { clock.AfterFunc(delay+testCase.lateness, callback) },
+		}, func(onExpiry func()) immediateAlarm { return onExpiry }).HandleTurn(true, 0)
+		for clock.Now() < time.Second {
+			clock.SetNow(clock.Now() + time.Millisecond)
+			clock.RunTimers()
+		}
+		require.Equal(t, testCase.isHung, controller.GetStallDuration() >= timeouts.BusySuspicion, name)
+	}
+}
