@@ -146,9 +146,12 @@ func (d *demand) recordArrival(e *entry, arrived *person, isVisible bool, now ti
 	}
 	d.activeAt = now
 	for _, other := range d.entries {
-		// Somebody who changes sites is no newcomer, and no extra tab if that person has typed.
+		// Somebody who has typed at another site is no extra tab, and after a failure no newcomer either.
 		if p := other.findPerson(arrived.id); p != nil && other != e {
 			arrived.isGathered, arrived.gatheringDeadline = p.isGathered || p.hasTyped, p.gatheringDeadline
+			if now >= d.outageDeadline {
+				d.arrivalDeadline = now + reconnectPeriod
+			}
 			return
 		}
 	}

@@ -179,3 +179,13 @@ func TestIdleEditorsDoNotTakeADocument(t *testing.T) {
 	typist.typeFor(time.Minute)
 	require.Zero(t, c.moveCount)
 }
+
+func TestTravellerDoesNotWaitForSomebodyWhoHasJustLeft(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	traveller, other := c.openSession(west, true), c.openSession(west, true)
+	other.typeFor(10 * time.Second)
+	other.closeSession()
+	traveller.closeSession()
+	traveller.connectAt(east, true)
+	c.waitForOwner(east, 3*followTimeout)
+}

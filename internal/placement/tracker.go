@@ -128,7 +128,7 @@ func (p *Placer) HandleEditorChange(replica *replication.Replica) {
 func (p *Placer) HandleEditorLoss(replica *replication.Replica, site string) {
 	if t := p.trackers[replica]; t != nil {
 		if e := t.getEntry(site); e != nil && e.hasSessions() {
-			t.outageDeadline = p.env.Clock.Now() + outagePeriod
+			t.outageDeadline, t.arrivalDeadline = p.env.Clock.Now()+outagePeriod, 0
 		}
 	}
 }
