@@ -57,6 +57,7 @@ site to answer after an outage is whichever was dialled next, so it is adopted o
 
 Frequent attempts once collapsed a cluster ([client-failover.md](client-failover.md)). These stop as soon as the site
 refuses one or another site answers, and a process runs at most 64. A node that is only slow to accept, and is the client's only one, does get them.
+In `faults/reconnect-storm` on four cores, with three seeds run alternately, the failover p99 was 489, 1,748 and 1,344 ms before, and 472, 1,312 and 1,152 ms after.
 
 | Mistake | Effect | Fix |
 |---|---|---|
