@@ -144,12 +144,12 @@ func (t *tracker) listCandidates(entries []weightedSite) (candidates []candidate
 func (t *tracker) getReturnDeadline(target *overlay.Site, gain time.Duration) (deadline time.Duration) {
 	p, w := t.placer, t.newWeigher(0)
 	for _, e := range t.entries {
-		site := p.overlay.PeekSite(e.site)
-		if site == nil || !w.isAwaited(e) {
+		site, waitDeadline := p.overlay.PeekSite(e.site), w.getWaitDeadline(e)
+		if site == nil || w.now >= waitDeadline {
 			continue
 		}
 		if !e.isCutOff || p.estimateGain(site, target) < -localRadius || gain < localRadius && !p.areNear(e.site, target.Name()) {
-			deadline = max(deadline, e.returnDeadline)
+			deadline = max(deadline, waitDeadline)
 		}
 	}
 	return deadline

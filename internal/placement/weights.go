@@ -201,12 +201,19 @@ func (w *weigher) mayHaveHandedOff(e *entry) bool {
 	return index >= 0 && w.measureSilence(e, e.people[index]).isInterrupted
 }
 
-// isAwaited reports whether an active person has left e and may be reconnecting. If others have arrived
-// at about that time or since, the departure is a handoff.
-func (w *weigher) isAwaited(e *entry) bool {
-	return w.now < e.returnDeadline && w.arrivalDeadline <= e.departedAt && slices.ContainsFunc(e.people, func(p *person) bool {
-		return p.attendance == attendanceDeparted && w.isActive(e, p) && !w.isConnected(p.id)
-	})
+// getWaitDeadline returns until when an active person who has left e may be reconnecting. If others have
+// arrived at about that time or since, the departure is a handoff. A brief visitor gets no outagePeriod.
+func (w *weigher) getWaitDeadline(e *entry) (deadline time.Duration) {
+	for _, p := range e.people {
+		switch {
+		case p.attendance != attendanceDeparted || w.arrivalDeadline > e.departedAt || !w.isActive(e, p) || w.isConnected(p.id):
+		case p.isGathered || e.typedAt.real-e.startedAt.real > inFlightPeriod:
+			return e.returnDeadline
+		default:
+			deadline = e.departedAt + reconnectPeriod
+		}
+	}
+	return deadline
 }
 
 func (d *demand) isConnected(id uint32) bool {

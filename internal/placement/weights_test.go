@@ -104,11 +104,14 @@ func TestCloseAfterAnOutageIsAwaitedUntilSomebodyArrives(t *testing.T) {
 	l.reportPeople("a", 1)
 	l.typeEdits("a", 1, 10, time.Second)
 	l.outageDeadline = l.now + outagePeriod
+	l.reportPeople("visited", 3)
+	l.typeEdits("visited", 3, 1, 10*time.Second)
+	l.reportPeople("visited")
 	l.reportPeople("a")
-	l.now += time.Minute
-	require.True(t, l.getWeigher().isAwaited(l.getEntry("a")))
+	require.Equal(t, l.now+reconnectPeriod, l.getWeigher().getWaitDeadline(l.getEntry("visited")))
+	require.Greater(t, l.getWeigher().getWaitDeadline(l.getEntry("a")), l.now+time.Minute)
 	l.reportPeople("b", 2)
-	require.False(t, l.getWeigher().isAwaited(l.getEntry("a")))
+	require.Zero(t, l.getWeigher().getWaitDeadline(l.getEntry("a")))
 }
 
 func BenchmarkWeighEntries(b *testing.B) {
