@@ -2,6 +2,7 @@ package document
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
@@ -30,6 +31,8 @@ type pipeline struct {
 	proposedCount, appliedCount int
 	sizeBytes                   int
 	inlineBatches               [2]*batch
+	// nextExpiryAt is the earliest time for the next step of the expiry watermark.
+	nextExpiryAt time.Duration
 	// contention is nil until a conditional append fails.
 	contention *contention
 	// staging is nil unless a large snapshot or edit is being written.

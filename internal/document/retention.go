@@ -3,6 +3,7 @@ package document
 import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 // A document forgets its past clients in two steps, by the seq of each client's last edit. Behind one
@@ -12,14 +13,16 @@ import (
 // Expiry keeps I4. If an edit was applied before, its seq is above its known_seq. So if known_seq has
 // reached the watermark, the edit's window still exists, and any other new edit is refused.
 //
-// The watermarks count clients and edits, not time (I1). They advance through the log, and a window is
+// Safety does not depend on when the watermarks advance (I1). They do so through the log, and a window is
 // compared with them whenever it is read, so all replicas agree however far each has swept its store.
 
 const (
-	trimmedWindowSize = 8
-	// trimStepCount receipts are about 1 MB in the store, and expiryStepCount trimmed windows are too.
-	trimStepCount   = 96 << 10
+	trimmedWindowSize = 4
+	// With these steps, the windows that can be trimmed or can expire take at most about 3 MB.
+	trimStepCount   = 32 << 10
 	expiryStepCount = 8 << 10
+	// minExpiryInterval lets a crowd that writes at once retry its edits before any of them can expire.
+	minExpiryInterval = 2 * timeouts.Request
 	// The windows that never expire count toward the document's size beyond freePermanentBytes.
 	freePermanentBytes = 4 << 20
 	// A checkpoint sweeps sweptPerEdit windows for each edit since the last one, within these bounds.
@@ -81,14 +84,16 @@ func (s *Split) canResumeWindow(author *client, request *wire.Append) bool {
 // proposeRetention adds a step of the watermarks to command, if one is due and none is in the pipeline.
 func (s *Split) proposeRetention(command *wire.DocumentCommand) {
 	counts, applied, state := &s.clients.counts, s.state.ClientRetention, s.pipeline.state
-	if counts.UntrimmedCount < trimStepCount && counts.StartedCount < expiryStepCount || getStepSeq(state.ClientRetention) > getStepSeq(applied) {
+	isExpiryDue := counts.StartedCount >= expiryStepCount && s.clock.Now() >= s.pipeline.nextExpiryAt
+	if counts.UntrimmedCount < trimStepCount && !isExpiryDue || getStepSeq(state.ClientRetention) > getStepSeq(applied) {
 		return
 	}
 	next := &wire.ClientRetention{Trimmed: applied.GetTrimmed(), Expired: applied.GetExpired()}
 	if counts.UntrimmedCount >= trimStepCount {
 		next.Trimmed = &wire.Watermark{Seq: next.Trimmed.GetNextSeq(), NextSeq: state.Seq}
 	}
-	if counts.StartedCount >= expiryStepCount {
+	if isExpiryDue {
+		s.pipeline.nextExpiryAt = s.clock.Now() + minExpiryInterval
 		next.Expired = &wire.Watermark{Seq: next.Expired.GetNextSeq(), NextSeq: state.Seq}
 	}
 	state.ClientRetention, command.ClientRetention = next, next

@@ -211,3 +211,15 @@ func TestRouteWithoutAQuorumWaitsForAVoterInsteadOfPolling(t *testing.T) {
 	require.Nil(t, waitForResponses()[0].Error)
 	require.Less(t, p.Now()-returnedAt, 5*farRTT)
 }
+
+func TestUnansweredRequestLeavesTheMemoryBudgetAtItsDeadline(t *testing.T) {
+	c, _ := startTransferCluster(t, 4<<10, 1, 300<<10)
+	controller := c.listRankedReplicas()[0].Environment().Admission
+	c.startDistantMove()
+	c.RunFor(time.Second)
+	request := newDeleteRequest()
+	request.SetElapsed(service.RequestTimeout - farRTT)
+	require.True(t, c.submitRequest(1, request).Error.IsRetryable(), "the deletion waits for the move")
+	c.RunFor(farRTT)
+	require.Zero(t, controller.GetReservedBytes(admission.Read))
+}

@@ -20,7 +20,7 @@ func (c *cluster) readSeq() uint64 {
 	return c.submitRequest(0, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}}).Page.Seq
 }
 
-// appendAsClients has clientCount new clients append editCount empty edits each.
+// appendAsClients has clientCount new clients append editCount empty edits each, at 500 clients a second.
 func (c *cluster) appendAsClients(prefix string, clientCount, editCount int, hasKnownSeq bool) {
 	const concurrency = 100
 	node := c.Nodes()[0]
@@ -40,6 +40,7 @@ func (c *cluster) appendAsClients(prefix string, clientCount, editCount int, has
 			}
 		})
 		require.True(c.t, c.RunUntil(time.Minute, func() bool { return answeredCount == startedCount }))
+		c.RunFor(200 * time.Millisecond)
 	}
 }
 
@@ -132,9 +133,9 @@ func TestWindowsOfPastClientsAreTrimmed(t *testing.T) {
 	c.appendEdits(0, 1, make([]string, service.ClientWindowSize)...)
 	c.appendAsClients("other", 1500, service.ClientWindowSize, false)
 	_, windowBytes := c.measureStoredWindows()
-	require.Less(t, windowBytes, 3<<20)
-	c.requireSeq(249, newAppend(249, ""))
-	c.requireCode(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, newAppend(248, ""))
+	require.Less(t, windowBytes, 1<<20)
+	c.requireSeq(253, newAppend(253, ""))
+	c.requireCode(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, newAppend(252, ""))
 	c.requireSeq(c.readSeq()+1, newAppend(service.ClientWindowSize+1, ""))
 }
 
@@ -145,4 +146,21 @@ func TestPermanentWindowsCountTowardTheSize(t *testing.T) {
 	require.Zero(t, c.submitRequest(0, wire.NewLocateRequest()).Location.SizeBytes)
 	c.appendAsClients(strings.Repeat("b", 250), 10000, 1, false)
 	require.Greater(t, c.submitRequest(0, wire.NewLocateRequest()).Location.SizeBytes, uint64(1<<20))
+}
+
+func TestCrowdThatWritesAtOnceDoesNotExpire(t *testing.T) {
+	c := newSizedCluster(t, 3, 3)
+	c.appendEdits(0, 1, "first")
+	node := c.Nodes()[0]
+	for index := range expiringClientCount {
+		request := newAppendRequest(newKnowingAppend(fmt.Sprint(index), 1, 1))
+		node.Do(func() {
+			getFabric(node).Service().Submit(documentID, request, func(response *wire.Response) { require.Nil(t, response.Error) })
+		})
+		if index%1000 == 0 {
+			c.RunFor(farRTT)
+		}
+	}
+	c.RunFor(time.Second)
+	require.EqualValues(t, 1+expiringClientCount, c.readSeq())
 }

@@ -8,8 +8,13 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// requestOverheadBytes is the memory of a waiting request beyond its encoded size.
-const requestOverheadBytes = 1 << 10
+const (
+	// requestOverheadBytes is the memory of a waiting request beyond its encoded size.
+	requestOverheadBytes = 1 << 10
+	// The sweeps for requests that are unanswered at their deadline are between these times apart.
+	minSweepDelay = 50 * time.Millisecond
+	sweepInterval = time.Second
+)
 
 // arrival is a request that a gateway or a router has sent to this node, from its admission to its response.
 type arrival struct {
@@ -79,6 +84,8 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 		return
 	}
 	arrived.admittedBytes = sizeBytes + requestOverheadBytes
+	r.admitted[arrived] = struct{}{}
+	r.sweepTimer.RunWithin(max(0, arrived.deadline-r.env.Clock.Now()) + minSweepDelay)
 	r.env.Admission.Post(class, arrived.dispatchRequest)
 }
 
@@ -109,5 +116,19 @@ func (a *arrival) releaseBytes() {
 	if a.admittedBytes > 0 {
 		a.router.env.Admission.Release(ClassifyRequest(a.request), a.admittedBytes)
 		a.admittedBytes = 0
+		delete(a.router.admitted, a)
+	}
+}
+
+// releaseExpiredArrivals keeps the budget independent of the handlers. A replica that is quarantined, for
+// example, never answers the requests that it holds.
+func (r *Router) releaseExpiredArrivals() {
+	for arrived := range r.admitted {
+		if arrived.deadline <= r.env.Clock.Now() {
+			arrived.releaseBytes()
+		}
+	}
+	if len(r.admitted) > 0 {
+		r.sweepTimer.Reset(sweepInterval)
 	}
 }

@@ -70,6 +70,9 @@ type Router struct {
 	shardRecords *shardRecords
 	// routes holds the keys with unanswered requests.
 	routes map[string]*route
+	// admitted holds the arrivals that have bytes of the memory budget. sweepTimer runs while there are any.
+	admitted   map[*arrival]struct{}
+	sweepTimer *host.Timer
 	// nextSearchAt is when the wide searches so far have used up their budget.
 	nextSearchAt time.Duration
 	// blockingVoters names the overdue nodes that have left a route without a quorum. While it is empty, a
@@ -84,6 +87,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
 		routes: map[string]*route{}, blockingVoters: map[string]bool{},
 	}
+	r.admitted, r.sweepTimer = map[*arrival]struct{}{}, env.Clock.NewTimer(r.releaseExpiredArrivals)
 	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)
 	return r
 }
