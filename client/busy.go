@@ -6,8 +6,14 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 )
 
-// busyPresenceInterval separates the SetPresence messages of a session while its node is busy.
-const busyPresenceInterval = time.Second
+const (
+	// busyPresenceInterval separates the SetPresence messages of a session while its node is busy.
+	busyPresenceInterval = time.Second
+	// A node sends no notice to an idle connection, or while its delay dips. For busyMemory after one, the
+	// client therefore seeks no nearer node, and pings after busyPingDelay, which still finds a stop within a second.
+	busyMemory    = 30 * time.Second
+	busyPingDelay = 600 * time.Millisecond
+)
 
 // throttle holds back a connection's Opens and Requests while its node is busy. Client.mutex guards it.
 type throttle struct {
@@ -26,6 +32,10 @@ func (t *throttle) recordBusy(notice *protocol.Busy) {
 }
 
 func (t *throttle) isBusy() bool { return t.maxRequests > 0 && readClock() < t.busyUntil }
+
+func (t *throttle) wasRecentlyBusy() bool {
+	return t.busyUntil > 0 && readClock() < t.busyUntil+busyMemory
+}
 
 func (t *throttle) holdRequest(send func(), hasEdits bool) {
 	if hasEdits {

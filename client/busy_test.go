@@ -92,6 +92,22 @@ func TestClientStaysWithBusyNodeUntilItStops(t *testing.T) {
 	})
 }
 
+func TestRecentlyBusyNodeIsPingedLaterButLeftWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, conn, dials := connectToBusyNode(t)
+		time.Sleep(busyDuration - time.Millisecond)
+		sendFrame(conn, busyNotice)
+		time.Sleep(busyDuration - time.Millisecond)
+		sendFrame(conn, busyNotice) // The notices cover the time of the client's second RTT sample.
+		time.Sleep(5 * time.Second)
+		openSession(t, c, "notes", client.SessionOptions{})
+		time.Sleep(500 * time.Millisecond)
+		require.NotNil(t, conn.takeOnlyMessage(t).GetOpen())
+		time.Sleep(500 * time.Millisecond)
+		require.NotEmpty(t, dials)
+	})
+}
+
 func TestOverloadedNodeIsNotDialledBeforeItsRetryHint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, dials := startScriptedClient(t)

@@ -113,7 +113,7 @@ func (c *connection) checkLiveness() {
 	if pinged {
 		deadline = c.pingedAt + c.rtt + max(c.getPongTimeout(), 3*c.getQueueingDelay(now))
 	} else if c.awaitedCount > 0 {
-		deadline = max(silentSince, c.awaitedSince) + max(pingDelay, 3*c.getQueueingDelay(now))
+		deadline = max(silentSince, c.awaitedSince) + max(c.getPingDelay(), 3*c.getQueueingDelay(now))
 	}
 	switch {
 	case now < deadline:
@@ -126,6 +126,13 @@ func (c *connection) checkLiveness() {
 		c.sendPing()
 		c.timer.Reset(c.rtt + pingDelay)
 	}
+}
+
+func (c *connection) getPingDelay() time.Duration {
+	if c.wasRecentlyBusy() {
+		return busyPingDelay
+	}
+	return pingDelay
 }
 
 func (c *connection) getPongTimeout() time.Duration {

@@ -165,7 +165,7 @@ func (c *Client) runRace(ctx context.Context, r *race) {
 func (c *Client) mustDelayRace(r *race) bool {
 	c.mutex.Lock()
 	defer c.unlock()
-	return c.isTransferring() || r.probeInterval > 0 && c.connection != nil && (c.connection.isBusy() || c.connection.isLocating)
+	return c.isTransferring() || r.probeInterval > 0 && c.connection != nil && (c.connection.wasRecentlyBusy() || c.connection.isLocating)
 }
 
 // getUrgentSignal returns nil after the first round, so that typing does not shorten a backoff.

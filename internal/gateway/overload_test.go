@@ -49,6 +49,19 @@ func TestBusyNodeRepeatsItsNoticeWhileAnAnswerIsAwaited(t *testing.T) {
 	require.Nil(t, s.readResult().Error)
 }
 
+func TestTypistsDoNotReduceTheRequestsOfAMultiplexedConnection(t *testing.T) {
+	f, loop := startGatedGateway(t)
+	var sockets []*testSocket
+	for range 20 {
+		sockets = append(sockets, f.dialSocket())
+	}
+	defer loop.Stall(admission.BusyDelay)()
+	for _, s := range sockets {
+		s.sendMessages(openEditor)
+		require.EqualValues(t, 256, readUntil(s, (*protocol.ServerMessage).GetBusy).MaxRequests)
+	}
+}
+
 func TestBacklogOfReadsRefusesOpensAndReadsButNotEdits(t *testing.T) {
 	f, loop := startGatedGateway(t)
 	s := f.dialSocket()

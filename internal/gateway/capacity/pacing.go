@@ -10,6 +10,8 @@ import (
 const (
 	acceptBatchSize = 16
 	acceptBatchCost = 320 * time.Microsecond
+	// maxAcceptPause leaves a node 50 new connections a second, however busy it is.
+	maxAcceptPause = acceptBatchSize * 20 * time.Millisecond
 
 	// readBatchInterval leaves half of a client's timeout for the answer to a ping that has waited meanwhile.
 	readBatchInterval = timeouts.ClientSilence / 2
@@ -22,14 +24,15 @@ const (
 	maxPingPause = time.Second
 )
 
-// GetAcceptPause returns how long a listener waits before it accepts connection number acceptedCount. The
-// pauses grow while the node is short of CPU, but not with a backlog of reads. Connections wait for that
+// GetAcceptPause returns how long a listener waits before it accepts connection number acceptedCount. A
+// connection costs nothing in the kernel's queue, and nearly a whole handshake if it is accepted and refused,
+// so the pause is as long as edits wait. It does not grow with a backlog of reads. Connections wait for that
 // in AdmitHandshake, because those that overflow the kernel's queue return only after up to half a minute.
 func (g *Gate) GetAcceptPause(acceptedCount int) time.Duration {
 	if acceptedCount%acceptBatchSize != 0 {
 		return 0
 	}
-	return g.GetInterval(admission.Control, acceptBatchCost)
+	return min(acceptBatchCost+g.GetDelay(admission.Edit), maxAcceptPause)
 }
 
 // ReadPacer makes a busy node read the socket of a client that sends a lot in batches. System calls are most

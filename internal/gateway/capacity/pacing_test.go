@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/stretchr/testify/require"
 )
 
@@ -38,4 +39,22 @@ func TestOnlyAFloodIsReadInBatches(t *testing.T) {
 		}
 		require.InDelta(t, expectedReadCount, readCount, 3, "a request every %v", interval)
 	}
+}
+
+func TestAcceptsSlowDownWithTheDelayOfEditsButNotOfReads(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	measureAcceptRate := func() float64 {
+		const acceptCount = 1600
+		var total time.Duration
+		for count := range acceptCount {
+			total += loop.GetAcceptPause(count)
+		}
+		return acceptCount / total.Seconds()
+	}
+	defer loop.Stall(time.Second)()
+	require.Greater(t, measureAcceptRate(), 10_000.0)
+	loop.SetClientDelay(100 * time.Millisecond)
+	require.InDelta(t, 160, measureAcceptRate(), 1)
+	loop.SetClientDelay(time.Minute)
+	require.InDelta(t, 50, measureAcceptRate(), 1)
 }

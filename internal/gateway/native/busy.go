@@ -17,12 +17,16 @@ const (
 	// Notices take at most 1/noticeShare of a core, and less of one that is short of time. So their interval
 	// grows, within these bounds, with the number of connections that get them.
 	minNoticeInterval, maxNoticeInterval = 400 * time.Millisecond, timeouts.Request
-	noticeCost                           = 20 * time.Microsecond
-	noticeShare                          = 10
-	// noticeMargin is how late the next notice may be.
+	noticeCost                           = 50 * time.Microsecond
+	noticeShare                          = 4
+	// noticeMargin is how late the next notice may be, unless edits wait even longer.
 	noticeMargin = 300 * time.Millisecond
-	// The connections that get notices may have busyRequestCount Opens and Requests together.
-	busyRequestCount = 4096
+	// A connection is multiplexed if it awaits more answers than one typist would. Such connections may have
+	// busyRequestCount Opens and Requests together, and each at most 1/minRequestShareCount of that. The others
+	// need only one each, and counting them would leave a backend with one request at a time.
+	minMultiplexedCount  = 5
+	busyRequestCount     = 4096
+	minRequestShareCount = 16
 )
 
 // busyState is what a connection has told its client of the node's load. None of it uses the event loop.
@@ -33,6 +37,8 @@ type busyState struct {
 	mutex sync.Mutex
 	// isNotifying is set while a timer for repeatNotice is pending.
 	isNotifying bool
+	// multiplexedCount is what the connection adds to Handler.multiplexedCount: 0 or 1.
+	multiplexedCount int64
 	// noticeDueAt is when the last notice needs a successor.
 	noticeDueAt time.Time
 
@@ -86,11 +92,20 @@ func (c *connection) startNotices() {
 func (c *connection) enqueueNotice() {
 	notifiedCount := c.notifiedCount.Load()
 	cost := time.Duration(notifiedCount) * noticeCost
-	interval := min(max(minNoticeInterval, noticeShare*cost, c.config.Gate.GetInterval(admission.Control, cost)), maxNoticeInterval)
+	interval := min(max(minNoticeInterval, noticeShare*cost, c.config.Gate.GetInterval(admission.Read, cost)), maxNoticeInterval)
 	c.busy.noticeDueAt = time.Now().Add(interval)
+	duration := interval + max(noticeMargin, c.config.Gate.GetDelay(admission.Edit))
+	shareCount := max(minRequestShareCount, c.setMultiplexed(min(1, c.busy.awaitedCount.Load()/minMultiplexedCount)))
 	c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Busy{Busy: &protocol.Busy{
-		DurationMs: uint32((interval + noticeMargin).Milliseconds()), MaxRequests: uint32(max(1, busyRequestCount/notifiedCount)),
+		DurationMs: uint32(duration.Milliseconds()), MaxRequests: uint32(max(1, busyRequestCount/shareCount)),
 	}}})
+}
+
+// setMultiplexed requires busyState.mutex, and returns the new Handler.multiplexedCount.
+func (c *connection) setMultiplexed(count int64) int64 {
+	delta := count - c.busy.multiplexedCount
+	c.busy.multiplexedCount = count
+	return c.multiplexedCount.Add(delta)
 }
 
 func (c *connection) repeatNotice() {
@@ -101,6 +116,7 @@ func (c *connection) repeatNotice() {
 		if c.busy.awaitedCount.Load() == 0 || !c.config.Gate.IsBusy() || c.socket.Context().Err() != nil {
 			c.busy.isNotifying = false
 			c.notifiedCount.Add(-1)
+			c.setMultiplexed(0)
 			return
 		}
 		c.enqueueNotice()

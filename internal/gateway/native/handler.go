@@ -63,9 +63,9 @@ type Handler struct {
 	config Config
 	pages  pageEncoder
 	runs   pagememo.Memo[parts]
-	// notifiedCount counts the connections that get Busy notices.
-	notifiedCount atomic.Int64
-	startedAt     time.Time
+	// notifiedCount counts the connections that get Busy notices, and multiplexedCount those of them with many requests.
+	notifiedCount, multiplexedCount atomic.Int64
+	startedAt                       time.Time
 }
 
 // New returns a Handler.

@@ -25,6 +25,8 @@ type peerState struct {
 	idleTime time.Duration
 }
 
+func (s peerState) isAbandoned() bool { return s.hasClosed && s.idleTime >= minAbandonedAge }
+
 // WatchAbandonment returns a function that reports whether r has waited, as in a paused node, and its client
 // has closed the connection. The request's context ends too, but only after a race with the handler.
 //
@@ -37,7 +39,8 @@ func WatchAbandonment(r *http.Request) (isAbandoned func() bool) {
 	initial := getPeerState(conn.Stream)
 	return func() bool {
 		current := getPeerState(conn.Stream)
-		return current.hasClosed && max(initial.idleTime, current.idleTime) >= minAbandonedAge
+		current.idleTime = max(initial.idleTime, current.idleTime)
+		return current.isAbandoned()
 	}
 }
 

@@ -43,7 +43,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if l.acceptedCount++; gate != nil {
 			time.Sleep(gate.GetAcceptPause(l.acceptedCount))
 		}
-		conn, err := l.Listener.Accept()
+		conn, err := l.acceptAwaited()
 		if err != nil {
 			return nil, err
 		}
@@ -64,6 +64,17 @@ func (l *listener) Accept() (net.Conn, error) {
 			conn.(*nonblocking.Conn).OnReadable = func() { accepted.readWait.Store(int64(gate.WaitToRead())) }
 		}
 		return accepted, nil
+	}
+}
+
+// acceptAwaited skips the connections whose clients gave up while a busy node left them in the kernel's queue.
+func (l *listener) acceptAwaited() (net.Conn, error) {
+	for gate := l.config.Gate; ; {
+		conn, err := l.Listener.Accept()
+		if err != nil || gate == nil || !gate.IsBusy() || !getPeerState(conn.(Stream)).isAbandoned() {
+			return conn, err
+		}
+		conn.Close()
 	}
 }
 

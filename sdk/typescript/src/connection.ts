@@ -227,6 +227,7 @@ export class Connection {
     this.liveness = new LivenessMonitor(
       {
         getExpectation: () => this.getExpectation(),
+        wasRecentlyBusy: () => this.throttle.wasRecentlyBusy,
         getBusyMs: () => this.throttle.remainingMs,
         sendPing: () => void this.measureRtt(),
         handleSilence: (signal) => this.onSilence?.(signal),

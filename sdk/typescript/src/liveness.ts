@@ -5,6 +5,8 @@ import { STALL_TIMEOUT_MS } from "./transfer.ts";
 // library. Both grow with the queueing delay, so that overload causes neither pings nor reconnects.
 const PING_DELAY_MS = 100;
 const PONG_TIMEOUT_MS = 200;
+/** It saves a busy node most pings, and still finds one that has stopped within a second. */
+const BUSY_PING_DELAY_MS = 600;
 const QUEUEING_FACTOR = 3;
 const QUEUEING_HALF_LIFE_MS = 2000;
 const KEEPALIVE_INTERVAL_MS = 10_000;
@@ -27,6 +29,7 @@ export interface LivenessTarget {
   getExpectation(): Expectation;
   /** Returns the time until the node's last Busy notice expires. */
   getBusyMs?(): number;
+  wasRecentlyBusy?(): boolean;
   sendPing(): void;
   /** The node is silent. `signal` aborts when it sends a message or the monitor stops. */
   handleSilence(signal: AbortSignal): void;
@@ -118,7 +121,8 @@ export class LivenessMonitor {
 
   private checkSilence(): void {
     const isIdle = this.target.getExpectation() === "none";
-    const intervalMs = isIdle ? KEEPALIVE_INTERVAL_MS : this.extendForQueueing(PING_DELAY_MS);
+    const pingDelayMs = this.target.wasRecentlyBusy?.() ? BUSY_PING_DELAY_MS : PING_DELAY_MS;
+    const intervalMs = isIdle ? KEEPALIVE_INTERVAL_MS : this.extendForQueueing(pingDelayMs);
     const remainingMs = Math.max(
       this.silentSince + intervalMs - performance.now(),
       this.getBusyMs(),

@@ -43,7 +43,7 @@ export async function waitForNearerSite(
     ]);
     await current.waitForTransfers();
     if (hasNetworkChanged ?? locator?.isSearchDue) nearer = await locator?.checkLocation(current);
-    if (current.throttle.isBusy) continue;
+    if (current.throttle.wasRecentlyBusy) continue;
     for (const site of listBetterSites(current, ranking)) {
       nearer ??= await dialSite(site, ranking, PROBE_TIMEOUT_MS, current.signal).catch(
         () => undefined,

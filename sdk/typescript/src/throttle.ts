@@ -1,10 +1,14 @@
 import type * as protocol from "./protocol.ts";
 
+/** A node sends no notice to an idle connection, or while its delay dips, so one counts for this long. */
+const BUSY_MEMORY_MS = 30_000;
+
 /** Holds back the Opens and Requests of a connection while its node is busy. */
 export class RequestThrottle {
   /** The streams whose Open or Request has no answer. */
   readonly unansweredIds = new Set<number>();
   private busyUntil = 0;
+  private rememberedUntil = 0;
   private maxRequests = 1;
   private timer?: ReturnType<typeof setTimeout>;
   /** Each function sends at most one Open or Request. Those of sessions with pending edits go first. */
@@ -20,8 +24,13 @@ export class RequestThrottle {
     return this.busyUntil > 0 && this.remainingMs > 0;
   }
 
+  get wasRecentlyBusy(): boolean {
+    return performance.now() < this.rememberedUntil;
+  }
+
   recordBusy({ durationMs, maxRequests }: protocol.Busy): void {
     this.busyUntil = performance.now() + durationMs;
+    this.rememberedUntil = this.busyUntil + BUSY_MEMORY_MS;
     this.maxRequests = Math.max(1, maxRequests);
     clearTimeout(this.timer);
     this.timer = setTimeout(() => this.endNotice(), durationMs);

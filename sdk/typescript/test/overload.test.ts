@@ -73,6 +73,16 @@ test("a client leaves a silent node only after its Busy notice has expired", asy
   expect(performance.now() - startedAt).toBeGreaterThan(2 * OBSERVATION_MS);
 });
 
+test("a node whose Busy notice has just expired gets longer to answer", async () => {
+  const { node, client, session } = await openSession({ busy: { durationMs: 1, maxRequests: 1 } });
+  const startedAt = performance.now();
+  for (const socket of node.server.clients) socket.pause();
+  node.server.removeAllListeners("connection");
+  session.submit(new Uint8Array());
+  await expect.poll(() => client.endpoint?.site).toBe("london");
+  expect(performance.now() - startedAt).toBeGreaterThan(1.5 * OBSERVATION_MS);
+});
+
 test("a client avoids a site for as long as it asks", async () => {
   const { client, send } = await openSession();
   const startedAt = performance.now();
