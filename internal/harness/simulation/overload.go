@@ -133,7 +133,8 @@ func (r *overloadRun) measureCapacity() (userCount float64) {
 	for count := 4; !r.hasEnded(); count *= 2 {
 		r.setUserCount(count)
 		undoLimit := r.load.limit(r)
-		goodput, _ := r.runUsers(time.Second, 2*time.Second)
+		// Few users need longer for a stable rate.
+		goodput, _ := r.runUsers(time.Second, max(4*time.Second, time.Minute/time.Duration(count)))
 		undoLimit()
 		userRate, r.report.Capacity = max(userRate, goodput/float64(count)), max(r.report.Capacity, goodput)
 		if goodput <= 0.6*userRate*float64(count) {
