@@ -10,8 +10,8 @@ import (
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-// readerBatchSize readers are woken together.
-const readerBatchSize = 16
+// ReaderBatchSize readers are woken together.
+const ReaderBatchSize = 16
 
 // readerQueue holds the goroutines whose client sockets have become readable while the node is short of CPU.
 //
@@ -29,9 +29,12 @@ type waitingReader struct {
 	queuedAt time.Time
 }
 
+// IsShortOfCPU reports whether readers have to wait.
+func (g *Gate) IsShortOfCPU() bool { return g.GetDelay(admission.Control) >= timeouts.BusyDelay }
+
 // WaitToRead returns when a client's socket may be read. Waiting readers get half of the CPU time.
 func (g *Gate) WaitToRead() (wait time.Duration) {
-	isShortOfCPU := g.GetDelay(admission.Control) >= timeouts.BusyDelay
+	isShortOfCPU := g.IsShortOfCPU()
 	q := &g.readers
 	q.mutex.Lock()
 	if !isShortOfCPU && len(q.waiting) == 0 {
@@ -68,7 +71,7 @@ func (g *Gate) wakeReaders() bool {
 		return false
 	}
 	g.SetClientDelay(time.Since(q.waiting[0].queuedAt))
-	count := min(len(q.waiting), readerBatchSize)
+	count := min(len(q.waiting), ReaderBatchSize)
 	for _, reader := range q.waiting[:count] {
 		close(reader.started)
 	}

@@ -30,6 +30,9 @@ type gateway struct {
 	// backlog holds the connections that the kernel has accepted.
 	backlog       []*handshake
 	acceptedCount int
+
+	dispatcher     *world.Goroutine
+	waitingReaders []*socket
 }
 
 func (c *Cluster) getGateway(node *world.Node) *gateway {
@@ -37,7 +40,7 @@ func (c *Cluster) getGateway(node *world.Node) *gateway {
 	if g == nil || !g.IsOpen() {
 		controller := node.Environment().Admission
 		g = &gateway{
-			Connection: ConnectTo(node), cluster: c, gate: capacity.NewGate(controller), listener: node.NewGoroutine(),
+			Connection: ConnectTo(node), cluster: c, gate: capacity.NewGate(controller), listener: node.NewGoroutine(), dispatcher: node.NewGoroutine(),
 			mailbox: &mailbox.Service{Fabric: GetFabric(node).Service(), Admission: controller, Now: c.Now, ObserveAck: func(float64) {}},
 		}
 		c.gateways[node] = g

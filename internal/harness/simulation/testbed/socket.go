@@ -23,16 +23,13 @@ type socket struct {
 
 	// These fields belong to the node.
 	goroutine       *world.Goroutine
+	input           []inputMessage
 	output          []func()
 	outputBytes     int
 	isWriting       bool
 	writtenAt       time.Duration
 	unansweredCount int
 	pongs           capacity.PongPacer
-}
-
-func (s *socket) sendToNode(sizeBytes int, handle func()) {
-	s.cluster.AfterFunc(s.rtt/2, func() { s.goroutine.Run(world.MessageCost+world.GetBytesCost(sizeBytes), handle) })
 }
 
 // sendToClient writes at once if the event loop sends a small message. Those of one event share the write.
