@@ -41,7 +41,7 @@ type confirmer struct {
 type reader struct {
 	request   *wire.Request
 	arrivedAt time.Duration
-	// done receives a response of its own, without content.
+	// done receives a response of its own, with all the content that request needs or with none.
 	done func(*wire.Response)
 }
 
@@ -80,6 +80,11 @@ func (c *confirmer) sendRequest() {
 		if response.Error == nil {
 			d.setVersion(getVersion(response))
 			requested.remaining = getConfirmedSpan(request.GetRead(), response)
+			if len(readers) == 1 && getConfirmedSpan(readers[0].request.GetRead(), response).isSmallPage(response.Page, response.Fragment) {
+				requested.finish(nil)
+				readers[0].done(response)
+				return
+			}
 		}
 		requested.handleResponse(response, responder)
 		answerReaders(readers, response)

@@ -54,6 +54,15 @@ type span struct {
 
 func (s span) isEmpty() bool { return s.SnapshotIndex == 0 && s.Seq >= s.endSeq }
 
+// isSmallPage reports whether page holds exactly the content of s, and too little to be worth caching.
+// Most reads are like that, and passing them through the cache would double their cost.
+func (s span) isSmallPage(page *wire.Page, fragment *wire.Fragment) bool {
+	if fragment != nil || !hasContent(page) || (page.Snapshot != nil) != (s.SnapshotIndex != 0) || s.Seq+uint64(len(page.Edits)) != s.endSeq {
+		return false
+	}
+	return (len(page.Edits) == 0 || page.Edits[0].Seq == s.Seq+1) && getMemoryBytes(page) < minRetainedBytes
+}
+
 // version is the history and the snapshot that a confirmation has named.
 type version struct{ historyID, snapshotIndex, snapshotSeq uint64 }
 

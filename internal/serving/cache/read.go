@@ -38,7 +38,7 @@ func (c *Cache) Read(key string, request *wire.Request, upstream Upstream, size 
 
 func (d *document) attemptRead(request *wire.Request, upstream Upstream, size PageSize, attemptCount int, done func(*wire.Response)) {
 	d.confirmRead(request, upstream, func(response *wire.Response) {
-		if response.Error != nil {
+		if response.Error != nil || hasContent(response.Page) {
 			done(response)
 			return
 		}

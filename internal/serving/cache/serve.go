@@ -18,7 +18,7 @@ const (
 func (c *Cache) ServeGateway(gateway *link.Peer, key string, request *wire.Request, upstream Upstream, reply func(*wire.Response)) {
 	d, read := c.acquireDocument(key), request.GetRead()
 	respond := func(response *wire.Response) {
-		if response.Error == nil {
+		if response.Error == nil && !hasContent(response.Page) {
 			d.addContent(response, d.newStream(gateway, read, response, wire.Tier_TIER_SITE), inlineBytes)
 		}
 		reply(response)
@@ -34,7 +34,7 @@ func (c *Cache) ServeGateway(gateway *link.Peer, key string, request *wire.Reque
 // ServeSite answers a read at the owner. confirm gets the linearizable state of the document.
 func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, confirm func(*wire.Read, func(*wire.Response)), reply func(*wire.Response)) {
 	respond := func(response *wire.Response) {
-		if response.Error != nil {
+		if response.Error != nil || c.addSmallPage(key, getServedSpan(request.GetRead(), response), response.Page) {
 			reply(response)
 			return
 		}
@@ -65,6 +65,22 @@ func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, co
 	} else {
 		confirm(request.GetRead(), respond)
 	}
+}
+
+// addSmallPage reads a few edits straight from the replica into confirmed, and reports whether that has all of needed.
+func (c *Cache) addSmallPage(key string, needed span, confirmed *wire.Page) bool {
+	if confirmed == nil || needed.SnapshotIndex != 0 || needed.endSeq > needed.Seq+minRetainedBytes/overheadBytes {
+		return false
+	}
+	if needed.isEmpty() {
+		return true
+	}
+	page, fragment := c.sources.ReadReplica(key, needed.Position, needed.endSeq)
+	if !needed.isSmallPage(page, fragment) {
+		return false
+	}
+	confirmed.Edits = page.Edits
+	return true
 }
 
 func getServedSpan(read *wire.Read, response *wire.Response) span {
