@@ -3,6 +3,8 @@ package document
 import (
 	"sort"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -118,10 +120,22 @@ type scanEnd struct{ seq, index uint64 }
 func (s *Split) findIndex(seq uint64) uint64 {
 	first, last := s.log.AppliedRange()
 	laterOffset := sort.Search(int(last-first+1), func(offset int) bool {
-		_, command := s.readCommand(first + uint64(offset))
-		return command == nil || command.PreviousSeq > seq
+		isLater := true
+		s.log.ScanCommands(first+uint64(offset), func(entry *wire.Entry) bool {
+			isLater = decodePreviousSeq(entry.Data) > seq
+			return false
+		})
+		return isLater
 	})
 	return first + uint64(laterOffset) - 1
+}
+
+// decodePreviousSeq decodes only the first field of a wire.DocumentCommand, which is omitted if it is 0.
+func decodePreviousSeq(command []byte) (previousSeq uint64) {
+	if number, _, tagBytes := protowire.ConsumeTag(command); number == 1 {
+		previousSeq, _ = protowire.ConsumeVarint(command[tagBytes:])
+	}
+	return previousSeq
 }
 
 // readCommand returns the first applied command from a log index on, or nil.
