@@ -25,7 +25,7 @@ var errCheckFailed = errors.New("check failed")
 func newRootCommand() *cobra.Command {
 	return usage.NewRootCommand("bivane-bench", "Measure and check the Bivane fabric under load and faults",
 		newRunCommand(), newReportCommand(), newGeneratorCommand(), newReplayCommand(), newSimulateCommand(),
-		newOverloadCommand(), newTypistCommand())
+		newOverloadCommand(), newTCPCommand(), newTypistCommand())
 }
 
 func main() {

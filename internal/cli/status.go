@@ -107,6 +107,7 @@ func printSummary(output io.Writer, status *wire.ClusterStatus) {
 		fmt.Fprintf(output, "Removed:\t%s\n", strings.Join(removed, ", "))
 	}
 	printProblems(output, status)
+	printNetworkWarning(output, status.Nodes)
 	for _, node := range status.Nodes {
 		if node.DamagedRanges+node.QuarantinedReplicas > 0 {
 			fmt.Fprintf(output, "Node %s has found damage on its disk, and %d of its replicas await repair. Check the disk, and do not empty it.\n",
@@ -116,5 +117,13 @@ func printSummary(output io.Writer, status *wire.ClusterStatus) {
 	if slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.BlockedReplicas > 0 }) {
 		fmt.Fprintln(output,
 			"Restarted replicas wait for an unreachable node. Start it, or run `bivane node remove --lost NODE` if its disk is gone.")
+	}
+}
+
+// printNetworkWarning prints one line, because all machines of a cluster tend to have the same kernel.
+func printNetworkWarning(output io.Writer, nodes []*wire.NodeStatus) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *wire.NodeStatus) bool { return node.NetworkWarning == "" })
+	if len(nodes) > 0 {
+		fmt.Fprintf(output, "Slow TCP on %d of the nodes, such as %s: %s.\n", len(nodes), nodes[0].Name, nodes[0].NetworkWarning)
 	}
 }

@@ -27,6 +27,8 @@ type Environment struct {
 	// Allocate passes an empty buffer with capacityBytes to done, in a later event. Clearing a large one
 	// takes too long for the event loop.
 	Allocate func(capacityBytes int, done func([]byte))
+	// NetworkWarning, unless empty, tells operators how the host makes connections slow.
+	NetworkWarning string
 	// Restart ends this boot soon after the current turn, as a crash does, and starts a new one from the same disk.
 	Restart func()
 }

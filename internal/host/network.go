@@ -27,6 +27,10 @@ type Network interface {
 	Send(connection ConnectionID, frame *wire.Frame) int
 	// SetPacingRate limits the rate at which the connection's packets leave, also those that are queued.
 	SetPacingRate(connection ConnectionID, bytesPerSecond int)
+	// TuneForBulk has the connection keep its rate while it is idle and when it loses packets.
+	TuneForBulk(connection ConnectionID)
+	// CountLostPackets returns how many packets the connection has had to send again.
+	CountLostPackets(connection ConnectionID) int
 	// Close discards the connection. Events for it that were already queued may still arrive.
 	Close(connection ConnectionID)
 }

@@ -169,6 +169,9 @@ func (n *node) startFabric(context.Context) error {
 			}()
 		},
 	}
+	if n.env.NetworkWarning = n.platform.NetworkWarning; n.env.NetworkWarning != "" {
+		n.logger.Warn(n.env.NetworkWarning)
+	}
 	n.env.BootID = n.env.NewID()
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"time"
 
@@ -26,6 +27,8 @@ type Platform struct {
 	GetWallTime func() time.Time
 
 	// The remaining fields are optional.
+	// NetworkWarning is that of host.Environment.
+	NetworkWarning  string
 	PlacementPolicy placement.Policy
 	Observer        fabric.Observer
 	// OnTurnEnd runs on the event loop.
@@ -41,7 +44,15 @@ type PlatformLoader func(settings *config.Config, self *wire.Node) (Platform, er
 // NewSystemPlatform returns the operating system's disk, network and clock.
 func NewSystemPlatform() Platform {
 	return Platform{
-		FS: storage.DiskFS, Dial: nonblocking.Dial, GetWallTime: time.Now,
+		FS: storage.DiskFS, Dial: nonblocking.Dial, GetWallTime: time.Now, NetworkWarning: describeNetworkLimit(),
 		WrapListener: func(listener net.Listener) net.Listener { return nonblocking.Listener{Listener: listener} },
 	}
+}
+
+func describeNetworkLimit() string {
+	if err := nonblocking.CheckBBR(); err != nil {
+		return fmt.Sprintf("the kernel refuses BBR (%v), so distant opens and moves take several times longer; "+
+			"load the module tcp_bbr, install deploy/sysctl.conf and restart the node", err)
+	}
+	return ""
 }

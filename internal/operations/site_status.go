@@ -135,6 +135,7 @@ func (m *Manager) describeLocalNode(census repair.Census, dormantCount int) *wir
 	transfers := m.Migrator.Statistics()
 	status := describeNode(m.Overlay.LocalNode(), m.determineLocalState())
 	status.Version, status.UptimeSeconds = version.Get(), uint32(now.Seconds())
+	status.NetworkWarning = m.Env.NetworkWarning
 	status.SafeToStop = census.AtRiskGroups == 0
 	status.Splits = uint32(census.Splits)
 	status.UnderReplicatedSplits = uint32(census.UnderReplicatedSplits)

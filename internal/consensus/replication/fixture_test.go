@@ -54,6 +54,10 @@ func (*fixtureHost) Checkpoint()                                 {}
 func (*fixtureHost) Flush()                                      {}
 func (*fixtureHost) StopOwnership()                              {}
 
+func (h *fixtureHost) TuneForBulk(host.ConnectionID) {}
+
+func (h *fixtureHost) CountLostPackets(host.ConnectionID) int { return 0 }
+
 func (h *fixtureHost) SetPacingRate(host.ConnectionID, int) {}
 
 func (h *fixtureHost) Dial(string) host.ConnectionID {

@@ -98,6 +98,6 @@ func (s *sender) isSpareAppend(message *wire.RaftMessage, recipient *endpoint) b
 			return r.engine.env.Disk.SyncDuration() < recipientRTT
 		}
 		rtt, _ := voter.peer.RTT()
-		return rtt < recipientRTT && !voter.peer.IsOverdue() && voter.hasAckedInTime
+		return rtt < recipientRTT && !voter.peer.IsOverdue() && !voter.peer.IsLossy() && voter.hasAckedInTime
 	})
 }

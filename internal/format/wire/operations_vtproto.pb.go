@@ -387,6 +387,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.QueuedTransfers = m.QueuedTransfers
 	r.DamagedRanges = m.DamagedRanges
 	r.QuarantinedReplicas = m.QuarantinedReplicas
+	r.NetworkWarning = m.NetworkWarning
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1423,6 +1424,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NetworkWarning) > 0 {
+		i -= len(m.NetworkWarning)
+		copy(dAtA[i:], m.NetworkWarning)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NetworkWarning)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.QuarantinedReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedReplicas))
 		i--
@@ -2280,6 +2290,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.QuarantinedReplicas != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedReplicas))
+	}
+	l = len(m.NetworkWarning)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5236,6 +5250,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkWarning", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NetworkWarning = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

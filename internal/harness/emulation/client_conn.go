@@ -51,7 +51,8 @@ func DialClient(ctx context.Context, address string, path Path) (net.Conn, error
 	}
 	c := &clientConn{poller: pollers[rand.N(len(pollers))], localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
 	c.incoming.route, c.outgoing.route, c.readStateChanged.L = path, path, &c.mutex
-	c.incoming.sender, c.outgoing.sender = newTCPSender(path.TCP), newTCPSender(path.TCP)
+	c.incoming.sender.configure(path.TCP)
+	c.outgoing.sender.configure(path.TCP)
 	s := c.poller.scheduler
 	c.readTimer = s.newTimer(c.wakeReader)
 	c.deadlineTimer = s.newTimer(c.wakeReader)

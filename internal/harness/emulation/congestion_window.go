@@ -12,6 +12,8 @@ type CongestionControl string
 const (
 	BBR   CongestionControl = "bbr"
 	Cubic CongestionControl = "cubic"
+	// AsRequested is CUBIC until the node asks for BBR, as on most Linux systems.
+	AsRequested CongestionControl = "requested"
 )
 
 const initialWindowPackets = 10

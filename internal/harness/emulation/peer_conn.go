@@ -80,7 +80,7 @@ func (c *peerConn) setPeer(peer *endpoint) {
 	c.incoming.route = peerRoute{emulator: e, peer: peer}
 	if peer.site != e.self.site {
 		c.incoming.flow, c.egress = e.ingress.newFlow(), e.egress.newFlow()
-		c.incoming.sender = newTCPSender(e.TCP)
+		c.incoming.sender.configure(e.TCP)
 	}
 }
 
@@ -98,10 +98,23 @@ func (c *peerConn) Read(buffer []byte) (int, error) {
 	return c.delayedConn.Read(buffer)
 }
 
-// HasUnreadInput implements transport.InputPeeker. It includes the bytes that are still in flight.
+// HasUnreadInput implements transport.TCPControl. It includes the bytes that are still in flight.
 func (c *peerConn) HasUnreadInput() bool {
 	return !c.incoming.route.isBlocked() && (c.hasSegments.Load() || nonblocking.HasUnreadInput(c.raw))
 }
+
+// SetPacingRate implements transport.TCPControl. The emulated uplink has no queue for pacing to avoid.
+func (*peerConn) SetPacingRate(int) {}
+
+// UseBBR implements transport.TCPControl. Each end computes the sender of the other, and both ends ask for the same.
+func (c *peerConn) UseBBR() {
+	if c.emulator.TCP.CongestionControl == AsRequested {
+		c.incoming.sender.isBBRRequested.Store(true)
+	}
+}
+
+// CountLostPackets implements transport.TCPControl, for the incoming direction.
+func (c *peerConn) CountLostPackets() int { return int(c.incoming.sender.lostCount.Load()) }
 
 // TryWrite implements transport.NonBlockingWriter.
 func (c *peerConn) TryWrite(data []byte) (int, error) {

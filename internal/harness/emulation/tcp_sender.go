@@ -2,6 +2,7 @@ package emulation
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,10 @@ type tcpSender struct {
 	// lastAckAt is the time of the last ack, or of the first packet after it that found nothing in flight.
 	lastAckAt  time.Duration
 	lastSentAt time.Duration
+
+	// Only these fields are safe for concurrent use.
+	isBBRRequested atomic.Bool
+	lostCount      atomic.Int64
 }
 
 type sentPacket struct {
@@ -39,8 +44,8 @@ type sentPacket struct {
 	isLost      bool
 }
 
-func newTCPSender(behaviour TCP) tcpSender {
-	return tcpSender{loss: behaviour.Loss, drawFraction: rand.Float64, window: behaviour.CongestionControl.newWindow()}
+func (s *tcpSender) configure(behaviour TCP) {
+	s.loss, s.drawFraction, s.window = behaviour.Loss, rand.Float64, behaviour.CongestionControl.newWindow()
 }
 
 // transmission says when the packets of one write leave.
@@ -53,6 +58,9 @@ type transmission struct {
 }
 
 func (s *tcpSender) sendBytes(writtenAt, rtt time.Duration, byteCount int) (result transmission) {
+	if cubic, isCubic := s.window.(*cubicWindow); isCubic && s.isBBRRequested.Load() {
+		s.window = &bbrWindow{size: cubic.getSize(), packetsPerRTT: cubic.size}
+	}
 	for index := range max(1, (byteCount+packetBytes-1)/packetBytes) {
 		isLost := s.drawLoss()
 		sentAt := s.schedulePacket(writtenAt, rtt, isLost)
@@ -68,6 +76,7 @@ func (s *tcpSender) sendBytes(writtenAt, rtt time.Duration, byteCount int) (resu
 			result.completedAt, result.tailResentAt = max(result.completedAt, resentAt), 0
 		}
 		if isLost {
+			s.lostCount.Add(1)
 			result.tailResentAt = sentAt + s.getTailTimeout(sentAt, rtt)
 		}
 		s.lastSentAt = sentAt

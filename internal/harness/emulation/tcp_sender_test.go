@@ -53,7 +53,9 @@ func (c transferCase) runModel() time.Duration {
 	var durations []time.Duration
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 30 * c.connectionCount {
-		client, server, now := newTCPSender(c.TCP), newTCPSender(c.TCP), time.Duration(0)
+		client, server, now := &tcpSender{}, &tcpSender{}, time.Duration(0)
+		client.configure(c.TCP)
+		server.configure(c.TCP)
 		client.drawFraction, server.drawFraction = random.Float64, random.Float64
 		sendMessage := func(sender *tcpSender, sizeBytes int) {
 			sent := sender.sendBytes(now, c.rtt, sizeBytes)
@@ -80,7 +82,8 @@ func TestModelIsCloseToKernelTCP(t *testing.T) {
 
 func TestNextWriteRevealsALostPacketBeforeItsTimeout(t *testing.T) {
 	const rtt = 10 * time.Millisecond
-	queue := delayQueue{route: Path{RTT: rtt}, sender: newTCPSender(TCP{Loss: 1})}
+	queue := delayQueue{route: Path{RTT: rtt}}
+	queue.sender.configure(TCP{Loss: 1})
 	queue.pushSegment([]byte("lost"), nil, time.Second)
 	assert.Equal(t, time.Second+215*time.Millisecond, queue.segments[0].dueAt)
 

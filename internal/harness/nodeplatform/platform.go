@@ -21,6 +21,7 @@ func Load(settings *config.Config, self *wire.Node) (node.Platform, error) {
 	if settings.EmulationFile == "" {
 		return platform, nil
 	}
+	platform.NetworkWarning = ""
 	emulator, err := emulation.Load(settings.EmulationFile, self.Name)
 	if err != nil {
 		return platform, fmt.Errorf("emulation_file: %w", err)

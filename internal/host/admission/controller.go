@@ -54,7 +54,6 @@ type Controller struct {
 	eventWait   time.Duration
 
 	mutex       sync.Mutex
-	hasCapacity sync.Cond
 	events      *Queue[event]
 	isClosed    bool
 	starts      *Queue[waitingStart]
@@ -72,7 +71,6 @@ type Controller struct {
 // New returns an idle controller with no limit on memory.
 func New(config Config) *Controller {
 	c := &Controller{config: config, events: NewQueue[event](int64(editTurnDuration)), starts: NewQueue[waitingStart](0), memory: newMemoryBudget()}
-	c.hasCapacity.L = &c.mutex
 	c.progress.isIdle.Store(true)
 	return c
 }

@@ -10,8 +10,6 @@ const (
 	otherTurnDuration = 500 * time.Microsecond
 	// Once edits wait anyway, a turn may last 1/turnsPerDelay of their delay, because batches save CPU.
 	turnsPerDelay = 4
-	// MaxBlockingEvents is the length of a class's queue at which PostBlocking waits.
-	MaxBlockingEvents = 4096
 )
 
 type event struct {
@@ -23,17 +21,9 @@ type event struct {
 
 // Post queues an event for the loop, and never blocks. Events of one class run in order. The caller
 // bounds its own unfinished events.
-func (c *Controller) Post(class Class, run func()) { c.postEvent(class, run, false) }
-
-// PostBlocking is Post, but waits while the queue of class is full. The loop itself must not call it.
-func (c *Controller) PostBlocking(class Class, run func()) { c.postEvent(class, run, true) }
-
-func (c *Controller) postEvent(class Class, run func(), mayBlock bool) {
+func (c *Controller) Post(class Class, run func()) {
 	now := c.config.Now()
 	c.mutex.Lock()
-	for mayBlock && c.events.Len(class) >= MaxBlockingEvents && !c.isClosed {
-		c.hasCapacity.Wait()
-	}
 	wasIdle := c.progress.isIdle.Load()
 	if !c.isClosed {
 		c.events.Push(class, event{run: run, postedAt: now})
@@ -52,7 +42,6 @@ func (c *Controller) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
-	c.hasCapacity.Broadcast()
 }
 
 // IsClosed reports whether Close has been called.
@@ -91,11 +80,7 @@ func (c *Controller) runEvents() {
 			break
 		}
 		next := c.popEvent(class)
-		hasCapacity := c.events.Len(class) == MaxBlockingEvents/2
 		c.mutex.Unlock()
-		if hasCapacity {
-			c.hasCapacity.Broadcast()
-		}
 		// An event never sees a time before its arrival, or an RTT sample could be too low.
 		clock.SetNow(next.postedAt)
 		eventStartedAt := clock.Now()

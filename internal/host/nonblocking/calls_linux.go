@@ -38,3 +38,16 @@ func peekInput(descriptor uintptr) bool {
 	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCINQ, uintptr(unsafe.Pointer(&byteCount)))
 	return errno == 0 && byteCount > 0
 }
+
+func useBBR(descriptor uintptr) error {
+	return unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+}
+
+func countRetransmissions(descriptor uintptr) int {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	// A delayed ack can cause a needless retransmission, which the receiver reports as a duplicate.
+	return int(info.Total_retrans) - int(info.Dsack_dups)
+}

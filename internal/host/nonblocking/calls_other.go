@@ -22,3 +22,7 @@ func peekInput(descriptor uintptr) bool {
 	byteCount, _, _ := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
 	return byteCount > 0
 }
+
+func useBBR(uintptr) error { return syscall.ENOPROTOOPT }
+
+func countRetransmissions(uintptr) int { return 0 }

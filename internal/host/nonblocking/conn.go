@@ -80,6 +80,24 @@ func (c *Conn) SetPacingRate(bytesPerSecond int) {
 	_ = c.raw.Control(func(descriptor uintptr) { setPacingRate(descriptor, bytesPerSecond) })
 }
 
+// UseBBR changes the congestion control, unless CheckBBR fails.
+func (c *Conn) UseBBR() { _ = c.raw.Control(func(descriptor uintptr) { _ = useBBR(descriptor) }) }
+
+// CheckBBR returns why the process cannot use BBR, or nil.
+func CheckBBR() error {
+	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(useBBR(uintptr(descriptor)), syscall.Close(descriptor))
+}
+
+// CountLostPackets returns the number of retransmitted segments, or 0 where the kernel does not report it.
+func (c *Conn) CountLostPackets() (count int) {
+	_ = c.raw.Control(func(descriptor uintptr) { count = countRetransmissions(descriptor) })
+	return count
+}
+
 // HasUnreadInput reports whether the kernel holds received bytes.
 func (c *Conn) HasUnreadInput() bool { return HasUnreadInput(c.raw) }
 

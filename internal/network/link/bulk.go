@@ -52,6 +52,9 @@ func (b *bulkChannel) ensureConnection() *connection {
 // adoptConnection takes a new bulk connection into use if the present one is idle. The peer has dialled
 // because it has none, so the present one has probably failed without notice.
 func (b *bulkChannel) adoptConnection(c *connection) {
+	if m := b.peer.manager; m.uplink.isUsedBy(b.peer) {
+		m.env.Network.TuneForBulk(c.id)
+	}
 	if b.connection == nil || b.connection.isEstablished() && !b.connection.hasUnacknowledgedMessages() {
 		b.connection = c
 	}

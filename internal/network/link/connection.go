@@ -79,6 +79,7 @@ type connection struct {
 	unacknowledged                                []sentFrame
 	unacknowledgedBytes                           int
 	baseline                                      rttBaseline
+	packetLoss                                    packetLoss
 	// On a bulk connection, queuedCount messages wait in the peer's queues.
 	queuedCount, pacingRate int
 	streams                 map[streamID]*orderedStream

@@ -344,4 +344,8 @@ func startPair(t testing.TB) (n *network, a, b *process) {
 	return n, a, b
 }
 
+func (p *process) TuneForBulk(host.ConnectionID) {}
+
+func (p *process) CountLostPackets(host.ConnectionID) int { return 0 }
+
 func (p *process) SetPacingRate(host.ConnectionID, int) {}

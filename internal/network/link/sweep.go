@@ -46,6 +46,9 @@ func (m *Manager) sweepLinks() {
 				m.schedulePing(c)
 			}
 		}
+		if p.watchCount > 0 && p.control != nil {
+			m.updatePacketLoss(p.control)
+		}
 		p.bulk.sweepConnection()
 		p.monitor.ExpireLoad()
 	}

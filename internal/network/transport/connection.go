@@ -45,6 +45,7 @@ type connection struct {
 	socket    *bufferedSocket
 	stream    *tls.Conn
 	unhandled *semaphore.Weighted
+	control   atomic.Value
 	// checkedAt is the start of the last AnswerUnread that has reached the connection.
 	checkedAt atomic.Int64
 
@@ -54,8 +55,13 @@ type connection struct {
 	queue             [][]byte
 	queuedBytes       int
 	largestFrameBytes int
+	options           socketOptions
+}
+
+type socketOptions struct {
 	// pacingRate is 0 without a limit.
 	pacingRate int
+	usesBBR    bool
 }
 
 func (c *connection) runHandshake(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn) error {
@@ -79,8 +85,9 @@ func (c *connection) runHandshake(raw net.Conn, wrap func(net.Conn, *tls.Config)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isOpen, c.socket.isHandshakeComplete = true, true
-	if c.pacingRate > 0 {
-		c.socket.setPacingRate(c.pacingRate)
+	if control, found := raw.(TCPControl); found {
+		c.control.Store(control)
+		c.applyOptions(socketOptions{})
 	}
 	if len(c.queue) > 0 {
 		c.startWriter()
@@ -125,27 +132,34 @@ func (c *connection) postFrame(frame *wire.Frame, size int) error {
 	return nil
 }
 
-// hasUnreadInput does not wait for the mutex, whose holder may be waiting for the CPU.
-func (c *connection) hasUnreadInput() bool {
-	if !c.mutex.TryLock() {
-		return false
-	}
+// configureSocket changes the options, and applies them if the connection is open.
+func (c *connection) configureSocket(change func(*socketOptions)) {
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.isOpen && c.socket.hasUnreadInput()
+	previous := c.options
+	change(&c.options)
+	c.applyOptions(previous)
+}
+
+func (c *connection) applyOptions(previous socketOptions) {
+	control := c.getControl()
+	if control != nil && c.options.usesBBR != previous.usesBBR {
+		control.UseBBR()
+	}
+	if control != nil && c.options.pacingRate != previous.pacingRate {
+		control.SetPacingRate(c.options.pacingRate)
+	}
+}
+
+// getControl returns nil before the handshake has ended, and for a socket without TCPControl.
+func (c *connection) getControl() TCPControl {
+	control, _ := c.control.Load().(TCPControl)
+	return control
 }
 
 func (c *connection) sendNotice(notice *wire.Frame) error {
 	size := headerBytes + notice.SizeVT()
 	return c.sendFrame(notice, size, make([]byte, size))
-}
-
-func (c *connection) setPacingRate(bytesPerSecond int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.pacingRate = bytesPerSecond
-	if c.isOpen {
-		c.socket.setPacingRate(bytesPerSecond)
-	}
 }
 
 func checkFrameSize(size int) error {

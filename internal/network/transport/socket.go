@@ -12,13 +12,12 @@ type NonBlockingWriter interface {
 	TryWrite(data []byte) (int, error)
 }
 
-// PacedWriter is implemented by a net.Conn wrapper that can spread its packets over time.
-type PacedWriter interface {
+// TCPControl is implemented by a net.Conn wrapper that gives access to the kernel's side of the connection.
+// Its methods do not block, and may run during a Read or a Write.
+type TCPControl interface {
 	SetPacingRate(bytesPerSecond int)
-}
-
-// InputPeeker is implemented by a net.Conn wrapper that can look for input while a Read is pending.
-type InputPeeker interface {
+	UseBBR()
+	CountLostPackets() int
 	HasUnreadInput() bool
 }
 
@@ -60,17 +59,6 @@ func (s *bufferedSocket) Write(data []byte) (written int, err error) {
 	s.isBuffering = true
 	s.buffer.Write(data[written:])
 	return len(data), nil
-}
-
-func (s *bufferedSocket) setPacingRate(bytesPerSecond int) {
-	if paced, canPace := s.Conn.(PacedWriter); canPace {
-		paced.SetPacingRate(bytesPerSecond)
-	}
-}
-
-func (s *bufferedSocket) hasUnreadInput() bool {
-	peeker, canPeek := s.Conn.(InputPeeker)
-	return canPeek && peeker.HasUnreadInput()
 }
 
 func (s *bufferedSocket) startBuffering() {

@@ -118,8 +118,24 @@ func (t *Transport) Send(id host.ConnectionID, frame *wire.Frame) int {
 // SetPacingRate implements host.Network.
 func (t *Transport) SetPacingRate(id host.ConnectionID, bytesPerSecond int) {
 	if c := t.findConnection(id); c != nil {
-		c.setPacingRate(bytesPerSecond)
+		c.configureSocket(func(options *socketOptions) { options.pacingRate = bytesPerSecond })
 	}
+}
+
+// TuneForBulk implements host.Network. Control connections keep the system's default, because BBR would
+// pace their small frames, and limit them to four packets for a moment every 10 s.
+func (t *Transport) TuneForBulk(id host.ConnectionID) {
+	if c := t.findConnection(id); c != nil {
+		c.configureSocket(func(options *socketOptions) { options.usesBBR = true })
+	}
+}
+
+// CountLostPackets implements host.Network.
+func (t *Transport) CountLostPackets(id host.ConnectionID) int {
+	if c := t.findConnection(id); c != nil && c.getControl() != nil {
+		return c.getControl().CountLostPackets()
+	}
+	return 0
 }
 
 // AnswerUnread sends notice on each connection that has input which no goroutine has read. It is safe for
@@ -132,7 +148,8 @@ func (t *Transport) AnswerUnread(notice *wire.Frame) {
 	slices.SortFunc(connections, func(a, b *connection) int { return cmp.Compare(a.checkedAt.Load(), b.checkedAt.Load()) })
 	now := int64(t.config.Now())
 	for _, c := range connections {
-		if checkedAt := c.checkedAt.Load(); checkedAt <= now && c.checkedAt.CompareAndSwap(checkedAt, now) && c.hasUnreadInput() {
+		checkedAt, control := c.checkedAt.Load(), c.getControl()
+		if checkedAt <= now && c.checkedAt.CompareAndSwap(checkedAt, now) && control != nil && control.HasUnreadInput() {
 			if err := c.sendNotice(notice); err != nil {
 				c.cancel(err)
 			}

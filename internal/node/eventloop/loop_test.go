@@ -45,24 +45,19 @@ func TestEventsRunInOrderInBoundedTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := New(newTestAlarm)
 		var order, turnSizes []int
-		postedCount := 0
-		go func() {
-			for index := range 2 * admission.MaxBlockingEvents {
-				loop.Admission().PostBlocking(admission.Control, func() {
-					time.Sleep(time.Millisecond)
-					order = append(order, index)
-					turnSizes[len(turnSizes)-1]++
-				})
-				postedCount++
-			}
-		}()
-		synctest.Wait()
-		require.Equal(t, admission.MaxBlockingEvents, postedCount)
+		const eventCount = 8192
+		for index := range eventCount {
+			loop.Post(func() {
+				time.Sleep(time.Millisecond)
+				order = append(order, index)
+				turnSizes[len(turnSizes)-1]++
+			})
+		}
 
 		go loop.Run(func() { turnSizes = append(turnSizes, 0) }, func() {})
 		time.Sleep(time.Minute)
 		loop.Stop()
-		require.Len(t, order, 2*admission.MaxBlockingEvents)
+		require.Len(t, order, eventCount)
 		require.True(t, slices.IsSorted(order))
 		// The events wait for seconds, so the turns have their greatest duration.
 		require.Equal(t, 25, slices.Max(turnSizes))

@@ -28,7 +28,7 @@ core_sites = 3
 nodes_per_site = [6, 10]
 access_rtt_ms = [2, 10]
 jitter = 0.05
-congestion_control = "none"
+congestion_control = "requested"
 node_mbit = 200
 sessions_per_connection = 1
 

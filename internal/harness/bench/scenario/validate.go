@@ -114,7 +114,7 @@ func (v *validator) checkTopology(topology Topology) {
 	checkRange(v, "access_rtt_ms", topology.AccessRTTMs, 0, maxDelayMs)
 	checkBounds(v, "jitter", topology.Jitter, 0, 10)
 	checkBounds(v, "loss", topology.Loss, 0, 0.5)
-	checkChoice(v, "congestion_control", topology.CongestionControl, "bbr", "cubic", "none")
+	checkChoice(v, "congestion_control", topology.CongestionControl, "requested", "bbr", "cubic")
 	checkBounds(v, "node_mbit", topology.NodeMbit, 0, maxRate)
 	checkBounds(v, "sessions_per_connection", topology.SessionsPerConnection, 1, maxSessionCount)
 }

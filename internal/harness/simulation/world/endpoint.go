@@ -32,6 +32,8 @@ type packet struct {
 	kind      packetKind
 	data      []byte
 	arrivesAt time.Duration
+	// awaitsTimeout is set for a lost packet that no other has followed.
+	awaitsTimeout bool
 }
 
 // getCost returns the CPU time of the packet's receiver outside its event loop.
@@ -71,6 +73,9 @@ type endpoint struct {
 
 func (e *endpoint) handleArrival() {
 	w := e.boot.node.world
+	if len(e.inbound) == 0 || e.inbound[0].arrivesAt > w.now {
+		return // A fast retransmission has made this event obsolete.
+	}
 	if e.holdCount > 0 {
 		e.isArrivalDue = true
 		return

@@ -34,6 +34,8 @@ type World struct {
 	Random *rand.Rand
 	// MessageFaults may be changed at any time.
 	MessageFaults MessageFaults
+	// PacketLoss is the fraction of the frames between sites that TCP must send again. It may be changed at any time.
+	PacketLoss float64
 	// OnSend sees each frame as it is sent, and drops it by returning false. It runs within the
 	// sender's turn, before the sender's disk is flushed, and may inject any fault.
 	OnSend func(from, to *Node, frame *wire.Frame) bool

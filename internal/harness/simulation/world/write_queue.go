@@ -22,6 +22,7 @@ type writeQueue struct {
 	queuedBytes, largestFrameBytes int
 	// pacingRate is in bytes a second. 0 is unlimited.
 	pacingRate int
+	lostCount  int
 }
 
 func getTransmissionTime(count, countPerSecond int) time.Duration {
@@ -45,6 +46,9 @@ func (b *boot) SetPacingRate(connection host.ConnectionID, bytesPerSecond int) {
 		sender.pacingRate = bytesPerSecond
 	}
 }
+
+// TuneForBulk implements host.Network. Simulated connections have no congestion window.
+func (*boot) TuneForBulk(host.ConnectionID) {}
 
 // CountQueuedBytes returns the bytes in the write queues of the running node's connections.
 func (n *Node) CountQueuedBytes() (byteCount int) {
@@ -100,6 +104,7 @@ func (e *endpoint) sendSegment() {
 		return
 	}
 	outgoing.arrivesAt = w.now + duration + queueDelay + uplink.drawLossDelay(w) + e.drawPropagationDelay()
+	e.applyPacketLoss(&outgoing)
 	if e.peer.inbound = append(e.peer.inbound, outgoing); len(e.peer.inbound) == 1 {
 		w.events.pushEvent(outgoing.arrivesAt, e.peer.arrivalCallback)
 	}
