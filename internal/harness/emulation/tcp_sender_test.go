@@ -64,8 +64,8 @@ func (c transferCase) runModel() time.Duration {
 		for index := range c.warmupCount + c.requestCount {
 			now += c.idleDuration
 			startedAt := now
-			sendMessage(&client, 1)
-			sendMessage(&server, c.sizeBytes)
+			sendMessage(client, 1)
+			sendMessage(server, c.sizeBytes)
 			if index >= c.warmupCount {
 				durations = append(durations, now-startedAt)
 			}

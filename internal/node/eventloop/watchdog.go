@@ -11,6 +11,8 @@ import (
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
+const checkInterval = 2 * timeouts.BusyDelay
+
 // WatchdogConfig connects a Watchdog to a process. Its functions are safe for concurrent use.
 type WatchdogConfig struct {
 	Admission *admission.Controller
@@ -58,7 +60,7 @@ func (w *Watchdog) extendWatch() {
 func (w *Watchdog) checkScheduler() {
 	now := w.config.Now()
 	delay := w.probe.MeasureDelay(now)
-	isStarved := delay >= timeouts.ProbeStep
+	isStarved := delay >= checkInterval || w.dueAt != 0 && now-w.dueAt >= timeouts.BusyProbeStep
 	if w.checkProcessWait(now) || isStarved {
 		w.extendWatch()
 		w.config.Admission.ExcuseStall()
@@ -67,9 +69,9 @@ func (w *Watchdog) checkScheduler() {
 	case isStarved:
 		// The next check must not depend on this goroutine, which joins the others if it is preempted.
 		w.scheduleCheck(now, timeouts.BusyNoticeInterval)
-		w.config.AnswerUnread(host.NewBusyNotice(delay, w.config.Admission.GetStallDuration()))
+		w.config.AnswerUnread(host.NewBusyNotice(max(delay, checkInterval), w.config.Admission.GetStallDuration()))
 	case now < time.Duration(w.activeUntil.Load()):
-		w.scheduleCheck(now, timeouts.ProbeStep)
+		w.scheduleCheck(now, checkInterval)
 	default:
 		w.dueAt = 0
 		w.isRunning.Store(false)
@@ -86,9 +88,19 @@ func (w *Watchdog) checkProcessWait(now time.Duration) bool {
 	return hasWaited
 }
 
+// scheduleCheck sets several timers, of which the first to run counts. Go runs only one of the goroutines
+// that become ready together ahead of the others.
 func (w *Watchdog) scheduleCheck(now, delay time.Duration) {
 	w.dueAt = now + delay
-	w.config.AfterFunc(delay, w.checkScheduler)
+	var hasRun atomic.Bool
+	check := func() {
+		if !hasRun.Swap(true) {
+			w.checkScheduler()
+		}
+	}
+	for offset := time.Duration(0); offset < timeouts.BusySuspicion-timeouts.BusyProbeDelay; offset += timeouts.BusyProbeStep {
+		w.config.AfterFunc(delay+offset, check)
+	}
 }
 
 func getCPUTime() time.Duration {
