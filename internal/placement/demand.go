@@ -148,7 +148,7 @@ func (d *demand) recordArrival(e *entry, arrived *person, isVisible bool, now ti
 	for _, other := range d.entries {
 		// Somebody who has typed at another site is no extra tab, and after a failure no newcomer either.
 		if p := other.findPerson(arrived.id); p != nil && other != e {
-			arrived.isGathered, arrived.gatheringDeadline = p.isGathered || p.hasTyped, p.gatheringDeadline
+			arrived.isGathered, arrived.gatheringDeadline, arrived.hasStayed = p.isGathered || p.hasTyped, p.gatheringDeadline, p.hasStayed
 			if now >= d.outageDeadline {
 				d.arrivalDeadline = now + reconnectPeriod
 			}
@@ -212,7 +212,7 @@ func (d *demand) recordEdits(site string, edits *wire.Append, now time.Duration)
 	}
 	e.recordTyping(d.typedAt)
 	isFirstEdit := !typist.hasTyped
-	typist.hasTyped = true
+	typist.hasTyped, typist.hasStayed = true, typist.hasStayed || typist.hasSession() && now >= typist.gatheringDeadline
 	switch {
 	case !typist.hasSession():
 		// A site that was cut off still delivers the edits of clients that have since gone elsewhere.
@@ -243,7 +243,7 @@ func (d *demand) hasSessions() bool { return slices.ContainsFunc(d.entries, (*en
 func (d *demand) removeExpired(now time.Duration) {
 	d.entries = slices.DeleteFunc(d.entries, func(e *entry) bool {
 		e.people = slices.DeleteFunc(e.people, func(p *person) bool {
-			return p.attendance == attendanceDeparted && now >= e.returnDeadline ||
+			return p.attendance == attendanceDeparted && (now >= e.returnDeadline || p.isBriefVisitor() && now >= e.departedAt+reconnectPeriod) ||
 				p.attendance == attendanceSessionless && now-p.activeAt.real > maxSessionlessTimeout
 		})
 		return len(e.people) == 0

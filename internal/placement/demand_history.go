@@ -72,7 +72,7 @@ func describePerson(p *person, at instant) *wire.PersonHistory {
 	known := &wire.PersonHistory{
 		Id: p.id, Active: at.encodeAge(p.activeAt), HasTyped: p.hasTyped, IsSessionless: p.attendance == attendanceSessionless,
 		IsGathered: p.isGathered && at.real-p.gatheringDeadline < idleTimeout, IsSuperseded: p.isSuperseded, IsShared: p.isShared,
-		HiddenTimeoutMilliseconds: encodeMilliseconds(p.hiddenTimeout),
+		HiddenTimeoutMilliseconds: encodeMilliseconds(p.hiddenTimeout), HasStayed: p.hasStayed,
 	}
 	if p.hiddenAt != 0 {
 		known.HiddenMilliseconds = new(encodeMilliseconds(at.real - p.hiddenAt))
@@ -110,7 +110,7 @@ func restorePerson(known *wire.PersonHistory, at instant) *person {
 	p := &person{
 		id: known.Id, attendance: attendanceDeparted, activeAt: at.subtractAge(known.Active), hasTyped: known.HasTyped,
 		isGathered: known.IsGathered, gatheringDeadline: at.real, isSuperseded: known.IsSuperseded, isShared: known.IsShared,
-		hiddenTimeout: decodeMilliseconds(known.HiddenTimeoutMilliseconds),
+		hiddenTimeout: decodeMilliseconds(known.HiddenTimeoutMilliseconds), hasStayed: known.HasStayed,
 	}
 	if known.IsSessionless {
 		p.attendance = attendanceSessionless

@@ -25,6 +25,8 @@ type person struct {
 	// is before gatheringDeadline.
 	isGathered        bool
 	gatheringDeadline time.Duration
+	// hasStayed is set by an edit after gatheringDeadline.
+	hasStayed bool
 	// isSuperseded is set while the person's later session at another site has typed last. isShared is set
 	// once this one has typed nevertheless, so that the ID is in use at both sites.
 	isSuperseded, isShared bool
@@ -41,6 +43,9 @@ type person struct {
 func (p *person) hasSession() bool {
 	return p.attendance == attendanceVisible || p.attendance == attendanceHidden
 }
+
+// isBriefVisitor reports whether p has shown no sign of taking part in the work on the document.
+func (p *person) isBriefVisitor() bool { return !p.hasStayed && (p.hasTyped || !p.isGathered) }
 
 // entry is the demand from one entry site.
 type entry struct {

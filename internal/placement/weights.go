@@ -207,7 +207,7 @@ func (w *weigher) getWaitDeadline(e *entry) (deadline time.Duration) {
 	for _, p := range e.people {
 		switch {
 		case p.attendance != attendanceDeparted || w.arrivalDeadline > e.departedAt || !w.isActive(e, p) || w.isConnected(p.id):
-		case p.isGathered || e.typedAt.real-e.startedAt.real > inFlightPeriod:
+		case !p.isBriefVisitor():
 			return e.returnDeadline
 		default:
 			deadline = e.departedAt + reconnectPeriod

@@ -292,6 +292,7 @@ type PersonHistory struct {
 	// Absent for a visible tab.
 	HiddenMilliseconds        *uint32 `protobuf:"varint,8,opt,name=hidden_milliseconds,json=hiddenMilliseconds,proto3,oneof" json:"hidden_milliseconds,omitempty"`
 	HiddenTimeoutMilliseconds uint32  `protobuf:"varint,9,opt,name=hidden_timeout_milliseconds,json=hiddenTimeoutMilliseconds,proto3" json:"hidden_timeout_milliseconds,omitempty"`
+	HasStayed                 bool    `protobuf:"varint,10,opt,name=has_stayed,json=hasStayed,proto3" json:"has_stayed,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -387,6 +388,13 @@ func (x *PersonHistory) GetHiddenTimeoutMilliseconds() uint32 {
 		return x.HiddenTimeoutMilliseconds
 	}
 	return 0
+}
+
+func (x *PersonHistory) GetHasStayed() bool {
+	if x != nil {
+		return x.HasStayed
+	}
+	return false
 }
 
 // Age is the time since an event, in real time and on the two clocks that omit the pauses of the editors.
@@ -625,7 +633,7 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\x10gap_milliseconds\x18\x05 \x01(\rR\x0fgapMilliseconds\x12-\n" +
 	"\astarted\x18\x06 \x01(\v2\x13.bivane.wire.v1.AgeR\astarted\x12)\n" +
 	"\x05typed\x18\a \x01(\v2\x13.bivane.wire.v1.AgeR\x05typed\x125\n" +
-	"\x06people\x18\b \x03(\v2\x1d.bivane.wire.v1.PersonHistoryR\x06peopleJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x81\x03\n" +
+	"\x06people\x18\b \x03(\v2\x1d.bivane.wire.v1.PersonHistoryR\x06peopleJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa0\x03\n" +
 	"\rPersonHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12+\n" +
 	"\x06active\x18\x02 \x01(\v2\x13.bivane.wire.v1.AgeR\x06active\x12\x1b\n" +
@@ -636,7 +644,10 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\x12\x1b\n" +
 	"\tis_shared\x18\a \x01(\bR\bisShared\x124\n" +
 	"\x13hidden_milliseconds\x18\b \x01(\rH\x00R\x12hiddenMilliseconds\x88\x01\x01\x12>\n" +
-	"\x1bhidden_timeout_milliseconds\x18\t \x01(\rR\x19hiddenTimeoutMillisecondsB\x16\n" +
+	"\x1bhidden_timeout_milliseconds\x18\t \x01(\rR\x19hiddenTimeoutMilliseconds\x12\x1d\n" +
+	"\n" +
+	"has_stayed\x18\n" +
+	" \x01(\bR\thasStayedB\x16\n" +
 	"\x14_hidden_milliseconds\"\x94\x01\n" +
 	"\x03Age\x12+\n" +
 	"\x11real_milliseconds\x18\x01 \x01(\rR\x10realMilliseconds\x12/\n" +

@@ -93,6 +93,7 @@ func (m *PersonHistory) CloneVT() *PersonHistory {
 	r.IsSuperseded = m.IsSuperseded
 	r.IsShared = m.IsShared
 	r.HiddenTimeoutMilliseconds = m.HiddenTimeoutMilliseconds
+	r.HasStayed = m.HasStayed
 	if rhs := m.HiddenMilliseconds; rhs != nil {
 		tmpVal := *rhs
 		r.HiddenMilliseconds = &tmpVal
@@ -395,6 +396,16 @@ func (m *PersonHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasStayed {
+		i--
+		if m.HasStayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.HiddenTimeoutMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenTimeoutMilliseconds))
@@ -772,6 +783,9 @@ func (m *PersonHistory) SizeVT() (n int) {
 	}
 	if m.HiddenTimeoutMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HiddenTimeoutMilliseconds))
+	}
+	if m.HasStayed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1526,6 +1540,26 @@ func (m *PersonHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
