@@ -195,6 +195,9 @@ func (x *PlacementHistory) GetOutageMilliseconds() uint32 {
 type EntryHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Disk format 2 has these two. Nodes ignore them.
+	EditorCount uint32  `protobuf:"varint,2,opt,name=editor_count,json=editorCount,proto3" json:"editor_count,omitempty"`
+	Activity    float32 `protobuf:"fixed32,3,opt,name=activity,proto3" json:"activity,omitempty"`
 	// For a site whose writers have no session: the time since its last request, and its longest recent gap.
 	SilenceMilliseconds uint32 `protobuf:"varint,4,opt,name=silence_milliseconds,json=silenceMilliseconds,proto3" json:"silence_milliseconds,omitempty"`
 	GapMilliseconds     uint32 `protobuf:"varint,5,opt,name=gap_milliseconds,json=gapMilliseconds,proto3" json:"gap_milliseconds,omitempty"`
@@ -241,6 +244,20 @@ func (x *EntryHistory) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *EntryHistory) GetEditorCount() uint32 {
+	if x != nil {
+		return x.EditorCount
+	}
+	return 0
+}
+
+func (x *EntryHistory) GetActivity() float32 {
+	if x != nil {
+		return x.Activity
+	}
+	return 0
 }
 
 func (x *EntryHistory) GetSilenceMilliseconds() uint32 {
@@ -626,14 +643,16 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\v2\x1c.bivane.wire.v1.EntryHistoryR\aentries\x12!\n" +
 	"\fentry_digest\x18\x0f \x01(\aR\ventryDigest\x12#\n" +
 	"\rpeople_digest\x18\x0e \x01(\aR\fpeopleDigest\x12/\n" +
-	"\x13outage_milliseconds\x18\r \x01(\rR\x12outageMilliseconds\"\x9d\x02\n" +
+	"\x13outage_milliseconds\x18\r \x01(\rR\x12outageMilliseconds\"\xd0\x02\n" +
 	"\fEntryHistory\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\x121\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12!\n" +
+	"\feditor_count\x18\x02 \x01(\rR\veditorCount\x12\x1a\n" +
+	"\bactivity\x18\x03 \x01(\x02R\bactivity\x121\n" +
 	"\x14silence_milliseconds\x18\x04 \x01(\rR\x13silenceMilliseconds\x12)\n" +
 	"\x10gap_milliseconds\x18\x05 \x01(\rR\x0fgapMilliseconds\x12-\n" +
 	"\astarted\x18\x06 \x01(\v2\x13.bivane.wire.v1.AgeR\astarted\x12)\n" +
 	"\x05typed\x18\a \x01(\v2\x13.bivane.wire.v1.AgeR\x05typed\x125\n" +
-	"\x06people\x18\b \x03(\v2\x1d.bivane.wire.v1.PersonHistoryR\x06peopleJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa0\x03\n" +
+	"\x06people\x18\b \x03(\v2\x1d.bivane.wire.v1.PersonHistoryR\x06people\"\xa0\x03\n" +
 	"\rPersonHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12+\n" +
 	"\x06active\x18\x02 \x01(\v2\x13.bivane.wire.v1.AgeR\x06active\x12\x1b\n" +

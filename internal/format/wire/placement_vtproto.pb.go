@@ -58,6 +58,8 @@ func (m *EntryHistory) CloneVT() *EntryHistory {
 	}
 	r := new(EntryHistory)
 	r.Site = m.Site
+	r.EditorCount = m.EditorCount
+	r.Activity = m.Activity
 	r.SilenceMilliseconds = m.SilenceMilliseconds
 	r.GapMilliseconds = m.GapMilliseconds
 	r.Started = m.Started.CloneVT()
@@ -356,6 +358,17 @@ func (m *EntryHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceMilliseconds))
 		i--
 		dAtA[i] = 0x20
+	}
+	if m.Activity != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Activity))))
+		i--
+		dAtA[i] = 0x1d
+	}
+	if m.EditorCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditorCount))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Site) > 0 {
 		i -= len(m.Site)
@@ -725,6 +738,12 @@ func (m *EntryHistory) SizeVT() (n int) {
 	l = len(m.Site)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EditorCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EditorCount))
+	}
+	if m.Activity != 0 {
+		n += 5
 	}
 	if m.SilenceMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceMilliseconds))
@@ -1160,6 +1179,36 @@ func (m *EntryHistory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Site = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EditorCount", wireType)
+			}
+			m.EditorCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EditorCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Activity", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Activity = float32(math.Float32frombits(v))
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilenceMilliseconds", wireType)

@@ -63,6 +63,7 @@ func (m *member) offerEdit(scheduled time.Duration) {
 	m.starts = append(m.starts, scheduled)
 	m.submitEdits()
 	if m.plan.IsBot {
+		d.generator.recorder.updateProgress(func(p *Progress) { p.OfferedEdits++ })
 		return // Its edits are checked, but placement does not serve them, so they are not measured.
 	}
 	d.phase.firstEdit = min(d.phase.firstEdit, max(scheduled, d.phase.Arrival))
@@ -118,7 +119,9 @@ func (m *member) handleAck(ack client.Ack, now time.Duration) {
 	edit := m.pending[0]
 	edit.wasResent = edit.wasResent || ack.Resent
 	m.removeFirstPending()
-	if !d.isDrained && !m.plan.IsBot {
+	if m.plan.IsBot {
+		d.generator.recorder.updateProgress(func(p *Progress) { p.AcknowledgedEdits++ })
+	} else if !d.isDrained {
 		m.measureAck(&edit, &ack, now)
 	}
 	if m.retirement != "" && len(m.pending) == 0 {
