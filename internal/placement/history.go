@@ -80,7 +80,8 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 		next.Entries = t.describeEntries(p.env.Clock.Now(), isComplete)
 	}
 	// Closed sessions and commands are facts. The other reasons are predictions, which can be wrong.
-	isPrediction := reason == wire.MoveReason_MOVE_REASON_SAVING || reason == wire.MoveReason_MOVE_REASON_EDITORS_LEFT && !t.hasSessions()
+	isPrediction := reason == wire.MoveReason_MOVE_REASON_SAVING ||
+		reason == wire.MoveReason_MOVE_REASON_EDITORS_LEFT && (!t.hasSessions() || t.isSettled(entries))
 	source, local := p.overlay.PeekSite(previous.SourceSite), p.overlay.LocalSite()
 	isBackward := source != nil && p.overlay.EstimateRTT(source, target) < p.overlay.EstimateRTT(source, local)
 	// A second move for the same editors corrects the first in any direction, as in a cycle of three sites.

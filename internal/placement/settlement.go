@@ -31,6 +31,12 @@ type settlement struct {
 	regroupDeadline time.Duration
 }
 
+func (t *tracker) isSettled(entries []weightedSite) bool {
+	return t.peopleDigest == t.settledDigest && slices.ContainsFunc(entries, func(entry weightedSite) bool {
+		return t.placer.overlay.EstimateRTT(entries[0].Site, entry.Site) > maxUrgentLoss
+	})
+}
+
 // restrictCandidates returns, for a settled document, only the urgent candidates if there are any.
 // Otherwise it returns all, and whether their gain must persist.
 func (t *tracker) restrictCandidates(entries []weightedSite, candidates []candidate, localCost time.Duration) (_ []candidate, needsPersistence bool) {

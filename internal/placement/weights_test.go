@@ -104,9 +104,9 @@ func TestCloseAfterAnOutageIsAwaitedUntilSomebodyArrives(t *testing.T) {
 	l.reportPeople("a", 1)
 	l.typeEdits("a", 1, 10, time.Second)
 	l.outageDeadline = l.now + outagePeriod
-	l.now += 10 * time.Second
 	l.reportPeople("visited", 3)
 	l.typeEdits("visited", 3, 1, time.Second)
+	l.now += 10 * time.Second
 	l.reportPeople("visited")
 	l.reportPeople("a")
 	require.Equal(t, l.now+reconnectPeriod, l.getWeigher().getWaitDeadline(l.getEntry("visited")))
