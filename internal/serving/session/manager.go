@@ -83,7 +83,7 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 		m.submitToSite(key, request, respond)
 		return
 	}
-	m.cache.Read(key, request, upstream{m, wire.Tier_TIER_GATEWAY}, cache.LargePage, func(response *wire.Response) { respond(response, nil) })
+	m.cache.Read(key, request, m.chooseUpstream(key, wire.Tier_TIER_GATEWAY), cache.LargePage, func(response *wire.Response) { respond(response, nil) })
 }
 
 // HandleGatewayRequest routes a request for a gateway of this site.

@@ -24,8 +24,9 @@ func (u upstream) SubmitRead(key string, request *wire.Request, done func(*wire.
 	}
 }
 
+// chooseUpstream skips the gateway's tier at the node that routes key, unless that tier has to refuse the read.
 func (m *Manager) chooseUpstream(key string, tier wire.Tier) cache.Upstream {
-	if m.findRouterPeer(key).IsSelf() {
+	if m.handler.CheckReady() == nil && m.findRouterPeer(key).IsSelf() {
 		tier = wire.Tier_TIER_SITE
 	}
 	return upstream{m, tier}
