@@ -29,6 +29,7 @@ change, and the `format-3.zip` ones are written again at the release. The wire f
 | Client expiry | `Append.known_seq`, and an expiry watermark in `DocumentState`. | The client keeps a compact record, and nothing has expired |
 | `gc: false` | A flag in `DocumentCommand` and `DocumentState` that is only ever set. | Deleted content may be dropped |
 | Snapshot chunks | Format 2 already stores a large snapshot as immutable log entries (`snapshot_part`, `part_indexes`). These are the chunks: a read names the snapshot's log index and a byte range. | A snapshot in one entry is one chunk |
+| Large edits | An edit above 128 KiB is stored [in parts](large-writes.md), which `LargeEdit` lists. New parts have 128 KiB, and those of format 2 have 1 MiB. | The edit is whole in its entry |
 | Frames and requests | Remaining time and stage timings on a request, the busy state on a frame, and a range of wire versions in `Hello`. | Not stored |
 | Backup | `DocumentPart` gains the subject, the time and the flags above. A manifest is a new kind of record. | As in the rows above |
 
