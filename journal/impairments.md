@@ -37,7 +37,8 @@ On real processes, the stalling disk now causes one change for each document in 
 
 ## Flapping links
 
-A replay of `faults/flapping-links.toml` with 60 documents gave 66, 60 and 44 moves for seeds 1 to 3, and at most 4, 3 and 3 for one document.
+A replay of `faults/flapping-links.toml` with 60 documents gave 65, 70, 48, 51 and 63 moves for seeds 1 to 5, and at most 4 for one document.
+One run on real processes had 164 moves in 150 documents. The goal of one move on average is therefore met only by some seeds.
 Earlier versions reached 10, because stale edits from a returning site made the owner drop editors who had gone to its neighbour.
 
 A harsher variant draws three new European sites every 20 s, so that most owners are hit. It gave 160 moves and at most 7 with impairments

@@ -51,6 +51,9 @@ and the same p99. In `follow-the-sun-open.toml` each of 105 handoffs took one mo
 - A subject that types at a second site supersedes its first session. Applications that give all users one subject then moved the document
   in every turn, so a superseded session that types again now shares the weight. That flag at first did not survive a move, which gave 11 moves in 12 turns.
 - A site that was cut off delivers old edits when it returns. They superseded the live session of the same person at the neighbouring site.
+- A person who reappeared at another site at first did not count as an arrival. A traveller then waited 5 s for anybody who had just closed a
+  session, and the p99 of `travel.toml` rose to 5.1 s. It is 1.1 s again. Replays did not show this, because their loader has no session.
+- After a failure, every session that closed was awaited for 2 minutes, also one that had written once. That kept documents from following travellers.
 - Comparing each person with each pair of sites was cubic. The relations are now computed once for each weighing, which takes 0.7 µs
   for 4 people, 72 µs for 200 at 50 sites, and 1.7 ms for 4,096.
 

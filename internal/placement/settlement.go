@@ -44,10 +44,7 @@ func (t *tracker) restrictCandidates(entries []weightedSite, candidates []candid
 	if p.env.Clock.Now() < t.regroupDeadline {
 		t.settledDigest = t.peopleDigest
 	}
-	isInOtherRegion := func(entry weightedSite) bool {
-		return p.overlay.EstimateRTT(entries[0].Site, entry.Site) > maxUrgentLoss
-	}
-	if t.peopleDigest != t.settledDigest || !slices.ContainsFunc(entries, isInOtherRegion) {
+	if !t.isSettled(entries) {
 		t.gainSince = 0
 		return candidates, false
 	}
