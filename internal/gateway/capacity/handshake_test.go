@@ -21,3 +21,13 @@ func TestQueuedHandshakeExpires(t *testing.T) {
 		require.Equal(t, expected, <-outcome)
 	}
 }
+
+func TestListenerPausesAfterEachBatchOfConnections(t *testing.T) {
+	loop, pauseCount := capacitytest.NewLoop(), 0
+	for acceptedCount := 1; acceptedCount <= 160; acceptedCount++ {
+		if loop.GetAcceptPause(acceptedCount) > 0 {
+			pauseCount++
+		}
+	}
+	require.Equal(t, 10, pauseCount)
+}

@@ -10,8 +10,8 @@ import (
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-// ReaderBatchSize readers are woken together.
-const ReaderBatchSize = 16
+// readerBatchSize readers are woken together.
+const readerBatchSize = 16
 
 // readerQueue holds the goroutines whose client sockets have become readable while the node is short of CPU.
 //
@@ -71,7 +71,7 @@ func (g *Gate) wakeReaders() bool {
 		return false
 	}
 	g.SetClientDelay(time.Since(q.waiting[0].queuedAt))
-	count := min(len(q.waiting), ReaderBatchSize)
+	count := min(len(q.waiting), readerBatchSize)
 	for _, reader := range q.waiting[:count] {
 		close(reader.started)
 	}

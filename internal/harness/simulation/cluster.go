@@ -40,6 +40,8 @@ type cluster struct {
 	checker   *checker.Checker
 	documents []*document
 	machines  []*machine // by node index
+	// lastDocumentNumber is the last ID that addDocument has tried.
+	lastDocumentNumber int
 	// convergedNodeCount is the number of nodes that existed when the cluster was last fully joined.
 	convergedNodeCount int
 	// violation is the first one. The run ends soon after it.

@@ -42,6 +42,17 @@ func (c *cluster) trackDocument(id string) *document {
 	return d
 }
 
+// addDocument returns a document that does not exist yet, and whose home shard does.
+func (c *cluster) addDocument() *document {
+	for {
+		c.lastDocumentNumber++
+		id := fmt.Sprint(c.lastDocumentNumber)
+		if slices.Contains(c.config.fabric.InitialShards, location.HomeShardIndex(location.DocumentKey(id))) {
+			return c.trackDocument(id)
+		}
+	}
+}
+
 func (d *document) isDeleted() bool { return d.group.Configuration().GetDeleted() }
 
 // submitRequest sends request to node. done is not called if the node stops first.

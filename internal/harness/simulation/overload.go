@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
@@ -49,7 +48,6 @@ type overloadRun struct {
 	userStarts                   []func()
 	editors                      workload
 	startedCount, completedCount int
-	lastDocumentNumber           int
 	report                       LoadReport
 }
 
@@ -192,15 +190,4 @@ func (r *overloadRun) getPathLatency(d *document) time.Duration {
 	}
 	slices.Sort(rtts)
 	return r.GetRTT(r.targets[0], owner) + rtts[1]
-}
-
-// addDocument returns a document that does not exist yet, and whose home shard does.
-func (r *overloadRun) addDocument() *document {
-	for {
-		r.lastDocumentNumber++
-		id := fmt.Sprint(r.lastDocumentNumber)
-		if slices.Contains(r.config.fabric.InitialShards, location.HomeShardIndex(location.DocumentKey(id))) {
-			return r.trackDocument(id)
-		}
-	}
 }

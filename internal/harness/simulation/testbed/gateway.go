@@ -33,6 +33,8 @@ type gateway struct {
 
 	dispatcher     *world.Goroutine
 	waitingReaders []*socket
+	// readersEndAt is when the last batch of readers would have ended with the CPU to itself.
+	readersEndAt time.Duration
 }
 
 func (c *Cluster) getGateway(node *world.Node) *gateway {

@@ -3,9 +3,12 @@ package testbed
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
+
+// clientMessageCost is what a saturated gateway spends on a message outside the event loop (journal/gateway-io.md).
+const clientMessageCost = 3400 * time.Nanosecond
 
 // inputMessage waits in a socket for its reader.
 type inputMessage struct {
@@ -33,7 +36,7 @@ func (s *socket) readInput() {
 	input := s.input
 	s.input = nil
 	for _, message := range input {
-		s.goroutine.Run(world.MessageCost+world.GetBytesCost(message.sizeBytes), message.handle)
+		s.goroutine.Run(clientMessageCost+world.GetBytesCost(message.sizeBytes), message.handle)
 	}
 }
 
@@ -42,15 +45,19 @@ func (g *gateway) scheduleReaders() {
 	g.cluster.AfterFunc(0, func() { g.dispatcher.Run(0, g.wakeReaders) })
 }
 
+// wakeReaders gives the readers as much time as the other goroutines have had since the last batch.
 func (g *gateway) wakeReaders() {
-	count := min(len(g.waitingReaders), capacity.ReaderBatchSize)
-	for _, reader := range g.waitingReaders[:count] {
+	now := g.cluster.Now()
+	sliceEnd := now + min(max(0, now-g.readersEndAt), timeouts.BusyDelay)
+	for g.readersEndAt = now; len(g.waitingReaders) > 0 && g.readersEndAt <= sliceEnd; g.waitingReaders = g.waitingReaders[1:] {
+		reader := g.waitingReaders[0]
+		g.readersEndAt += g.Node.ScaleCost(2*world.WriteCost + time.Duration(len(reader.input))*clientMessageCost)
 		reader.readInput()
 	}
-	if g.waitingReaders = g.waitingReaders[count:]; len(g.waitingReaders) == 0 {
+	if len(g.waitingReaders) == 0 {
 		g.gate.SetClientDelay(0)
 		return
 	}
-	g.gate.SetClientDelay(g.cluster.Now() - g.waitingReaders[0].input[0].arrivedAt)
+	g.gate.SetClientDelay(now - g.waitingReaders[0].input[0].arrivedAt)
 	g.scheduleReaders()
 }

@@ -156,6 +156,19 @@ func (n *Node) ChargeCPU(cost time.Duration) {
 	}
 }
 
+// KeepBusy gives the running boot endless work, so that each event waits for about delay. With 0 it does nothing.
+func (n *Node) KeepBusy(delay time.Duration) {
+	var runEvent func()
+	runEvent = func() {
+		n.ChargeCPU(time.Millisecond)
+		n.boot.postAction(runEvent)
+	}
+	for range delay / time.Millisecond {
+		n.SetCPUSlowdown(1)
+		n.boot.postAction(runEvent)
+	}
+}
+
 // SetLoopHung stops or continues the event loop of the running node. Its other goroutines keep running.
 func (n *Node) SetLoopHung(isHung bool) {
 	if n.IsRunning() {
