@@ -139,7 +139,7 @@ func (l *eventLoop) addCost(cost time.Duration) {
 }
 
 func (l *eventLoop) payCost() {
-	if l.unpaidCost > 0 && l.boot.isAlive() {
+	if l.unpaidCost > 0 && l.coroutine != nil && l.boot.isAlive() {
 		l.goroutine.Run(eventCost+l.unpaidCost, l.continueCallback)
 		l.unpaidCost = 0
 		l.coroutine.suspend()
