@@ -53,6 +53,22 @@ Each of these was in code whose own tests passed.
 | Each bulk socket was paced at the rate of the whole uplink. | A typist's p90 was 0.5 to 1.3 s, and 14 to 132 ms in an experiment that shared the rate and kept the RTT baseline longer. |
 | Readers of clients kept both the loop and the readers of peers from the CPU. | The loop made no progress for a second, and peers took it for hung: up to 119 failovers. |
 | Every one of several merged appends was told that it had created the document. | One ordinary seed in 2,000, with a burst of clients |
+| A quarantined owner never answered the requests that it held, so their memory stayed reserved. | 2 ordinary seeds in 18,000 |
+| Only the targets of moves paced them, so one node could start hundreds toward several targets. | A typist had 177 and 204 ms on an otherwise idle node. Pacing at the source gave 10 ms in the second run. |
+
+## Which rules the tests notice
+
+We removed 33 rules for load, one at a time. Tests failed for 15, and most of the others were the congestion rules of the links and the overlay again. Each of the 18 now has a
+test that compares an idle node with one that `Node.KeepBusy` loads, or that counts how many messages leave together. All 33 are in `bugs.toml`.
+
+The overload runs alone are a poor test of single rules, because the rules overlap. These are single runs of seed 2, with 10 s of load at a slowdown of 20:
+
+| removed rule | effect |
+|---|---|
+| Refusal by delay | The goodput of `edits` falls from 4,305 to 56. |
+| Expiry of handshakes | The longest queue of `storm` rises from 2.9 to 17 s. |
+| Shares of the classes | The longest queue of `return` rises from 2.1 to 7.3 s. |
+| The pace of starts, the expiry in the mailbox, the pace of link events and of recovery's elections | None beyond the noise |
 
 ## Mistakes in the simulator
 
@@ -62,3 +78,6 @@ Each of these was in code whose own tests passed.
 - Slowdowns of 30 and 40 made the cost estimates of `Defer` wrong by as much, and moves then saturated idle nodes. Seeds now draw 10 or 20.
 - A window of 15 s from the start counted the work in unfinished operations as lost: opens had 75 to 80% of the capacity, and 92 to 94% over 60 s. The first 5 s are now left out.
 - A clone kept the narrow uplink of its original after the heal, which gave three false violations.
+- Two seconds with four users made the capacity vary from 636 to 1,404 for one cluster. The first steps now run longer.
+- A client's message first cost as much as a peer's. Decoding ten times the capacity then took more than the readers' half of the core, and queues grew to 17 s. It now costs the measured 3.4 µs,
+  which shows how near that limit is.

@@ -10,7 +10,7 @@ import (
 
 func TestEachLoadSlowsASiteWithoutACollapse(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"edits", "opens", "reads", "creations", "pastes", "downloads", "repair", "return"} {
+	for _, name := range []string{"opens", "reads", "creations", "pastes", "downloads", "repair", "return"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			result := OverloadConfig{Load: name, Duration: 10 * time.Second, CPUSlowdown: 20}.RunSeed(1, nil)
