@@ -58,8 +58,8 @@ Each of these was in code whose own tests passed.
 
 ## Which rules the tests notice
 
-We removed 33 rules for load, one at a time. Tests failed for 15, and most of the others were the congestion rules of the links and the overlay again. Each of the 18 now has a
-test that compares an idle node with one that `Node.KeepBusy` loads, or that counts how many messages leave together. All 33 are in `bugs.toml`.
+We removed 33 rules for load, one at a time, and ran the tests of their packages and the tests about load. These failed for 14, and most of the others were the congestion rules of
+the links and the overlay again. Each of the 19 now has a test. Most compare an idle node with one that `Node.KeepBusy` loads, or count how many messages leave together. All 33 are in `bugs.toml`.
 
 The overload runs alone are a poor test of single rules, because the rules overlap. These are single runs of seed 2, with 10 s of load at a slowdown of 20:
 
