@@ -46,7 +46,8 @@ func newTCPCommand() *cobra.Command {
 	flags.IntVar(&options.DocumentBytes, "bytes", 2_000_000, "size of each document")
 	flags.IntVar(&options.DocumentCount, "documents", 11, "number of documents")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of \"acks\"")
-	flags.StringVar(&options.SetupCommand, "setup", "", "shell `command` to run in each namespace first, such as sysctl")
+	flags.StringVar(&options.SetupCommand, "setup", "ip route replace 198.18.0.0/16 dev wan congctl cubic",
+		"shell `command` to run in each namespace first")
 	flags.StringVar(&options.NodeBinary, "node-binary", "", "bivane `executable` (default: the one beside bivane-bench)")
 	return command
 }

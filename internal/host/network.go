@@ -27,7 +27,8 @@ type Network interface {
 	Send(connection ConnectionID, frame *wire.Frame) int
 	// SetPacingRate limits the rate at which the connection's packets leave, also those that are queued.
 	SetPacingRate(connection ConnectionID, bytesPerSecond int)
-	// TuneForBulk has the connection keep its rate while it is idle and when it loses packets.
+	// TuneForBulk prepares a new or idle connection for a transfer, which then starts at the rate of the
+	// last one and keeps it when packets are lost.
 	TuneForBulk(connection ConnectionID)
 	// CountLostPackets returns how many packets the connection has had to send again.
 	CountLostPackets(connection ConnectionID) int

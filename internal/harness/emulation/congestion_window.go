@@ -46,6 +46,9 @@ type bbrWindow struct {
 	packetsPerRTT float64
 	// The packets that were sent before lossDetectedAt do not grow the window.
 	lossDetectedAt time.Duration
+	// A node starts BBR again before each transfer, which is then paced by startSize, the window at that time.
+	restartsAfterIdle bool
+	startSize         int
 }
 
 const bbrGain = 2.885
@@ -65,11 +68,14 @@ func (w *bbrWindow) handleOutcome(packet sentPacket, rtt time.Duration) {
 	}
 }
 
-func (w *bbrWindow) handleSend(_, rtt time.Duration, flightSize int) time.Duration {
+func (w *bbrWindow) handleSend(idleDuration, rtt time.Duration, flightSize int) time.Duration {
+	if w.restartsAfterIdle && idleDuration > getRetransmissionTimeout(rtt) {
+		w.startSize = w.size
+	}
 	if flightSize < initialWindowPackets {
 		return 0
 	}
-	return time.Duration(float64(rtt) / w.getTarget())
+	return time.Duration(float64(rtt) / max(w.getTarget(), bbrGain*float64(w.startSize)))
 }
 
 // cubicWindow is CUBIC (RFC 9438), with the restart after idle of Linux.

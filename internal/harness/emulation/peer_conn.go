@@ -106,8 +106,8 @@ func (c *peerConn) HasUnreadInput() bool {
 // SetPacingRate implements transport.TCPControl. The emulated uplink has no queue for pacing to avoid.
 func (*peerConn) SetPacingRate(int) {}
 
-// UseBBR implements transport.TCPControl. Each end computes the sender of the other, and both ends ask for the same.
-func (c *peerConn) UseBBR() {
+// StartBBR implements transport.TCPControl. Each end computes the sender of the other, and both ends ask for the same.
+func (c *peerConn) StartBBR() {
 	if c.emulator.TCP.CongestionControl == AsRequested {
 		c.incoming.sender.isBBRRequested.Store(true)
 	}

@@ -59,7 +59,7 @@ type transmission struct {
 
 func (s *tcpSender) sendBytes(writtenAt, rtt time.Duration, byteCount int) (result transmission) {
 	if cubic, isCubic := s.window.(*cubicWindow); isCubic && s.isBBRRequested.Load() {
-		s.window = &bbrWindow{size: cubic.getSize(), packetsPerRTT: cubic.size}
+		s.window = &bbrWindow{size: cubic.getSize(), packetsPerRTT: cubic.size, restartsAfterIdle: true}
 	}
 	for index := range max(1, (byteCount+packetBytes-1)/packetBytes) {
 		isLost := s.drawLoss()

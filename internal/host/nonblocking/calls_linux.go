@@ -40,6 +40,8 @@ func peekInput(descriptor uintptr) bool {
 }
 
 func useBBR(descriptor uintptr) error {
+	// Linux ignores a request for the present algorithm. Reno is always available.
+	_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 	return unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 )
 
@@ -80,17 +81,21 @@ func (c *Conn) SetPacingRate(bytesPerSecond int) {
 	_ = c.raw.Control(func(descriptor uintptr) { setPacingRate(descriptor, bytesPerSecond) })
 }
 
-// UseBBR changes the congestion control, unless CheckBBR fails.
-func (c *Conn) UseBBR() { _ = c.raw.Control(func(descriptor uintptr) { _ = useBBR(descriptor) }) }
+// StartBBR has BBR start from the connection's present window, unless CheckBBR fails.
+func (c *Conn) StartBBR() {
+	if CheckBBR() == nil {
+		_ = c.raw.Control(func(descriptor uintptr) { _ = useBBR(descriptor) })
+	}
+}
 
 // CheckBBR returns why the process cannot use BBR, or nil.
-func CheckBBR() error {
+var CheckBBR = sync.OnceValue(func() error {
 	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {
 		return err
 	}
 	return errors.Join(useBBR(uintptr(descriptor)), syscall.Close(descriptor))
-}
+})
 
 // CountLostPackets returns the number of retransmitted segments, or 0 where the kernel does not report it.
 func (c *Conn) CountLostPackets() (count int) {

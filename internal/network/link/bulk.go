@@ -19,19 +19,16 @@ const (
 	maxWindowBytes     = host.MaxQueuedBytes / 4
 
 	// Until the bulk connection is open, the control connection carries large messages up to a backlog of
-	// maxBorrowedBytes, which excludes the parts of a large edit. Two of them within bulkDialPeriod open the bulk connection.
+	// maxBorrowedBytes, which excludes the parts of a large edit. The first also opens the bulk connection.
 	maxBorrowedBytes = 128 << 10
-	bulkDialPeriod   = time.Second
 )
 
 // bulkChannel carries a link's large messages, so that they do not delay the others.
 type bulkChannel struct {
 	peer *Peer
 	// connection is the one on which this end sends, or nil. Every message in the peer's queues is for it.
-	connection *connection
-	// dialDeadline is bulkDialPeriod after the last large message on the control connection.
-	dialDeadline time.Duration
-	windowBytes  int
+	connection  *connection
+	windowBytes int
 }
 
 // ensureConnection returns the bulk connection, or nil without a control connection.
@@ -75,13 +72,10 @@ func (b *bulkChannel) borrowControl(sizeBytes int) bool {
 		p.control.getBacklogBytes()+sizeBytes > maxBorrowedBytes || !p.manager.uplink.admitBurst(p, sizeBytes) {
 		return false
 	}
-	if now := p.manager.env.Clock.Now(); IsLarge(sizeBytes) {
+	if IsLarge(sizeBytes) {
 		// Until it is acknowledged, the message counts as backlog.
 		p.manager.schedulePing(p.control)
-		if now < b.dialDeadline {
-			b.ensureConnection()
-		}
-		b.dialDeadline = now + bulkDialPeriod
+		b.ensureConnection()
 	}
 	return true
 }

@@ -140,7 +140,7 @@ func TestFrequentMediumMessagesSwitchToBulkWithoutWaiting(t *testing.T) {
 		n.runFor(2 * rtt)
 		require.Len(t, b.messages, index+1)
 	}
-	require.Equal(t, []bool{false, false, false, true}, usedBulk)
+	require.Equal(t, []bool{false, false, true, true}, usedBulk)
 }
 
 func TestSilentBulkConnectionIsReplaced(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 const (
 	// burstDuration is how far the sent bytes may be ahead of the uplink's rate, or make up for a late timer.
 	burstDuration = 4 * time.Millisecond
+	// After minIdleDuration, a message starts a new transfer.
+	minIdleDuration = 200 * time.Millisecond
 	// pacingHeadroom lets a socket catch up after it has waited for its congestion window.
 	pacingHeadroom = 1.02
 )
@@ -89,6 +91,9 @@ func (u *uplink) sendMessages() {
 
 func (u *uplink) paceConnection(c *connection) {
 	if !slices.Contains(u.paced, c) {
+		if env := u.manager.env; c.isEstablished() && env.Clock.Now()-c.progressAt > minIdleDuration {
+			env.Network.TuneForBulk(c.id)
+		}
 		u.paced = append(u.paced, c)
 		u.setPacingRate(c, u.meter.rate.bytesPerSecond)
 		u.meter.scheduleStep()

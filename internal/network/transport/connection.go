@@ -60,8 +60,8 @@ type connection struct {
 
 type socketOptions struct {
 	// pacingRate is 0 without a limit.
-	pacingRate int
-	usesBBR    bool
+	pacingRate    int
+	bbrStartCount int
 }
 
 func (c *connection) runHandshake(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn) error {
@@ -143,8 +143,8 @@ func (c *connection) configureSocket(change func(*socketOptions)) {
 
 func (c *connection) applyOptions(previous socketOptions) {
 	control := c.getControl()
-	if control != nil && c.options.usesBBR != previous.usesBBR {
-		control.UseBBR()
+	if control != nil && c.options.bbrStartCount != previous.bbrStartCount {
+		control.StartBBR()
 	}
 	if control != nil && c.options.pacingRate != previous.pacingRate {
 		control.SetPacingRate(c.options.pacingRate)

@@ -16,7 +16,7 @@ type NonBlockingWriter interface {
 // Its methods do not block, and may run during a Read or a Write.
 type TCPControl interface {
 	SetPacingRate(bytesPerSecond int)
-	UseBBR()
+	StartBBR()
 	CountLostPackets() int
 	HasUnreadInput() bool
 }

@@ -124,9 +124,12 @@ func (t *Transport) SetPacingRate(id host.ConnectionID, bytesPerSecond int) {
 
 // TuneForBulk implements host.Network. Control connections keep the system's default, because BBR would
 // pace their small frames, and limit them to four packets for a moment every 10 s.
+//
+// BBR's estimate after a short transfer is only that transfer's size for each RTT, so it would spread the next
+// one over half an RTT. A new start paces by the window, which is about twice as large.
 func (t *Transport) TuneForBulk(id host.ConnectionID) {
 	if c := t.findConnection(id); c != nil {
-		c.configureSocket(func(options *socketOptions) { options.usesBBR = true })
+		c.configureSocket(func(options *socketOptions) { options.bbrStartCount++ })
 	}
 }
 
