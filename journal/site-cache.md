@@ -27,14 +27,15 @@ The first column is the number of reads a second. Times are p99 in ms, with one 
 | 0.1 | 8-core VM | 125 | | 7.4 |
 | 15 | 8-core VM | 129 | 620 | 7.0 |
 | 15 | 6 cores that other jobs disturbed | 133 | 582 | 18.9, and 15.0 without reads |
-| 300 | 12 cores, emulated disk | 128 | 415 | 8.7 |
+| 15 | 6 cores, emulated disk | 128 | 612 | 7.2 |
+| 300 | 12 cores, emulated disk | 128, 127 | 415, 327 | 8.7, 7.9 |
 | 300 | 8-core VM | 342, 446 | 556, 1,596 | 87, 85 |
 
 At 300 reads/s the readers receive about 700 MB/s. They and the 46 nodes saturated the VM, whose median sync rose from 0.4 to
 between 2.4 and 4 ms. The busiest node used a third of a core.
 
 Beside a viewer that opens a million edits, another document's median ack fell from 51 to 4 ms. Beside 1,000 simultaneous viewers
-of 600 KB, its longest ack fell from 1.8 s to 26 ms. The figures of the VM and of 12 cores include the gateway's shared encodings.
+of 600 KB, its longest ack fell from 1.8 s to 26 ms. These figures include the gateway's shared encodings.
 The cache without them had the third row above, and 8 ms beside the million edits.
 
 ## What failed
