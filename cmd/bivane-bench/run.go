@@ -31,6 +31,7 @@ type runFlags struct {
 	runner.Options
 	seed                      int64
 	scale, rateScale, startAt float64
+	edgeSites, nodesPerSite   int
 	sitesFile, rttFile        string
 	baselines                 []string
 }
@@ -56,10 +57,12 @@ func (f *runFlags) defineFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.seed, "seed", 0, "overrides the scenario's seed")
 	flags.Float64Var(&f.scale, "scale", 1, "multiplies document counts, move counts and rates")
 	flags.Float64Var(&f.rateScale, "rate-scale", 1, "multiplies edit rates and max_editor_rate")
+	flags.IntVar(&f.edgeSites, "edge-sites", 0, "overrides topology.edge_sites")
+	flags.IntVar(&f.nodesPerSite, "nodes-per-site", 0, "overrides topology.nodes_per_site")
 	flags.StringVar(&f.sitesFile, "sites-file", "", "overrides topology.sites_file")
 	flags.StringVar(&f.rttFile, "rtt-file", "", "overrides topology.rtt_file")
 	flags.StringVar(&f.Disk, "disk", runner.DiskReal, "real, or emulated: data on tmpfs and 0.5 ms for each sync")
-	flags.StringVar(&f.Placement, "placement", "follow", "follow, or one of the baselines static and central")
+	flags.StringVar(&f.Placement, "placement", "follow", "follow, or one of the baselines static, regional and central")
 	flags.IntVar(&f.ReplicaCount, "replicas", 3, "replicas of each document, 3 or 5")
 	flags.StringArrayVar(&f.baselines, "baseline", nil, "output `directory` of a run to compare with in report.html; repeatable")
 	flags.StringSliceVar(&f.Hosts, "hosts", nil, "addresses of all hosts of a multi-host run, in the same order on each")
@@ -99,7 +102,7 @@ func (f *runFlags) validateFlags() error {
 	}
 	return errors.Join(
 		checkChoice("disk", f.Disk, runner.DiskReal, runner.DiskEmulated),
-		checkChoice("placement", f.Placement, "follow", "static", "central"),
+		checkChoice("placement", f.Placement, "follow", "static", "regional", "central"),
 		checkChoice("replicas", f.ReplicaCount, 3, 5),
 		checkChoice("host-layout", f.HostLayout, workload.Regional, workload.Spread, workload.Ranges),
 		checkFactor("scale", f.scale), checkFactor("rate-scale", f.rateScale),
@@ -119,6 +122,12 @@ func (f *runFlags) loadScenario(command *cobra.Command, path string) (*scenario.
 	}
 	if command.Flags().Changed("rtt-file") {
 		loaded.Topology.RTTFile = f.rttFile
+	}
+	if command.Flags().Changed("edge-sites") {
+		loaded.Topology.EdgeSites = f.edgeSites
+	}
+	if command.Flags().Changed("nodes-per-site") {
+		loaded.Topology.NodesPerSite = scenario.Range[int]{f.nodesPerSite, f.nodesPerSite}
 	}
 	loaded.Scale(f.scale)
 	loaded.ScaleEditRates(f.rateScale)

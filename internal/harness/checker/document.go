@@ -33,6 +33,16 @@ func (c *Checker) NewDocument(name string) *Document {
 // LastSeq returns the highest seq that any client has observed.
 func (d *Document) LastSeq() uint64 { return d.lastSeq }
 
+// RecordPhantomSnapshot reports a snapshot that no client has written.
+func (d *Document) RecordPhantomSnapshot(seq uint64) {
+	d.reportf(PhantomEdit, "the snapshot at seq %d has other data than was submitted", seq)
+}
+
+// RecordForgottenDeletion reports a read that began after an acknowledged deletion, and did not see it.
+func (d *Document) RecordForgottenDeletion() {
+	d.reportf(StaleRead, "a read did not find the document deleted")
+}
+
 func (d *Document) reportf(kind Kind, format string, arguments ...any) {
 	d.checker.Report(Violation{Kind: kind, Document: d.name, Detail: fmt.Sprintf(format, arguments...)})
 }

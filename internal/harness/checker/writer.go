@@ -80,3 +80,10 @@ func (c *Checker) spansFailureDomains(sites []string) bool {
 	}
 	return false
 }
+
+// RecordStored records an edit that an earlier history saw acknowledged as the document's next seq.
+func (w *Writer) RecordStored(data []byte) {
+	id := editID{w.index, uint32(w.RecordSubmit(data))}
+	w.document.assignSeq(id, w.document.lastSeq+1)
+	w.document.getRecord(id).state |= acknowledgedFlag
+}

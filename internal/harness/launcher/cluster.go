@@ -4,6 +4,8 @@ package launcher
 import (
 	"cmp"
 	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	nodeconfig "github.com/bivane/fabric/internal/node/config"
 )
 
 // Config describes a cluster. Binary, Directory and Map are required.
@@ -31,9 +34,11 @@ type Config struct {
 	Jitter, NodeMbit float64
 	TCP              emulation.TCP
 	// EmulateDisk keeps the data on tmpfs until Close, and makes each sync take 0.5 ms.
-	EmulateDisk            bool
-	Placement, CentralSite string
-	ReplicaCount           int
+	EmulateDisk bool
+	Placement   string
+	// FindCentralSite returns the index of the central_site of the nodes of a site. Placement requires it.
+	FindCentralSite func(siteIndex int) int
+	ReplicaCount    int
 	// Processors is the GOMAXPROCS of each node. 0 divides the machine among the nodes.
 	Processors int
 	// BasePort is the first of PortsPerNode ports for each node. 0 selects free ports on one host.
@@ -50,6 +55,8 @@ type Config struct {
 	Secret string
 	// RequiresTokens makes the nodes verify tokens also without a Secret.
 	RequiresTokens bool
+	// HasClientTLS makes the nodes serve HTTPS with their certificates.
+	HasClientTLS bool
 
 	// Environment holds more variables for the nodes, as NAME=VALUE.
 	Environment []string
@@ -60,12 +67,14 @@ type Config struct {
 
 // Cluster is a set of node processes. Its methods are safe for concurrent use.
 type Cluster struct {
-	config    Config
-	nodes     []*Node
-	siteNodes [][]*Node
-	token     string
-	tokenKey  ed25519.PrivateKey
-	http      *http.Client
+	config       Config
+	nodes        []*Node
+	siteNodes    [][]*Node
+	token        string
+	tokenKey     ed25519.PrivateKey
+	authorityPEM []byte
+	tlsConfig    *tls.Config
+	http         *http.Client
 	// resources holds the directory lock and the port reservations.
 	resources []io.Closer
 	// memoryDirectory holds the data with Config.EmulateDisk.
@@ -80,9 +89,10 @@ func New(config Config) (*Cluster, error) {
 	if err := config.normalizeFields(); err != nil {
 		return nil, err
 	}
+	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool()}
 	c := &Cluster{
-		config: config, faults: map[string]emulation.Fault{},
-		http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}},
+		config: config, faults: map[string]emulation.Fault{}, tlsConfig: tlsConfig,
+		http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: tlsConfig}},
 	}
 	for _, step := range []func() error{
 		c.prepareDirectories, c.prepareEmulatedDisk, c.reservePorts, c.assignNodes, c.writeCredentials, c.writeNodeFiles, c.writeFaults,
@@ -150,13 +160,20 @@ func (c *Cluster) newNode(siteIndex, ordinal int) *Node {
 		FailureDomain: site.FailureDomain, IsLocal: hostIndex == c.config.HostIndex,
 		cluster: c, host: c.config.Hosts[hostIndex],
 	}
-	n.ClientURL = "http://" + n.formatAddress(n.host, clientPortOffset)
-	n.AdminURL = "http://" + n.formatAddress(n.host, adminPortOffset)
+	n.ClientURL = formatScheme(c.config.HasClientTLS) + n.formatAddress(n.host, clientPortOffset)
+	n.AdminURL = formatScheme(c.config.HasClientTLS && !nodeconfig.IsLoopback(getListenHost(n.host))) + n.formatAddress(n.host, adminPortOffset)
 	n.DataDirectory, n.LogFile = n.getPath("data"), n.getPath("node.log")
 	if c.memoryDirectory != "" {
 		n.DataDirectory = filepath.Join(c.memoryDirectory, n.Name, "data")
 	}
 	return n
+}
+
+func formatScheme(hasTLS bool) string {
+	if hasTLS {
+		return "https://"
+	}
+	return "http://"
 }
 
 func (n *Node) formatAddress(host string, portOffset int) string {

@@ -36,7 +36,8 @@ func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, 
 		return nil, errors.New("no node is ready")
 	}
 	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
-	command.Env = append(c.buildEnvironment(), "BIVANE_URL="+node.ClientURL, "BIVANE_ADMIN_URL="+node.AdminURL, "BIVANE_TOKEN="+c.token)
+	command.Env = append(c.buildEnvironment(), "BIVANE_URL="+node.ClientURL, "BIVANE_ADMIN_URL="+node.AdminURL, "BIVANE_TOKEN="+c.token,
+		"BIVANE_CA_FILE="+c.getCertificatePath("ca.crt"))
 	var stderr bytes.Buffer
 	command.Stderr, command.SysProcAttr = &stderr, BuildProcessAttributes()
 	output, err := command.Output()

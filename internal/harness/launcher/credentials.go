@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"os"
@@ -43,12 +44,21 @@ func (c *Cluster) writeCredentials() error {
 		return err
 	}
 	for _, node := range c.listLocalNodes() {
-		if err := pki.IssueNodeCertificate(directory, directory, node.Site, node.Name, nil); err != nil {
+		if err := pki.IssueNodeCertificate(directory, directory, node.Site, node.Name, []string{node.host}); err != nil {
 			return err
 		}
 	}
-	return nil
+	authorityPEM, err := os.ReadFile(c.getCertificatePath("ca.crt"))
+	c.authorityPEM = authorityPEM
+	c.tlsConfig.RootCAs.AppendCertsFromPEM(authorityPEM)
+	return err
 }
+
+// AuthorityPEM returns the certificate of the cluster's authority.
+func (c *Cluster) AuthorityPEM() []byte { return c.authorityPEM }
+
+// TLSConfig returns a configuration that trusts that authority. The caller does not modify it.
+func (c *Cluster) TLSConfig() *tls.Config { return c.tlsConfig }
 
 // TokenKey returns the key that signs the cluster's tokens, or nil if its nodes need none.
 func (c *Cluster) TokenKey() ed25519.PrivateKey { return c.tokenKey }

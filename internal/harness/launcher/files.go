@@ -96,7 +96,10 @@ func (n *Node) writeConfig() error {
 		"log_format": "text", "emulation_file": c.getEmulationFile(n.Site),
 	}
 	if c.config.Placement != "" {
-		values["placement"], values["central_site"] = c.config.Placement, c.config.CentralSite
+		values["placement"], values["central_site"] = c.config.Placement, c.config.Map.Sites[c.config.FindCentralSite(n.SiteIndex)].Name
+	}
+	if c.config.HasClientTLS {
+		values["tls_cert_file"], values["tls_key_file"] = values["cert_file"], values["key_file"]
 	}
 	if c.token != "" {
 		values["token_key_files"] = []string{c.getCertificatePath(tokenKeyFileName)}

@@ -71,8 +71,8 @@ func (i *Injection) HitsSite(site int) bool {
 func BuildSchedule(plan *workload.Plan) []Injection {
 	var schedule []Injection
 	var busiestTimes []time.Duration
-	for _, fault := range plan.Scenario.Faults {
-		start := fault.At.Duration
+	for index, fault := range plan.Scenario.Faults {
+		start := fault.At.Duration + plan.DrawJitter("faults", index, fault.AtJitter)
 		for round := 0; round < fault.Repeat && start <= plan.Scenario.Duration.Duration; round++ {
 			schedule = append(schedule, Injection{Fault: fault, Start: start, End: start + fault.Duration.Duration})
 			if fault.Target == scenario.Busiest || fault.Peers == scenario.Busiest {
@@ -91,6 +91,18 @@ func BuildSchedule(plan *workload.Plan) []Injection {
 		resolver.resolveInjection(&schedule[index])
 	}
 	return schedule
+}
+
+// ListQuietHeals returns, in order, the heal times after which no fault is in force for duration.
+func ListQuietHeals(schedule []Injection, duration time.Duration) (times []time.Duration) {
+	for _, healed := range schedule {
+		at := healed.GetHealTime()
+		if !slices.ContainsFunc(schedule, func(other Injection) bool { return other.Start <= at+duration && other.GetHealTime() > at }) {
+			times = append(times, at)
+		}
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
 }
 
 // resolver draws the targets of one injection.

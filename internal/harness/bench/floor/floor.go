@@ -2,7 +2,9 @@
 package floor
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
@@ -71,6 +73,11 @@ func (m *Model) FindBestOwner(entrySites []int) int {
 		}
 	}
 	return best
+}
+
+// FindBestAmong is FindBestOwner among at least one of owners.
+func (m *Model) FindBestAmong(entrySites, owners []int) int {
+	return slices.MinFunc(owners, func(a, b int) int { return cmp.Compare(m.sumPaths(entrySites, a), m.sumPaths(entrySites, b)) })
 }
 
 // IsDistant reports whether a document at owner has yet to follow the editors at entrySites.

@@ -2,6 +2,8 @@ package generator
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -16,6 +18,7 @@ import (
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/harness/bench/faults"
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
 	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -46,6 +49,11 @@ type connection struct {
 	memberCount, capacity int
 	// isLost drops all traffic without telling the node, as when a laptop sleeps.
 	isLost atomic.Bool
+	// claims is nil if the client uses Job.Token.
+	claims              *auth.Claims
+	hasToken, hasOpened atomic.Bool
+	// isYjs is set if a yjsClient dials through the connection, which then has no client.Client.
+	isYjs bool
 	// getClient connects on first use, so that a generator does not dial everything at once.
 	getClient func() *client.Client
 }
@@ -64,6 +72,7 @@ type connectionPool struct {
 	sortedURLs     [][]string
 	siteLists      []func() []client.Site
 	nodesByAddress map[string]endpoint
+	tlsConfig      *tls.Config
 
 	mutex sync.Mutex
 	// available holds the connections that have capacity for a member.
@@ -80,6 +89,8 @@ func newConnectionPool(g *generator) *connectionPool {
 		generator: g, nodesByAddress: map[string]endpoint{}, random: g.world.NewRandom("shared connections", g.job.Index),
 		available: map[destination][]*connection{}, shared: make([][]*connection, siteCount), sharedUses: make([]int, siteCount),
 	}
+	pool.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+	pool.tlsConfig.RootCAs.AppendCertsFromPEM(g.job.AuthorityPEM)
 	for site, urls := range g.job.ClientURLs {
 		for index, url := range urls {
 			_, address, _ := strings.Cut(url, "://")
@@ -108,15 +119,34 @@ func (p *connectionPool) listSites(origin int) []client.Site {
 	return sites
 }
 
-// createToken returns the token of a client, or "" if the nodes require none.
-func (p *connectionPool) createToken(plan *workload.Member) (string, error) {
-	job := p.generator.job
-	if !plan.HasOwnToken() || job.Token == "" {
+// getToken is the client's backend. It returns "" if the nodes require no token.
+func (c *connection) getToken(_ context.Context, documentID string) (string, error) {
+	job := c.pool.generator.job
+	if c.claims == nil || job.Token == "" {
 		return job.Token, nil
 	}
-	claims := &auth.Claims{Prefix: new(""), Permissions: []auth.Permission{auth.Write}, Placement: new(!plan.IsBot)}
-	claims.Subject, claims.ExpiresAt = plan.Subject, jwt.NewNumericDate(time.Now().Add(job.Scenario.Duration.Duration+tokenMargin))
-	return auth.SignToken(job.TokenKey, claims)
+	lifetime := job.Scenario.Topology.TokenLifetime.Duration
+	if lifetime == 0 {
+		lifetime = job.Scenario.Duration.Duration + tokenMargin
+	} else if !c.hasToken.Swap(true) {
+		// A user's first token may be of any age, so that those of the initial users do not expire together.
+		lifetime -= rand.N(lifetime - scenario.MinTokenLifetime + 1)
+	}
+	claims := *c.claims
+	claims.Document, claims.ExpiresAt = &documentID, jwt.NewNumericDate(time.Now().Add(lifetime))
+	return auth.SignToken(job.TokenKey, &claims)
+}
+
+// takeHandshakeRoundTrips returns the round trips that precede the connection's first open, and afterwards 0.
+func (c *connection) takeHandshakeRoundTrips() int {
+	switch {
+	case c.hasOpened.Swap(true):
+		return 0
+	case c.pool.generator.job.Scenario.Topology.ClientTLS:
+		return 3
+	default:
+		return 2
+	}
 }
 
 func (p *connectionPool) newConnection(plan workload.Member, documentID string) *connection {
@@ -124,15 +154,21 @@ func (p *connectionPool) newConnection(plan workload.Member, documentID string) 
 		pool: p, user: plan.User, siteRTT: p.generator.world.GetUserRTT(plan.User, plan.Site),
 		capacity: p.generator.job.Scenario.Topology.SessionsPerConnection,
 	}
+	if plan.HasOwnToken() {
+		c.claims = &auth.Claims{Permissions: []auth.Permission{auth.Read}, Placement: new(!plan.IsBot)}
+		if c.claims.Subject = plan.Subject; plan.IsEditor {
+			c.claims.Permissions = []auth.Permission{auth.Write, auth.Snapshot}
+		}
+	}
 	c.getClient = sync.OnceValue(func() *client.Client {
-		config := client.Config{DocumentID: documentID, Dial: c.dialNode}
+		config := client.Config{DocumentID: documentID, Dial: c.dialNode, TLSConfig: p.tlsConfig}
 		if plan.HasSeed {
 			config.URLs = p.sortedURLs[plan.SeedSite][:1]
 		} else {
 			config.Sites = p.siteLists[plan.Site]()
 		}
-		if token, err := p.createToken(&plan); token != "" || err != nil {
-			config.Token = func(context.Context, string) (string, error) { return token, err }
+		if p.generator.job.Token != "" {
+			config.Token = c.getToken
 		}
 		created, err := client.New(config)
 		if err != nil {
@@ -151,9 +187,9 @@ func (p *connectionPool) acquireConnection(m *member) *connection {
 		documentID = m.document.plan.ID
 		target.nodeIndex = protocol.SelectNodeIndex(documentID, len(p.sortedURLs[user.Site]))
 	}
-	if m.plan.HasOwnToken() || m.plan.HasSeed || m.plan.MayVanish {
+	if m.plan.HasOwnToken() || m.plan.HasSeed || m.plan.MayVanish || m.yjs != nil {
 		c := p.newConnection(m.plan, documentID)
-		c.destination, c.capacity, c.memberCount = target, 1, 1
+		c.destination, c.capacity, c.memberCount, c.isYjs = target, 1, 1, m.yjs != nil
 		p.generator.recorder.addConnections(1)
 		return c
 	}
@@ -184,7 +220,9 @@ func (p *connectionPool) releaseConnection(c *connection) {
 	c.memberCount--
 	if c.memberCount == 0 {
 		available = slices.DeleteFunc(available, func(other *connection) bool { return other == c })
-		c.getClient().Close()
+		if !c.isYjs {
+			c.getClient().Close()
+		}
 		p.generator.recorder.addConnections(-1)
 	}
 	p.available[c.destination] = available

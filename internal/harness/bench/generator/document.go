@@ -31,6 +31,14 @@ type document struct {
 
 	mutex   sync.Mutex
 	history *checker.Document
+	// yjsHistory checks the content instead if the members speak y-websocket, and is otherwise nil.
+	yjsHistory *checker.YjsDocument
+	yjsClients map[uint64]*yjsClient
+	// snapshotSeqs holds the seq of each snapshot that a client has sent.
+	snapshotSeqs      []uint64
+	isWritingSnapshot bool
+	// isDeleted is set before the deletion is sent.
+	isDeleted bool
 	// random determines the workload. Nothing that depends on the cluster's timing draws from it.
 	random *rand.Rand
 	phase  *phase
@@ -52,11 +60,14 @@ type document struct {
 	isDrained bool
 }
 
-func newDocument(g *generator, plan *workload.Document, historyChecker *checker.Checker) *document {
+func newDocument(g *generator, plan *workload.Document) *document {
 	d := &document{
-		generator: g, plan: plan, history: historyChecker.NewDocument(plan.ID), random: g.world.NewRandom("edits "+plan.ID, 0),
+		generator: g, plan: plan, history: g.checker.NewDocument(plan.ID), random: g.world.NewRandom("edits "+plan.ID, 0),
 	}
 	d.phase = d.newPhase(0)
+	if plan.Group.Protocol == scenario.YWebsocket {
+		d.yjsHistory, d.yjsClients = d.history.NewYjsDocument(), map[uint64]*yjsClient{}
+	}
 	if len(plan.Phases[len(plan.Phases)-1].Members) >= minCacheMembers {
 		d.recentEdits = &editCache{}
 	}
@@ -114,7 +125,7 @@ func (d *document) openSessions(requested time.Duration) {
 		return
 	}
 	for _, member := range slices.Concat(d.background, d.members) {
-		if member.session == nil && member.plan.OpenTime <= requested && (member.plan.IsEditor || d.doesExist) {
+		if !member.hasSession() && member.plan.OpenTime <= requested && (member.plan.IsEditor || d.doesExist) {
 			member.openSession(requested)
 		}
 	}
@@ -128,6 +139,9 @@ func (d *document) openBeforeWarmup(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if member.yjs != nil {
+			break // Its connection is its session.
+		}
 		for _, next := range d.members[index:min(index+maxDialsPerDocument, len(d.members))] {
 			next.connection.getClient()
 		}
@@ -136,7 +150,7 @@ func (d *document) openBeforeWarmup(ctx context.Context) error {
 		}
 		d.generator.recorder.responseCount.Add(1)
 	}
-	if len(d.members) == 0 || d.plan.Group.CreatedAt == scenario.FirstEdit {
+	if len(d.members) == 0 || d.plan.IsNew {
 		return nil
 	}
 	results := make(chan error, len(d.members))
@@ -175,7 +189,7 @@ func (d *document) scheduleWorkload() {
 			d.addMembers()
 			d.openSessions(scheduled)
 			d.startTyping(scheduled)
-			d.refreshLocationLater()
+			d.handleArrival()
 		})
 	}
 	for _, member := range d.phase.Members {
@@ -185,6 +199,10 @@ func (d *document) scheduleWorkload() {
 	}
 	if len(d.plan.Phases) > 1 {
 		d.scheduleLocked(d.plan.Phases[1].Start, d.startNextPhase)
+	}
+	d.scheduleOnce(d.plan.CloseTime, d.closeSessions)
+	if d.plan.IsSuccessor {
+		start = d.plan.OpenTime
 	}
 	if d.plan.ReadsPerSecond > 0 {
 		d.scheduleLocked(workload.DrawNextArrival(d.random, start, d.plan.ReadsPerSecond), d.startRead)
@@ -213,6 +231,7 @@ func (d *document) finishEdits() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.isDrained = true
+	d.finishYjsEdits()
 	for _, member := range d.authors {
 		if member == nil || len(member.pending) == 0 {
 			continue
@@ -221,7 +240,7 @@ func (d *document) finishEdits() {
 			len(member.pending), member.describeClient(), member.pending[0].scheduled.Seconds(), &d.location))
 		for _, edit := range member.pending {
 			d.faultState.observeWait(edit.start, workload.Never)
-			if edit.scheduled >= 0 {
+			if edit.isUnaffected = member.isUnaffected(edit.start, workload.Never); edit.scheduled >= 0 {
 				d.updateGroup(func(group *result.Group) { recordEdit(group, &edit, workload.Never, 0) })
 			}
 		}

@@ -32,6 +32,9 @@ type pendingEdit struct {
 	scheduled, start   time.Duration
 	lag, floor         time.Duration
 	wasSent, wasResent bool
+	// startsSnapshot is set if the editor writes a snapshot after the ack.
+	startsSnapshot bool
+	isUnaffected   bool
 }
 
 func (e *editor) getFirstPendingSeq() uint64 { return uint64(len(e.starts) - len(e.pending) + 1) }
@@ -54,20 +57,32 @@ func (m *member) offerEdit(scheduled time.Duration) {
 		d.isOpen = true
 		d.openSessions(scheduled)
 	}
-	data := workload.DrawPayload(d.random, workload.DrawByteCount(d.random, d.plan.Group.EditBytes))
+	group, size := d.plan.Group, d.plan.Group.EditBytes
+	if workload.DrawChance(d.random, group.PasteFraction) {
+		size = group.PasteBytes
+	}
+	data := workload.DrawPayload(d.random, workload.DrawByteCount(d.random, size))
 	now := d.generator.getTime()
-	m.writer.RecordSubmit(data)
-	m.pending = append(m.pending, pendingEdit{
-		data: data, scheduled: scheduled, start: scheduled, lag: now - scheduled, floor: m.getFloor(),
-	})
-	m.starts = append(m.starts, scheduled)
-	m.submitEdits()
+	if m.yjs != nil {
+		m.yjs.submitEdit(data, scheduled)
+	} else {
+		m.writer.RecordSubmit(data)
+		m.pending = append(m.pending, pendingEdit{
+			data: data, scheduled: scheduled, start: scheduled, lag: now - scheduled, floor: m.getFloor(),
+			startsSnapshot: workload.DrawChance(d.random, group.SnapshotFraction),
+		})
+		m.starts = append(m.starts, scheduled)
+		m.submitEdits()
+	}
+	if workload.DrawChance(d.random, group.PresenceFraction) {
+		m.setPresence(scheduled)
+	}
 	if m.plan.IsBot {
 		d.generator.recorder.updateProgress(func(p *Progress) { p.OfferedEdits++ })
 		return // Its edits are checked, but placement does not serve them, so they are not measured.
 	}
 	d.phase.firstEdit = min(d.phase.firstEdit, max(scheduled, d.phase.Arrival))
-	d.generator.recorder.recordOffer(d.plan.GroupIndex, scheduled, now)
+	d.generator.recorder.recordOffer(d.plan.GroupIndex, scheduled, now, m.yjs != nil)
 }
 
 // getUserRTT returns the RTT to a site. Users who share a connection share its delay.
@@ -124,6 +139,9 @@ func (m *member) handleAck(ack client.Ack, now time.Duration) {
 	} else if !d.isDrained {
 		m.measureAck(&edit, &ack, now)
 	}
+	if edit.startsSnapshot && !d.isDrained {
+		m.startSnapshot(ack.Seq)
+	}
 	if m.retirement != "" && len(m.pending) == 0 {
 		m.endSession(m.retirement)
 	}
@@ -144,6 +162,7 @@ func (m *member) measureAck(edit *pendingEdit, ack *client.Ack, now time.Duratio
 	d, g := m.document, m.document.generator
 	entrySite, owner := g.world.SiteIndexes[ack.EntrySite], g.world.SiteIndexes[ack.Owner]
 	ackPath := m.getUserRTT(entrySite) + g.world.Floor.GetPath(entrySite, owner)
+	edit.isUnaffected = m.isUnaffected(edit.start, now)
 	g.recorder.recordAck(d.plan.GroupIndex, edit, ack, ackPath, now)
 	// To another entry site, a later owner can return the ack on a shorter path.
 	if !edit.wasResent && entrySite == owner && !g.job.IsUnreplicated {

@@ -24,6 +24,8 @@ type trackedFault struct {
 	*faults.Injection
 	index   int
 	targets map[faults.Node]bool
+	// isSiteHit has an element for each site.
+	isSiteHit []bool
 	// healedAt is a time.Duration, which is workload.Never until the bench reports the heal.
 	healedAt atomic.Int64
 }
@@ -41,6 +43,8 @@ type faultTracker struct {
 	faults       []*trackedFault
 	heals        chan Heal
 	startedCount atomic.Int64
+	// probedCount is the number of faults that probeSample has covered.
+	probedCount int
 	// siteFaultCounts[site] is above 0 while a fault is in force at the site.
 	siteFaultCounts []atomic.Int32
 	// probeSlots and repairSlots are semaphores.
@@ -54,9 +58,10 @@ func newFaultTracker(g *generator) *faultTracker {
 	}
 	for index := range g.job.Injections {
 		fault := &trackedFault{Injection: &g.job.Injections[index], index: index, targets: map[faults.Node]bool{}}
+		fault.isSiteHit = make([]bool, len(g.world.Sites))
 		fault.healedAt.Store(int64(workload.Never))
 		for _, node := range fault.Nodes {
-			fault.targets[node] = true
+			fault.targets[node], fault.isSiteHit[node.Site] = true, true
 		}
 		tracker.faults = append(tracker.faults, fault)
 	}
@@ -108,8 +113,12 @@ func (t *faultTracker) healFault(fault *trackedFault, at time.Duration) {
 	if !fault.isInForce() {
 		t.addSiteFaults(fault, -1)
 	}
-	for _, d := range t.generator.documents {
-		d.withLock(func() { d.handleFaultHeal(fault) })
+	if t.generator.job.Scenario.ClosedProbes > 0 {
+		t.probeSample(fault)
+	} else {
+		for _, d := range t.generator.documents {
+			d.withLock(func() { d.handleFaultHeal(fault) })
+		}
 	}
 	t.generator.requests.startTask(t.releaseProbeProcessors)
 }

@@ -28,7 +28,10 @@ type generator struct {
 	// ballast is never touched. It spaces the garbage collections of a small heap through which gigabytes of pages pass.
 	ballast     []byte
 	job         *Job
+	plan        *workload.Plan
 	world       *workload.World
+	checker     *checker.Checker
+	stored      *storedSet
 	documents   []*document
 	recorder    *recorder
 	connections *connectionPool
@@ -49,11 +52,12 @@ func newGenerator(ctx context.Context, job *Job) (*generator, error) {
 		return nil, err
 	}
 	g := &generator{
-		job: job, world: plan.World, recorder: newRecorder(job),
+		job: job, plan: plan, world: plan.World, recorder: newRecorder(job),
 		commands: make(chan Command, 2), ctx: ctx, requests: newTaskGroup(ctx), repairs: newTaskGroup(ctx),
 	}
 	g.faults, g.connections = newFaultTracker(g), newConnectionPool(g)
-	historyChecker := &checker.Checker{
+	g.stored = &storedSet{generator: g, probed: map[workload.StoredDocument]*document{}}
+	g.checker = &checker.Checker{
 		FailureDomains: plan.FailureDomains,
 		Report: func(violation checker.Violation) {
 			if ctx.Err() == nil { // An interrupt fails every request.
@@ -68,9 +72,8 @@ func newGenerator(ctx context.Context, job *Job) (*generator, error) {
 		return job.NodeHosts.FindDocumentHost(documentID, centre) == job.HostIndex && job.findGenerator(number, documentID) == job.Index
 	}
 	for documentPlan := range plan.ListDocuments(isOwn) {
-		g.documents = append(g.documents, newDocument(g, documentPlan, historyChecker))
+		g.documents = append(g.documents, newDocument(g, documentPlan))
 	}
-	g.recorder.updateMeasurements(func(m *result.Measurements) { m.Documents = len(g.documents) })
 	return g, nil
 }
 
@@ -85,7 +88,7 @@ func (g *generator) getTime() time.Duration {
 func (g *generator) runStages(ctx context.Context, setStage func(Stage)) error {
 	ballast := make([]byte, ballastBytesPerProcessor*min(g.job.Processors, maxBallastProcessors))
 	defer runtime.KeepAlive(ballast)
-	if err := g.forEachDocument(ctx, (*document).preloadContent); err != nil {
+	if err := g.preloadDocuments(ctx); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
 	setStage(Opening)
@@ -117,6 +120,17 @@ func (g *generator) runStages(ctx context.Context, setStage func(Stage)) error {
 	return context.Cause(ctx)
 }
 
+// preloadDocuments loads the stored documents last, so that the nodes have closed the others when their sessions start.
+func (g *generator) preloadDocuments(ctx context.Context) error {
+	if err := g.forEachDocument(ctx, (*document).preloadContent); err != nil {
+		return err
+	}
+	err := g.runConcurrently(ctx, g.stored.listDocuments(g.stored.buildEmpty), g.job.StoredConcurrency, (*document).preloadContent)
+	count := g.recorder.getProgress().PreloadedDocuments
+	g.recorder.updateMeasurements(func(m *result.Measurements) { m.Documents = count })
+	return err
+}
+
 func (g *generator) waitForCommand(ctx context.Context) (Command, error) {
 	select {
 	case command := <-g.commands:
@@ -146,6 +160,9 @@ func (g *generator) runLoad(ctx context.Context) {
 	group.Go(func() { g.faults.trackFaults(ctx) })
 	group.Go(func() { g.measureOwnCPU(ctx) })
 	g.scheduler.runUntil(ctx, g.job.Scenario.Duration.Duration, g.getTime)
+	for _, document := range g.documents {
+		document.withLock(document.confirmYjsEdits)
+	}
 	group.Wait()
 
 	waitWhileProgressing(ctx, drainTimeout, func() int {

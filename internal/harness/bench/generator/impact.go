@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
+	"github.com/bivane/fabric/internal/harness/checker"
 )
 
 const repairPollInterval = 500 * time.Millisecond
@@ -26,6 +27,8 @@ type impact struct {
 	// longestWait is the longest ack latency that overlaps the fault, or 0 without an edit.
 	longestWait time.Duration
 	isRecovered bool
+	// isIndirect is set if the document is probed although the fault is not known to have hit a replica.
+	isIndirect bool
 }
 
 func (d *document) handleFaultStart(fault *trackedFault) {
@@ -127,10 +130,30 @@ func (s *faultState) getLastHeal() time.Duration {
 	return lastHeal
 }
 
+func (s *faultState) wasHitBy(fault *trackedFault) bool {
+	return slices.ContainsFunc(s.impacts, func(i impact) bool { return i.fault == fault })
+}
+
+// isUnaffected reports whether the interval from start to end overlaps a fault or the recovery from it, and no
+// such fault has hit the member's site or a replica of its document.
+func (m *member) isUnaffected(start, end time.Duration) (hasOverlap bool) {
+	d := m.document
+	for _, fault := range d.generator.faults.faults {
+		if end < fault.Start || start > fault.End+checker.MaxRecoveryTime {
+			continue
+		}
+		isDirect := func(i impact) bool { return i.fault == fault && !i.isIndirect }
+		if fault.isSiteHit[m.plan.Site] || slices.ContainsFunc(d.faultState.impacts, isDirect) {
+			return false
+		}
+		hasOverlap = true
+	}
+	return hasOverlap
+}
+
 func (d *document) handleFaultHeal(fault *trackedFault) {
 	state := &d.faultState
-	wasHit := slices.ContainsFunc(state.impacts, func(i impact) bool { return i.fault == fault })
-	if wasHit && !state.isProbing && state.getLastHeal() != workload.Never {
+	if state.wasHitBy(fault) && !state.isProbing && state.getLastHeal() != workload.Never {
 		state.isProbing = true
 		site, lastHeal := d.getUserSite(), state.getLastHeal()
 		d.generator.requests.startTask(func(ctx context.Context) { d.probeRecovery(ctx, site, lastHeal) })

@@ -23,7 +23,10 @@ type member struct {
 	reader   *checker.Reader
 
 	connection *connection
-	session    *client.Session
+	// A member has either session or yjs. stopSession is nil while it has no session of either kind.
+	session     *client.Session
+	yjs         *yjsClient
+	stopSession func()
 	// subscription is that of the last session.
 	subscription *subscription
 	// sessionNumber rises when a session closes, so that its late callbacks are ignored.
@@ -32,6 +35,12 @@ type member struct {
 	// openTime is when the session was requested, and isOpening is set until it is first current.
 	openTime  time.Duration
 	isOpening bool
+	// The open takes at least accessFloor between the user and its site, and readFloor from there on.
+	accessFloor, readFloor time.Duration
+	// syncedAt is when the session last became current.
+	syncedAt time.Duration
+	// presenceStates holds the last state of each other client.
+	presenceStates map[string][]byte
 	// openResult receives the outcome of the open, if it is not nil.
 	openResult chan<- error
 	// retirement is empty until a handoff replaces the member.
@@ -43,6 +52,11 @@ type member struct {
 
 func newMember(d *document, plan workload.Member) *member {
 	m := &member{document: d, plan: plan, editor: editor{offlineSince: workload.BeforeWarmup}}
+	if d.yjsHistory != nil {
+		m.clientID = d.newClientID("y-websocket")
+		m.yjs = newYjsClient(m)
+		return m
+	}
 	if plan.IsEditor {
 		m.clientID = d.newClientID("editor")
 		m.writer = d.history.AddWriter(m.clientID)
@@ -79,59 +93,83 @@ func (m *member) openSession(requested time.Duration) {
 	}
 	m.openTime, m.isOpening = requested, true
 	m.subscription = newSubscription(m)
+	m.accessFloor = m.getUserRTT(m.plan.Site) * time.Duration(1+m.connection.takeHandshakeRoundTrips())
+	if m.yjs != nil {
+		m.stopSession = m.yjs.startSession(m.connection)
+		g.recorder.addSessions(1)
+		return
+	}
 	m.reader.RecordReopen()
-	session, err := m.connection.getClient().Open(m.document.plan.ID, client.SessionOptions{
-		ClientID: m.clientID, NextClientSeq: m.getFirstPendingSeq(), ReadOnly: !m.plan.IsEditor,
+	options := client.SessionOptions{
+		ClientID: m.clientID, ReadOnly: !m.plan.IsEditor,
 		After: m.reader.Position(), RouteToken: m.routeToken,
 		OnOpen:   bindCallback(m, (*member).handleOpened),
 		OnSynced: bindCallback(m, (*member).handleSynced),
 		OnPage:   m.subscription.handlePage,
 		OnAck:    bindCallback(m, (*member).handleAck),
 		OnError:  bindCallback(m, (*member).handleError),
-	})
+	}
+	if m.sessionNumber > 0 {
+		options.NextClientSeq = m.getFirstPendingSeq()
+	}
+	if m.document.plan.Group.PresenceFraction > 0 {
+		m.presenceStates, options.OnPresence = map[string][]byte{}, bindCallback(m, (*member).handlePresence)
+	}
+	session, err := m.connection.getClient().Open(m.document.plan.ID, options)
 	if err != nil {
 		m.handleError(err, requested)
 		return
 	}
-	m.session = session
+	m.session, m.stopSession = session, session.Close
 	g.recorder.addSessions(1)
 	m.resumeEdits(requested)
 }
 
-func (m *member) closeSession() {
-	g := m.document.generator
-	m.sessionNumber++
+func (m *member) hasSession() bool { return m.stopSession != nil }
+
+func (m *member) hasPendingEdits() bool {
+	return len(m.pending) > 0 || m.yjs != nil && m.yjs.confirmedCount < len(m.yjs.edits)
+}
+
+// detachSession separates the member from its session and its connection, and returns the function that closes them.
+func (m *member) detachSession() (closeSession func()) {
+	g, stopSession, connection := m.document.generator, m.stopSession, m.connection
 	if m.session != nil {
 		m.routeToken = m.session.RouteToken()
-		m.session.Close()
-		g.recorder.addSessions(-1)
+	} else if m.yjs != nil {
+		m.yjs.socket = nil
 	}
-	if m.connection != nil {
-		g.connections.releaseConnection(m.connection)
+	m.sessionNumber++
+	m.session, m.stopSession, m.connection = nil, nil, nil
+	return func() {
+		if stopSession != nil {
+			stopSession()
+			g.recorder.addSessions(-1)
+		}
+		if connection != nil {
+			g.connections.releaseConnection(connection)
+		}
 	}
-	m.session, m.connection = nil, nil
 }
 
 // endSession leaves the session that the member had before a move.
 func (m *member) endSession(end scenario.SessionEnd) {
 	switch d := m.document; {
-	case m.session == nil || end == scenario.Closed:
-		m.closeSession()
+	case !m.hasSession() || end == scenario.Closed || !d.isOpen:
+		m.detachSession()()
 	case end == scenario.Vanished:
 		m.connection.isLost.Store(true)
-		lost := &member{document: d, session: m.session, connection: m.connection}
-		d.scheduleOnce(d.generator.getTime()+lostConnectionLifetime, func(time.Duration) { lost.closeSession() })
-		m.routeToken, m.session, m.connection = m.session.RouteToken(), nil, nil
-		m.sessionNumber++
+		time.AfterFunc(lostConnectionLifetime, m.detachSession())
 	default:
-		d.leftBehind = append(d.leftBehind, m)
-		m.session.SetHidden(end == scenario.Hidden)
+		if d.leftBehind = append(d.leftBehind, m); m.session != nil {
+			m.session.SetHidden(end == scenario.Hidden)
+		}
 	}
 }
 
 // startTravel disconnects the member, which opens its next session as destination.
 func (m *member) startTravel(destination workload.Member) {
-	if m.session != nil {
+	if m.hasSession() {
 		m.suspendEdits(m.document.phase.Start)
 	}
 	m.endSession(m.document.phase.OldSessions)
@@ -139,12 +177,15 @@ func (m *member) startTravel(destination workload.Member) {
 }
 
 // retireClient stops the member's typing, and closes its session once its edits are acknowledged.
-func (m *member) retireClient() {
-	m.retirement, m.typing = m.document.phase.OldSessions, nil
-	if len(m.pending) == 0 {
+func (m *member) retireClient(end scenario.SessionEnd, at time.Duration) {
+	m.retirement, m.typing = end, nil
+	if !m.hasPendingEdits() {
 		m.endSession(m.retirement)
-	} else if m.session == nil {
-		m.openSession(m.document.phase.Start)
+	} else if !m.hasSession() {
+		m.openSession(at)
+	}
+	if m.yjs != nil {
+		m.yjs.pollForConfirmation()
 	}
 }
 
@@ -152,6 +193,17 @@ func (m *member) handleOpened(opened client.Opened, now time.Duration) {
 	d := m.document
 	m.getReader().RecordHead(checker.Head{Seq: opened.Seq, Epoch: opened.Epoch, Owner: opened.Owner})
 	d.observeRoute(opened.Route, now >= 0)
+	m.recordOpened(opened.Owner, now)
+}
+
+// recordOpened adds a linearizable read at owner, or at the user's site if it is unknown, to the floor of the open.
+func (m *member) recordOpened(owner string, now time.Duration) {
+	d := m.document
+	site, isKnown := d.generator.world.SiteIndexes[owner]
+	if !isKnown {
+		site = m.plan.Site
+	}
+	m.readFloor = d.generator.world.Floor.GetPath(m.plan.Site, site)
 	if !d.doesExist {
 		d.doesExist = true
 		d.openSessions(now)
@@ -159,12 +211,13 @@ func (m *member) handleOpened(opened client.Opened, now time.Duration) {
 }
 
 func (m *member) handleSynced(_ uint64, now time.Duration) {
+	m.syncedAt = now
 	m.finishOpening(now-m.openTime, nil)
 }
 
 func (m *member) finishOpening(latency time.Duration, err error) {
 	if m.isOpening && m.openTime >= 0 {
-		m.document.updateGroup(func(group *result.Group) { group.Open.Record(result.ToMilliseconds(latency)) })
+		m.document.updateGroup(func(group *result.Group) { group.RecordOpen(latency, m.accessFloor+m.readFloor) })
 	}
 	if m.openResult != nil {
 		m.openResult <- err

@@ -50,7 +50,7 @@ func (d *document) startNextPhase(scheduled time.Duration) time.Duration {
 	d.scheduleOnce(next.Arrival, func(arrival time.Duration) {
 		next.hasArrived = true
 		d.openSessions(arrival)
-		d.refreshLocationLater()
+		d.handleArrival()
 	})
 	if next.index+1 == len(d.plan.Phases) {
 		return workload.Never
@@ -66,7 +66,7 @@ func (d *document) moveMembers(scheduled time.Duration) {
 		}
 	case scenario.Handoff:
 		for _, member := range d.members {
-			member.retireClient()
+			member.retireClient(d.phase.OldSessions, scheduled)
 		}
 		d.members = nil
 	}
@@ -105,7 +105,8 @@ func (d *document) isBehindUsers() bool {
 func (d *document) finishPhase(ctx context.Context, finished *phase) {
 	var p phase
 	d.withLock(func() { p = *finished })
-	if !p.isFollowMeasured() {
+	// Users who leave at once give the document no time to follow.
+	if !p.isFollowMeasured() || p.isOwnerDistant && (d.plan.IsDeleted || d.plan.CloseTime < p.firstEdit+settleTime) {
 		return
 	}
 	followTime := max(0, p.lastDistantAck-p.firstEdit)

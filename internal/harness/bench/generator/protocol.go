@@ -40,12 +40,18 @@ type Job struct {
 	Token string
 	// TokenKey signs the tokens of the clients that have claims of their own.
 	TokenKey ed25519.PrivateKey
+	// AuthorityPEM is the certificate that clients trust for https URLs.
+	AuthorityPEM []byte
+	// IsRegional makes the generator move each document to its best core site.
+	IsRegional bool
 	// Index selects one of the host's Count generators.
 	Index, Count int
 	// DedicatedDocuments are the IDs of the documents that the last generators serve, one each.
 	DedicatedDocuments []string
 	// Concurrency is how many documents are preloaded, opened or verified at once.
 	Concurrency int
+	// StoredConcurrency replaces it for each workload.StoredDocument.
+	StoredConcurrency int
 	// Processors is the GOMAXPROCS of the process. With only one, a garbage collection would stall the clients.
 	Processors int
 }
@@ -92,6 +98,8 @@ const (
 type Progress struct {
 	PreloadedDocuments, OpenedDocuments, VerifiedDocuments int
 	OfferedEdits, AcknowledgedEdits, Violations            int
+	// UnconfirmedYjsEdits are offered, but not waiting, because their editors expect no ack.
+	UnconfirmedYjsEdits int
 }
 
 // Update is a message to the bench.

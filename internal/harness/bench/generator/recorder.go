@@ -111,9 +111,12 @@ func (r *recorder) recordViolation(violation checker.Violation, now time.Duratio
 }
 
 // recordOffer counts an edit that was scheduled at the given time and handed to its client now.
-func (r *recorder) recordOffer(group int, scheduled, now time.Duration) {
+func (r *recorder) recordOffer(group int, scheduled, now time.Duration, isYjs bool) {
 	r.updateMeasurements(func(m *result.Measurements) {
 		r.progress.OfferedEdits++
+		if isYjs {
+			r.progress.UnconfirmedYjsEdits++
+		}
 		if scheduled >= 0 {
 			m.Groups[group].Offered++
 			m.GeneratorLag.Record(result.ToMilliseconds(now - scheduled))
@@ -138,6 +141,9 @@ func (r *recorder) recordAck(groupIndex int, edit *pendingEdit, ack *client.Ack,
 func recordEdit(group *result.Group, edit *pendingEdit, latency, path time.Duration) {
 	if edit.wasResent {
 		group.Retried++
+	}
+	if edit.isUnaffected {
+		group.UnaffectedAck.Record(result.ToMilliseconds(latency))
 	}
 	group.RecordEdit(latency, edit.floor, path)
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
@@ -19,6 +20,7 @@ import (
 
 const (
 	codeNotFound = "not_found"
+	preloadRole  = "preload"
 
 	preloadChunkBytes = 256 << 10
 	// A writer of preloaded content keeps at most this much unacknowledged.
@@ -29,6 +31,32 @@ const (
 	maxPreloadWriters     = 16
 )
 
+// shortWriter records the edits of a client that uses the native protocol, whatever the document's members speak.
+type shortWriter struct {
+	// recordSubmit returns the edit that has data as its content.
+	recordSubmit func(data []byte) []byte
+	recordAck    func(*client.Ack)
+}
+
+func (d *document) newShortWriter(clientID string) shortWriter {
+	if d.yjsHistory == nil {
+		writer := d.history.AddWriter(clientID)
+		return shortWriter{
+			func(data []byte) []byte { writer.RecordSubmit(data); return data },
+			func(ack *client.Ack) { d.observeAck(writer, ack, d.generator.getTime()) },
+		}
+	}
+	writer, clocks := d.yjsHistory.AddWriter(), []uint64(nil)
+	return shortWriter{
+		func(data []byte) []byte {
+			update := writer.RecordSubmit(convertToText(data), false)
+			clocks = append(clocks, writer.Clock())
+			return update
+		},
+		func(ack *client.Ack) { writer.RecordAck(clocks[ack.ClientSeq-1]) },
+	}
+}
+
 // writeEdits opens the document as a new client at site, which creates it if needed, and returns
 // when the edits are acknowledged.
 func (d *document) writeEdits(ctx context.Context, role string, site int, edits iter.Seq[[]byte]) error {
@@ -37,17 +65,17 @@ func (d *document) writeEdits(ctx context.Context, role string, site int, edits 
 	}
 	g := d.generator
 	var clientID string
-	var writer *checker.Writer
+	var writer shortWriter
 	d.withLock(func() {
 		clientID = d.newClientID(role)
-		writer = d.history.AddWriter(clientID)
+		writer = d.newShortWriter(clientID)
 	})
 	var unchecked sync.WaitGroup // Flush may return before the last OnAck has run.
 	session, err := g.connections.getSharedClient(site).Open(d.plan.ID, client.SessionOptions{
 		ClientID: clientID, SkipHistory: true,
 		OnAck: func(ack client.Ack) {
 			g.recorder.responseCount.Add(1)
-			d.withLock(func() { d.observeAck(writer, &ack, g.getTime()) })
+			d.withLock(func() { writer.recordAck(&ack) })
 			unchecked.Done()
 		},
 	})
@@ -64,7 +92,7 @@ func (d *document) writeEdits(ctx context.Context, role string, site int, edits 
 			byteCount, editCount = 0, 0
 		}
 		byteCount, editCount = byteCount+len(data), editCount+1
-		d.withLock(func() { writer.RecordSubmit(data) })
+		d.withLock(func() { data = writer.recordSubmit(data) })
 		unchecked.Add(1)
 		if _, err := session.Submit(data); err != nil {
 			return err
@@ -86,8 +114,11 @@ func (d *document) writeMarker(ctx context.Context, role string, site int) error
 func (d *document) preloadContent(ctx context.Context) error {
 	g, plan := d.generator, d.plan
 	defer g.recorder.updateProgress(func(p *Progress) { p.PreloadedDocuments++ })
-	if plan.Group.CreatedAt == scenario.FirstEdit || ctx.Err() != nil {
+	if plan.IsNew || ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if g.job.Scenario.IsSampled(plan.Group) && plan.InitialBytes > 0 {
+		return d.writeEdits(ctx, preloadRole, plan.CreationSite, d.listInitialEdits(0, 1))
 	}
 	if _, err := g.connections.getSharedClient(plan.CreationSite).Create(ctx, plan.ID); err != nil {
 		return fmt.Errorf("create at %s: %w", g.world.Sites[plan.CreationSite].Name, err)
@@ -98,13 +129,17 @@ func (d *document) preloadContent(ctx context.Context) error {
 	writerCount := min(1+plan.Group.InitialEdits/editsPerPreloadWriter, maxPreloadWriters, plan.InitialBytes+plan.Group.InitialEdits)
 	for index := range writerCount {
 		writers.Go(func() error {
-			return d.writeEdits(ctx, "preload", plan.CreationSite, d.listInitialEdits(index, writerCount))
+			return d.writeEdits(ctx, preloadRole, plan.CreationSite, d.listInitialEdits(index, writerCount))
 		})
 	}
-	if err := writers.Wait(); err != nil || len(g.job.Injections) == 0 {
+	err := writers.Wait()
+	if err == nil && g.job.IsRegional {
+		err = d.moveToBestCore(ctx)
+	}
+	if err != nil || len(g.job.Injections) == 0 {
 		return err
 	}
-	_, err := d.queryLocation(ctx, plan.CreationSite)
+	_, err = d.queryLocation(ctx, plan.CreationSite)
 	return err
 }
 
@@ -171,6 +206,7 @@ func (d *document) checkPage(reader *checker.Reader, answer client.ReadResult, i
 	if previousPosition > 0 {
 		checkedCount = 0
 	}
+	d.checkSnapshot(reader, answer.Snapshot)
 	reader.RecordCheckedEdits(uint64(checkedCount))
 	for _, edit := range answer.Edits[checkedCount:] {
 		reader.RecordEdit(convertEdit(edit))
@@ -187,6 +223,9 @@ func (d *document) checkPage(reader *checker.Reader, answer client.ReadResult, i
 
 // startRead starts one of the group's reads_per_second.
 func (d *document) startRead(scheduled time.Duration) time.Duration {
+	if scheduled >= d.plan.CloseTime {
+		return workload.Never
+	}
 	g, site := d.generator, d.phase.Centre
 	if selector := d.plan.Group.ReadFrom; selector != scenario.Editors {
 		site = g.world.DrawSite(d.random, selector)
@@ -211,6 +250,10 @@ func (d *document) startRead(scheduled time.Duration) time.Duration {
 
 // reportFailure reports a request that got a terminal error, or no answer by the end of the run.
 func (d *document) reportFailure(request string, err error) {
+	isExpected := false
+	if d.withLock(func() { isExpected = d.isDeleted && client.GetErrorCode(err) == protocol.CodeDeleted }); isExpected {
+		return
+	}
 	d.generator.recorder.updateMeasurements(func(m *result.Measurements) { m.ClientErrors++ })
 	d.withLock(func() { d.history.RecordUnavailable(fmt.Errorf("%s failed: %w; %s", request, err, &d.location)) })
 }

@@ -49,12 +49,20 @@ type subscription struct {
 	// position is the last seq that the session has. The member's reader may be behind it.
 	position atomic.Uint64
 	// checkEdits passes edits to the checker, under the document's mutex.
-	checkEdits func([]*client.Edit)
+	checkEdits    func([]*client.Edit)
+	checkSnapshot func(*client.Snapshot)
 }
 
 func newSubscription(m *member) *subscription {
 	s := &subscription{member: m, openTime: m.openTime, site: m.plan.Site, siteRTT: m.getUserRTT(m.plan.Site)}
+	if m.yjs != nil {
+		return s
+	}
 	s.position.Store(m.getReader().Position())
+	s.checkSnapshot = bindCallback(m, func(m *member, snapshot *client.Snapshot, _ time.Duration) {
+		m.document.checkSnapshot(m.getReader(), snapshot)
+		s.position.Store(m.reader.Position())
+	})
 	s.checkEdits = bindCallback(m, (*member).checkEdits)
 	return s
 }
@@ -62,6 +70,9 @@ func newSubscription(m *member) *subscription {
 // handlePage runs without the document's mutex.
 func (s *subscription) handlePage(page *client.Page) {
 	d, edits := s.member.document, page.Edits
+	if page.Snapshot != nil {
+		s.checkSnapshot(page.Snapshot)
+	}
 	if d.recentEdits != nil {
 		for now := d.generator.getTime(); len(edits) > 0; edits = edits[1:] {
 			cached := d.recentEdits.findEqualEdit(edits[0])

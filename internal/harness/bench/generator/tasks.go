@@ -3,6 +3,8 @@ package generator
 import (
 	"context"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,9 +43,15 @@ func waitWhileProgressing(ctx context.Context, timeout time.Duration, countRemai
 	}
 }
 
-// forEachDocument runs action for every document, Job.Concurrency at a time. It cancels the actions'
-// context at the first error, and when no response has arrived for stageTimeout.
+// forEachDocument runs action for every document, Job.Concurrency at a time.
 func (g *generator) forEachDocument(ctx context.Context, action func(*document, context.Context) error) error {
+	return g.runConcurrently(ctx, slices.Values(g.documents), g.job.Concurrency, action)
+}
+
+// runConcurrently cancels the actions' context at the first error, and when no response has arrived for stageTimeout.
+func (g *generator) runConcurrently(
+	ctx context.Context, documents iter.Seq[*document], concurrency int, action func(*document, context.Context) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -51,8 +59,8 @@ func (g *generator) forEachDocument(ctx context.Context, action func(*document, 
 		cancel(errNoProgress)
 	}()
 	group, actionCtx := errgroup.WithContext(ctx)
-	group.SetLimit(g.job.Concurrency)
-	for _, document := range g.documents {
+	group.SetLimit(concurrency)
+	for document := range documents {
 		group.Go(func() error {
 			if err := action(document, actionCtx); err != nil {
 				return fmt.Errorf("document %q: %w", document.plan.ID, explainError(ctx, err))

@@ -12,12 +12,14 @@ import (
 // must have every edit both before and after that write, because the write could end a stall.
 func (g *generator) verifyDocuments(ctx context.Context) {
 	g.verifySubscriptions(ctx)
-	_ = g.forEachDocument(ctx, func(d *document, ctx context.Context) error {
+	verify := func(d *document, ctx context.Context) error {
 		d.verifyContent(ctx)
 		g.recorder.updateProgress(func(p *Progress) { p.VerifiedDocuments++ })
 		return nil
-	})
+	}
+	_ = g.forEachDocument(ctx, verify)
 	g.verifySubscriptions(ctx)
+	_ = g.runConcurrently(ctx, g.stored.listDocuments(g.stored.buildLoaded), g.job.StoredConcurrency, verify)
 }
 
 func (g *generator) verifySubscriptions(ctx context.Context) {
@@ -40,13 +42,15 @@ func (d *document) verifyContent(ctx context.Context) {
 	g := d.generator
 	site := g.faults.findHealthySite(g.world.NewRandom("verify "+d.plan.ID, 0).IntN(len(g.world.Sites)))
 	name := g.world.Sites[site].Name
+	if d.isDeleted {
+		d.verifyDeletion(ctx, site)
+		return
+	}
 	if err := d.writeMarker(ctx, "final", site); err != nil {
 		d.reportFailure("the final write at "+name, explainError(ctx, err))
 		return
 	}
-	var reader *checker.Reader
-	d.withLock(func() { reader = d.history.BeginFinalRead("the final read at " + name) })
-	if err := d.readAll(ctx, site, reader, true); err != nil {
+	if err := d.readFinalContent(ctx, site); err != nil {
 		d.reportFailure("the final read at "+name, explainError(ctx, err))
 		return
 	}
@@ -57,14 +61,27 @@ func (d *document) verifyContent(ctx context.Context) {
 	}
 }
 
-func (m *member) isSubscribed() bool { return m.session != nil && !m.hasFailed }
+func (d *document) readFinalContent(ctx context.Context, site int) error {
+	name := "the final read at " + d.generator.world.Sites[site].Name
+	if d.yjsHistory != nil {
+		return d.readFinalYjsContent(ctx, site, name)
+	}
+	var reader *checker.Reader
+	d.withLock(func() { reader = d.history.BeginFinalRead(name) })
+	return d.readAll(ctx, site, reader, true)
+}
+
+func (m *member) isSubscribed() bool { return m.hasSession() && !m.hasFailed }
 
 func (d *document) countUndeliveredEdits() int {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	count := 0
 	for _, member := range slices.Concat(d.members, d.background, d.leftBehind) {
-		if member.isSubscribed() {
+		if member.isSubscribed() && member.yjs != nil {
+			member.yjs.reader.AdoptOwnText(member.yjs.writer)
+			count += member.yjs.reader.CountMissing()
+		} else if member.isSubscribed() {
 			count += max(0, int(d.history.LastSeq())-int(member.getReader().Position()))
 		}
 	}
@@ -76,7 +93,11 @@ func (d *document) finishSubscriptions() {
 	defer d.mutex.Unlock()
 	for _, member := range slices.Concat(d.members, d.background, d.leftBehind) {
 		if member.isSubscribed() {
-			member.getReader().FinishSubscription()
+			if member.yjs != nil {
+				member.yjs.reader.FinishSubscription()
+			} else {
+				member.getReader().FinishSubscription()
+			}
 			member.finishOpening(workload.Never, nil)
 		}
 	}

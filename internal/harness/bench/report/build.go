@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/harness/bench/faults"
+	"github.com/bivane/fabric/internal/harness/bench/histogram"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/checker"
 )
@@ -73,6 +75,9 @@ func buildGroup(group *result.Group, duration time.Duration) Group {
 		OverheadMs: newDistribution(&group.Overhead), DeliveryMs: newDistribution(&group.Delivery),
 		DeliveryExcessMs: newDistribution(&group.DeliveryExcess),
 		OpenMs:           newDistribution(&group.Open), ReadMs: newDistribution(&group.Read), Moves: moves,
+		OpenFloorMs: newDistribution(&group.OpenFloor), OpenExcessMs: newDistribution(&group.OpenExcess),
+		UnaffectedAckMs: newDistribution(&group.UnaffectedAck), PresenceMs: newDistribution(&group.Presence),
+		SnapshotMs: newDistribution(&group.Snapshot), DeleteMs: newDistribution(&group.Delete),
 	}
 }
 
@@ -98,7 +103,23 @@ func buildFaults(run *result.Result) Faults {
 	}
 	total.QuorumLostDocuments = run.Measurements.QuorumLostDocuments
 	total.FalseFailovers = run.Measurements.FalseFailovers
-	return Faults{FaultFigures: buildFaultFigures(total), Each: each}
+	return Faults{
+		FaultFigures: buildFaultFigures(total), Each: each, UnavailableSplits: run.Measurements.UnavailableSplits,
+		SettledAckMs: newDistribution(mergeSettledAcks(run)),
+	}
+}
+
+// mergeSettledAcks returns the acks of the settledWindow that starts settleDelay after each heal.
+func mergeSettledAcks(run *result.Result) *histogram.Histogram {
+	const settleDelay, settledWindow = 15 * time.Second, 5 * time.Second
+	acks, timeline := &histogram.Histogram{}, run.Measurements.Timeline
+	for _, healTime := range faults.ListQuietHeals(run.Setup.Injections, settleDelay+settledWindow) {
+		start := healTime + settleDelay
+		for second := int(start.Seconds()); second < min(int((start+settledWindow).Seconds()), len(timeline)); second++ {
+			acks.Merge(&timeline[second].Ack)
+		}
+	}
+	return acks
 }
 
 func buildFaultFigures(fault *result.Fault) FaultFigures {
@@ -111,6 +132,11 @@ func buildFaultFigures(fault *result.Fault) FaultFigures {
 func buildCost(measured *result.Measurements, editCount uint64, duration time.Duration) Cost {
 	const microsecondsPerSecond = 1e6
 	cost := &measured.Cost
+	var hostCPU, hostSteal histogram.Histogram
+	for _, host := range cost.Hosts {
+		hostCPU.Record(host.CPUPercent)
+		hostSteal.Record(host.StealPercent)
+	}
 	return Cost{
 		NodeCPUMicrosecondsPerEdit:      getRatio(cost.CPUSeconds*microsecondsPerSecond, float64(editCount)),
 		GeneratorCPUMicrosecondsPerEdit: getRatio(cost.GeneratorCPUSeconds*microsecondsPerSecond, float64(editCount)),
@@ -120,6 +146,9 @@ func buildCost(measured *result.Measurements, editCount uint64, duration time.Du
 		NodeCPUPercent:                  newDistribution(&cost.CPUPercent),
 		NodeRSSMB:                       newDistribution(&cost.RSSMB),
 		SyncMs:                          newDistribution(&cost.Sync),
+		HostCPUPercent:                  newDistribution(&hostCPU),
+		HostStealPercent:                newDistribution(&hostSteal),
+		Hosts:                           slices.SortedFunc(slices.Values(cost.Hosts), func(a, b result.HostLoad) int { return a.Index - b.Index }),
 	}
 }
 

@@ -101,6 +101,12 @@ type Group struct {
 	// DeliveryExcessMs is DeliveryMs above the mean of the floors of the author and the subscriber.
 	DeliveryExcessMs Distribution `json:"delivery_excess_ms"`
 	OpenMs           Distribution `json:"open_ms"`
+	OpenFloorMs      Distribution `json:"open_floor_ms"`
+	OpenExcessMs     Distribution `json:"open_excess_ms"`
+	UnaffectedAckMs  Distribution `json:"unaffected_ack_ms"`
+	PresenceMs       Distribution `json:"presence_ms"`
+	SnapshotMs       Distribution `json:"snapshot_ms"`
+	DeleteMs         Distribution `json:"delete_ms"`
 	ReadMs           Distribution `json:"read_ms"`
 	Moves            Moves        `json:"moves"`
 }
@@ -146,7 +152,9 @@ type FaultFigures struct {
 // Faults describes the effect of the faults.
 type Faults struct {
 	FaultFigures
-	Each []Fault `json:"each"`
+	UnavailableSplits *int         `json:"unavailable_splits,omitempty"`
+	SettledAckMs      Distribution `json:"settled_ack_ms"`
+	Each              []Fault      `json:"each"`
 }
 
 // Fault describes one injection.
@@ -160,14 +168,17 @@ type Fault struct {
 
 // Cost describes the resources that the run used.
 type Cost struct {
-	NodeCPUMicrosecondsPerEdit      Number       `json:"node_cpu_us_per_edit"`
-	GeneratorCPUMicrosecondsPerEdit Number       `json:"generator_cpu_us_per_edit"`
-	WANBytesPerEdit                 Number       `json:"wan_bytes_per_edit"`
-	WANBytesPerNodeSecond           Number       `json:"wan_bytes_per_node_second"`
-	SyncsPerEdit                    Number       `json:"syncs_per_edit"`
-	NodeCPUPercent                  Distribution `json:"node_cpu_percent"`
-	NodeRSSMB                       Distribution `json:"node_rss_mb"`
-	SyncMs                          Distribution `json:"sync_ms"`
+	NodeCPUMicrosecondsPerEdit      Number            `json:"node_cpu_us_per_edit"`
+	GeneratorCPUMicrosecondsPerEdit Number            `json:"generator_cpu_us_per_edit"`
+	WANBytesPerEdit                 Number            `json:"wan_bytes_per_edit"`
+	WANBytesPerNodeSecond           Number            `json:"wan_bytes_per_node_second"`
+	SyncsPerEdit                    Number            `json:"syncs_per_edit"`
+	NodeCPUPercent                  Distribution      `json:"node_cpu_percent"`
+	NodeRSSMB                       Distribution      `json:"node_rss_mb"`
+	SyncMs                          Distribution      `json:"sync_ms"`
+	HostCPUPercent                  Distribution      `json:"host_cpu_percent"`
+	HostStealPercent                Distribution      `json:"host_steal_percent"`
+	Hosts                           []result.HostLoad `json:"hosts"`
 }
 
 // Second is one row of the timeline.

@@ -23,7 +23,8 @@ type NamedDistribution struct {
 func (g Group) ListDistributions() []NamedDistribution {
 	return []NamedDistribution{
 		{"ack_ms", g.AckMs}, {"floor_ms", g.FloorMs}, {"excess_ms", g.ExcessMs}, {"overhead_ms", g.OverheadMs},
-		{"delivery_ms", g.DeliveryMs}, {"delivery_excess_ms", g.DeliveryExcessMs}, {"open_ms", g.OpenMs}, {"read_ms", g.ReadMs},
+		{"delivery_ms", g.DeliveryMs}, {"delivery_excess_ms", g.DeliveryExcessMs}, {"presence_ms", g.PresenceMs},
+		{"open_ms", g.OpenMs}, {"open_excess_ms", g.OpenExcessMs}, {"read_ms", g.ReadMs}, {"snapshot_ms", g.SnapshotMs}, {"delete_ms", g.DeleteMs},
 		{"moves.follow_ms", g.Moves.FollowMs}, {"moves.ack_ms", g.Moves.AckMs},
 	}
 }
@@ -31,6 +32,7 @@ func (g Group) ListDistributions() []NamedDistribution {
 func (r *Report) listCostDistributions() []NamedDistribution {
 	return []NamedDistribution{
 		{"cost.node_cpu_percent", r.Cost.NodeCPUPercent}, {"cost.node_rss_mb", r.Cost.NodeRSSMB},
+		{"cost.host_cpu_percent", r.Cost.HostCPUPercent}, {"cost.host_steal_percent", r.Cost.HostStealPercent},
 		{"cost.sync_ms", r.Cost.SyncMs}, {"generator_lag_ms", r.GeneratorLagMs},
 	}
 }
@@ -61,6 +63,7 @@ func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintln(table, "\tcount\tmean\tp50\tp90\tp99\tp999\tmax\t")
 	faultRows := []NamedDistribution{
 		{"faults.failover_ms", r.Faults.FailoverMs}, {"faults.recovery_ms", r.Faults.RecoveryMs}, {"faults.repair_ms", r.Faults.RepairMs},
+		{"unaffected_ack_ms", r.UnaffectedAckMs}, {"faults.settled_ack_ms", r.Faults.SettledAckMs},
 	}
 	for _, row := range slices.Concat(r.ListDistributions(), faultRows, r.listCostDistributions()) {
 		if row.Count > 0 {

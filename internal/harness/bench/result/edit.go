@@ -44,3 +44,10 @@ func (g *Group) RecordHandoverEdit(latency, path time.Duration) {
 	g.HandoverAck.Record(ToMilliseconds(latency))
 	g.HandoverExcess.Record(ToMilliseconds(latency - path))
 }
+
+// RecordOpen measures an open. latency is workload.Never if it did not finish.
+func (g *Group) RecordOpen(latency, floor time.Duration) {
+	g.Open.Record(ToMilliseconds(latency))
+	g.OpenFloor.Record(ToMilliseconds(floor))
+	g.OpenExcess.Record(ToMilliseconds(latency) - ToMilliseconds(floor))
+}

@@ -25,6 +25,8 @@ type Measurements struct {
 	GeneratorLag, ForwardHops, LookupHops histogram.Histogram
 	Redirects, ClientErrors               uint64
 	QuorumLostDocuments, FalseFailovers   int
+	// UnavailableSplits is nil unless the host has asked for the status.
+	UnavailableSplits *int
 	// MoveCounts counts moves by the names of the previous and the new owner site.
 	MoveCounts map[string]map[string]int
 	Cost       Cost
@@ -42,7 +44,8 @@ type Group struct {
 
 	Ack, Floor, Excess, Overhead, Delivery, DeliveryExcess, Open, Read, Follow, HandoverAck histogram.Histogram
 	// HandoverExcess is the part of HandoverAck above the user's RTT and floor.Model.GetHandoverPath.
-	HandoverExcess histogram.Histogram
+	HandoverExcess                                                   histogram.Histogram
+	OpenFloor, OpenExcess, Presence, Snapshot, Delete, UnaffectedAck histogram.Histogram
 	// MoveCounts counts moves by document ID.
 	MoveCounts map[string]int
 }
@@ -64,6 +67,15 @@ type Cost struct {
 	CPUSeconds, GeneratorCPUSeconds          float64
 	InterSiteBytes, MaintenanceBytes, Syncs  uint64
 	CPUPercent, RSSMB, Sync, CoordinateError histogram.Histogram
+	Hosts                                    []HostLoad
+}
+
+// HostLoad is the use of all processors of one host. The peak is that of two seconds.
+type HostLoad struct {
+	Index          int     `json:"index"`
+	CPUPercent     float64 `json:"cpu_percent"`
+	PeakCPUPercent float64 `json:"peak_cpu_percent"`
+	StealPercent   float64 `json:"steal_percent"`
 }
 
 // Violation is a violation and when it was detected, in seconds from the end of warmup.
@@ -109,6 +121,7 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.ClientErrors += other.ClientErrors
 	m.QuorumLostDocuments += other.QuorumLostDocuments
 	m.FalseFailovers += other.FalseFailovers
+	m.UnavailableSplits = cmp.Or(m.UnavailableSplits, other.UnavailableSplits)
 	for from, counts := range other.MoveCounts {
 		for to, count := range counts {
 			m.addMoves(from, to, count)
@@ -184,6 +197,12 @@ func (g *Group) Merge(other *Group) {
 	g.Delivery.Merge(&other.Delivery)
 	g.DeliveryExcess.Merge(&other.DeliveryExcess)
 	g.Open.Merge(&other.Open)
+	g.OpenFloor.Merge(&other.OpenFloor)
+	g.OpenExcess.Merge(&other.OpenExcess)
+	g.Presence.Merge(&other.Presence)
+	g.Snapshot.Merge(&other.Snapshot)
+	g.Delete.Merge(&other.Delete)
+	g.UnaffectedAck.Merge(&other.UnaffectedAck)
 	g.Read.Merge(&other.Read)
 	g.Follow.Merge(&other.Follow)
 	g.HandoverAck.Merge(&other.HandoverAck)
@@ -213,6 +232,7 @@ func (c *Cost) merge(other *Cost) {
 	c.InterSiteBytes += other.InterSiteBytes
 	c.MaintenanceBytes += other.MaintenanceBytes
 	c.Syncs += other.Syncs
+	c.Hosts = append(c.Hosts, other.Hosts...)
 	c.CPUPercent.Merge(&other.CPUPercent)
 	c.RSSMB.Merge(&other.RSSMB)
 	c.Sync.Merge(&other.Sync)

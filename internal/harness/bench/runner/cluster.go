@@ -49,14 +49,18 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 		basePort++
 	}
 	topology := r.plan.Scenario.Topology
+	placement, findCentralSite := r.Placement, func(int) int { return 0 }
+	if placement == placementRegional {
+		placement, findCentralSite = "central", func(site int) int { return r.plan.FindBestCore([]int{site}) }
+	}
 	r.cluster, err = launcher.New(launcher.Config{
 		Binary: r.NodeBinary, Directory: directory, Map: r.plan.Map, NodeCounts: r.plan.NodeCounts,
 		Jitter: topology.Jitter, NodeMbit: topology.NodeMbit, EmulateDisk: r.Disk == DiskEmulated,
 		TCP:       emulation.TCP{Loss: topology.Loss, CongestionControl: emulation.CongestionControl(topology.CongestionControl)},
-		Placement: r.Placement, CentralSite: r.plan.Sites[0].Name, ReplicaCount: r.ReplicaCount, BasePort: basePort,
+		Placement: placement, FindCentralSite: findCentralSite, ReplicaCount: r.ReplicaCount, BasePort: basePort,
 		Hosts: r.Hosts, HostIndex: r.HostIndex, NodeHosts: r.nodeHosts, HostRTT: r.hostRTT, Secret: r.Secret,
-		RequiresTokens: r.plan.Scenario.NeedsTokens(),
-		OnProgress:     func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,
+		RequiresTokens: r.plan.Scenario.NeedsTokens(), HasClientTLS: topology.ClientTLS,
+		OnProgress: func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,
 	})
 	if err != nil {
 		return err

@@ -30,6 +30,8 @@ const (
 	maxConcurrency     = 2048
 	// maxClusterConcurrency bounds the sum over all hosts.
 	maxClusterConcurrency = 16384
+	// A small stored document mostly waits for distant sites, so a processor needs this many to stay busy.
+	storedConcurrencyPerProcessor = 160
 )
 
 // generatorSet is the generator processes of one host.
@@ -59,13 +61,17 @@ func (r *runner) startGenerators() error {
 	job := generator.Job{
 		Scenario: *r.plan.Scenario, Injections: r.injections, ClientURLs: make([][]string, len(r.plan.Sites)),
 		NodeHosts: r.nodeHosts, HostIndex: r.HostIndex, HostRTT: r.hostRTT, Token: r.cluster.Token(), TokenKey: r.cluster.TokenKey(),
+		AuthorityPEM: r.cluster.AuthorityPEM(), IsRegional: r.Placement == placementRegional,
 	}
 	for _, node := range r.cluster.Nodes() {
 		job.ClientURLs[node.SiteIndex] = append(job.ClientURLs[node.SiteIndex], node.ClientURL)
 	}
 	r.generators.documentCount = r.divideDocuments(&job)
+	for range r.plan.ListStoredDocuments(r.nodeHosts, r.HostIndex) {
+		r.generators.documentCount++
+	}
 	hostConcurrency := min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, maxClusterConcurrency/r.countHosts())
-	job.Concurrency = 1 + hostConcurrency/job.Count
+	job.Concurrency, job.StoredConcurrency = 1+hostConcurrency/job.Count, 1+storedConcurrencyPerProcessor*runtime.GOMAXPROCS(0)/job.Count
 	for job.Index = range job.Count {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
 		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", job.Processors))
@@ -87,7 +93,9 @@ func (r *runner) divideDocuments(job *generator.Job) (documentCount int) {
 	}
 	for document := range r.plan.ListDocuments(isLocal) {
 		memberCount := float64(len(document.Phases[len(document.Phases)-1].Members))
-		documentCount++
+		if documentCount++; document.IsSuccessor {
+			continue
+		}
 		sessionCount += memberCount
 		readRate := document.ReadsPerSecond * float64(document.Group.InitialEdits) / readEditsPerMessage
 		rate := document.EditsPerSecond*(1+memberCount) + readRate
@@ -99,6 +107,9 @@ func (r *runner) divideDocuments(job *generator.Job) (documentCount int) {
 		}
 	}
 	connectionCount := sessionCount / float64(r.plan.Scenario.Topology.SessionsPerConnection)
+	if r.plan.Scenario.Topology.TokenLifetime.Duration > 0 {
+		connectionCount = sessionCount
+	}
 	needed := max(connectionCount/connectionsPerGenerator, sessionCount/sessionsPerGenerator, messageRate/messagesPerGenerator)
 	generatorCount := max(1, min(documentCount, int(math.Ceil(needed))))
 	processorCount := int(math.Ceil(max(highestRate, messageRate/float64(generatorCount)) / messagesPerGenerator))
@@ -169,6 +180,7 @@ func (s *generatorSet) getProgress() (generator.Stage, generator.Progress) {
 		total.VerifiedDocuments += update.VerifiedDocuments
 		total.OfferedEdits += update.OfferedEdits
 		total.AcknowledgedEdits += update.AcknowledgedEdits
+		total.UnconfirmedYjsEdits += update.UnconfirmedYjsEdits
 		total.Violations += update.Violations
 	}
 	return stage, total

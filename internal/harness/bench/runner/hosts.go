@@ -17,7 +17,7 @@ const (
 	readyDocumentID    = "bivane-bench:ready"
 	finishedDocumentID = "bivane-bench:finished"
 
-	barrierTimeout      = 10 * time.Minute
+	barrierTimeout      = 30 * time.Minute
 	barrierPollInterval = 250 * time.Millisecond
 	// barrierRequestTimeout ends the wait if the cluster no longer works.
 	barrierRequestTimeout = time.Minute
@@ -76,7 +76,7 @@ func (r *runner) passBarrier(ctx context.Context, documentID string) (time.Time,
 }
 
 func (r *runner) connectToCluster() (*client.Client, error) {
-	config := client.Config{Token: func(context.Context, string) (string, error) { return r.cluster.Token(), nil }}
+	config := client.Config{Token: func(context.Context, string) (string, error) { return r.cluster.Token(), nil }, TLSConfig: r.cluster.TLSConfig()}
 	for _, index := range r.plan.Neighbours[r.nodes[0].SiteIndex] {
 		first := r.cluster.SiteNodes(index)[0]
 		config.Sites = append(config.Sites, client.Site{

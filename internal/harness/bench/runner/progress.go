@@ -47,7 +47,7 @@ func (r *runner) printProgress(target generator.Stage, progress generator.Progre
 	case generator.Drained:
 		r.printf("running, at %.0f of %.0f s: %d edits acknowledged, %d waiting, %d violations",
 			r.getTime().Seconds(), r.plan.Scenario.Duration.Seconds(),
-			progress.AcknowledgedEdits, progress.OfferedEdits-progress.AcknowledgedEdits, progress.Violations)
+			progress.AcknowledgedEdits, progress.OfferedEdits-progress.AcknowledgedEdits-progress.UnconfirmedYjsEdits, progress.Violations)
 	default:
 		r.printf("verifying %d documents: %d done, %d violations", total, progress.VerifiedDocuments, progress.Violations)
 	}

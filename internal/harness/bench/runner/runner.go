@@ -27,6 +27,9 @@ const (
 	DiskEmulated = "emulated"
 )
 
+// placementRegional is the Options.Placement in which the best core site owns each document.
+const placementRegional = "regional"
+
 // startDelay gives the generators time to receive the command that starts the run.
 const startDelay = 200 * time.Millisecond
 
@@ -119,8 +122,8 @@ func newRunner(s *scenario.Scenario, options Options) (*runner, error) {
 		return nil, fmt.Errorf("--host-layout ranges needs a multiple of %[1]d hosts and at least %[1]d nodes a site, but has %d and %d",
 			workload.HostsPerRegion, hostCount, slices.Min(plan.NodeCounts))
 	}
-	if options.Placement == "central" && !plan.Sites[0].IsCore {
-		return nil, errors.New("--placement central needs a core site, but topology.core_sites is 0")
+	if (options.Placement == "central" || options.Placement == placementRegional) && !plan.Sites[0].IsCore {
+		return nil, fmt.Errorf("--placement %s needs a core site, but topology.core_sites is 0", options.Placement)
 	}
 	r := &runner{
 		Options: options, plan: plan, injections: faults.BuildSchedule(plan), nodeHosts: plan.AssignHosts(hostCount, options.HostLayout),
@@ -156,8 +159,12 @@ func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
 	var group sync.WaitGroup
 	group.Go(func() { r.injectFaults(ctx) })
 	group.Go(func() { nodeMeasurements.Cost = r.measureCost(ctx) })
+	var load result.HostLoad
+	group.Go(func() { load = r.measureHostLoad(ctx) })
+	group.Go(func() { nodeMeasurements.UnavailableSplits = r.countUnavailableSplits(ctx) })
 	err = r.waitForStage(ctx, generator.Drained)
 	group.Wait()
+	nodeMeasurements.Cost.Hosts = []result.HostLoad{load}
 	if err != nil {
 		return nil, err
 	}

@@ -47,6 +47,8 @@ tabs = [1, 1]
 bot_rate = 1
 background_at = "editors"
 seed_at = "editors"
+protocol = "native"
+paste_bytes = [10000, 1000000]
 
 [[moves]]
 over = "60s"

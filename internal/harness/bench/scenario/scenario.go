@@ -33,15 +33,16 @@ func (r Range[T]) Max() T { return r[1] }
 
 // Scenario is a scenario file. Its times count from the end of Warmup.
 type Scenario struct {
-	Name      string        `toml:"name"`
-	Seed      int64         `toml:"seed"`
-	Warmup    Duration      `toml:"warmup"`
-	Duration  Duration      `toml:"duration"`
-	Topology  Topology      `toml:"topology"`
-	Documents []Group       `toml:"documents"`
-	Moves     []Move        `toml:"moves"`
-	Faults    []Fault       `toml:"faults"`
-	Expect    []Expectation `toml:"expect"`
+	Name         string        `toml:"name"`
+	Seed         int64         `toml:"seed"`
+	Warmup       Duration      `toml:"warmup"`
+	Duration     Duration      `toml:"duration"`
+	ClosedProbes int           `toml:"closed_probes"`
+	Topology     Topology      `toml:"topology"`
+	Documents    []Group       `toml:"documents"`
+	Moves        []Move        `toml:"moves"`
+	Faults       []Fault       `toml:"faults"`
+	Expect       []Expectation `toml:"expect"`
 }
 
 // Topology describes the sites, nodes and network.
@@ -59,6 +60,8 @@ type Topology struct {
 	CongestionControl     string           `toml:"congestion_control"`
 	NodeMbit              float64          `toml:"node_mbit"`
 	SessionsPerConnection int              `toml:"sessions_per_connection"`
+	ClientTLS             bool             `toml:"client_tls"`
+	TokenLifetime         Duration         `toml:"token_lifetime"`
 }
 
 // Group is a set of documents with one workload.
@@ -88,11 +91,33 @@ type Group struct {
 	BotRate        float64    `toml:"bot_rate"`
 	BackgroundAt   Selector   `toml:"background_at"`
 	SeedAt         Selector   `toml:"seed_at"`
+
+	Protocol         Protocol   `toml:"protocol"`
+	Session          Duration   `toml:"session"`
+	NewFraction      float64    `toml:"new_fraction"`
+	DeletedFraction  float64    `toml:"deleted_fraction"`
+	PasteFraction    float64    `toml:"paste_fraction"`
+	PasteBytes       Range[int] `toml:"paste_bytes"`
+	PresenceFraction float64    `toml:"presence_fraction"`
+	SnapshotFraction float64    `toml:"snapshot_fraction"`
 }
+
+// Protocol is what the clients of a group speak.
+type Protocol string
+
+// The protocols.
+const (
+	Native     Protocol = "native"
+	YWebsocket Protocol = "y-websocket"
+)
+
+// IsSampled reports whether the documents of group are only sampled after a fault, and need no state of their own.
+func (s *Scenario) IsSampled(group *Group) bool { return group.Idle && s.ClosedProbes > 0 }
 
 // NeedsTokens reports whether some clients differ from the others in the claims of their tokens.
 func (s *Scenario) NeedsTokens() bool {
-	return slices.ContainsFunc(s.Documents, func(group Group) bool { return group.Tabs.Max() > 1 || group.Bots > 0 })
+	return s.Topology.TokenLifetime.Duration > 0 ||
+		slices.ContainsFunc(s.Documents, func(group Group) bool { return group.Tabs.Max() > 1 || group.Bots > 0 })
 }
 
 // MoveMode says what happens to the clients of a document whose users move.
@@ -121,6 +146,7 @@ type Move struct {
 	Documents   string         `toml:"documents"`
 	Count       int            `toml:"count"`
 	At          Duration       `toml:"at"`
+	AtJitter    Duration       `toml:"at_jitter"`
 	Over        Duration       `toml:"over"`
 	To          Selector       `toml:"to"`
 	DistanceKm  Range[float64] `toml:"distance_km"`
@@ -170,6 +196,7 @@ const (
 type Fault struct {
 	Kind     FaultKind `toml:"kind"`
 	At       Duration  `toml:"at"`
+	AtJitter Duration  `toml:"at_jitter"`
 	Duration Duration  `toml:"duration"`
 	Target   Selector  `toml:"target"`
 	Scope    Scope     `toml:"scope"`
@@ -203,6 +230,7 @@ func (s *Scenario) Scale(factor float64) {
 		group.EditsPerSecond *= factor
 		group.ReadsPerSecond *= factor
 	}
+	s.ClosedProbes = scaleCount(s.ClosedProbes)
 	for index := range s.Moves {
 		s.Moves[index].Count = scaleCount(s.Moves[index].Count)
 	}

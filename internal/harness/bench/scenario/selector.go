@@ -21,6 +21,9 @@ const (
 	Busiest   Selector = "busiest"
 	Editors   Selector = "editors"
 	FirstEdit Selector = "first-edit"
+	// These stand for one site, and the region of another, which the seed draws for the whole run.
+	RandomSite   Selector = "random-site"
+	RandomRegion Selector = "random-region"
 )
 
 type siteMatcher func(world *geography.Map) []int
@@ -32,7 +35,7 @@ func filterBy(matches func(geography.Site) bool) siteMatcher {
 func (s Selector) parseMatcher() (siteMatcher, error) {
 	kind, argument, _ := strings.Cut(string(s), ":")
 	switch {
-	case s == Any:
+	case s == Any || s == RandomSite || s == RandomRegion:
 		return filterBy(func(geography.Site) bool { return true }), nil
 	case s == Core:
 		return filterBy(func(site geography.Site) bool { return site.IsCore }), nil
@@ -45,7 +48,7 @@ func (s Selector) parseMatcher() (siteMatcher, error) {
 	case kind == "near":
 		return parseNear(argument)
 	}
-	return nil, fmt.Errorf("%q is not any, core, region:NAME, site:NAME or near:LAT,LON", s)
+	return nil, fmt.Errorf("%q is not any, core, region:NAME, site:NAME, near:LAT,LON, random-site or random-region", s)
 }
 
 func parseNear(argument string) (siteMatcher, error) {
@@ -64,7 +67,8 @@ func parseNear(argument string) (siteMatcher, error) {
 	}, nil
 }
 
-// Resolve returns the indexes of the matching sites, of which there is at least one.
+// Resolve returns the indexes of the matching sites, of which there is at least one. For a random
+// selector, those are the candidates.
 func (s Selector) Resolve(world *geography.Map) ([]int, error) {
 	matchSites, err := s.parseMatcher()
 	if err != nil {
@@ -81,7 +85,7 @@ func (s Selector) Resolve(world *geography.Map) ([]int, error) {
 func (s *Scenario) ListSelectors() []Selector {
 	selectors := slices.Sorted(maps.Keys(s.Topology.NodesAt))
 	for _, group := range s.Documents {
-		selectors = append(append(selectors, group.Locations...), group.ReadFrom, group.CreatedAt)
+		selectors = append(append(selectors, group.Locations...), group.ReadFrom, group.CreatedAt, group.BackgroundAt, group.SeedAt)
 	}
 	for _, move := range s.Moves {
 		selectors = append(selectors, move.To)

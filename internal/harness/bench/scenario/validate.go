@@ -26,6 +26,9 @@ const (
 	maxGroupNameBytes = 200
 )
 
+// MinTokenLifetime leaves a client the time to connect with a token.
+const MinTokenLifetime = 10 * time.Second
+
 // validator collects the problems of a scenario, each with the path of its key.
 type validator struct {
 	prefix   string
@@ -75,6 +78,7 @@ func (s *Scenario) Validate() error {
 	v.checkDuration("warmup", s.Warmup)
 	checkBounds(v, "duration", s.Duration.Duration, time.Millisecond, maxDuration)
 	v.requireCondition(len(s.Documents) > 0, "documents", "needs at least one [[documents]] group")
+	checkBounds(v, "closed_probes", s.ClosedProbes, 0, maxCount)
 	v.prefix = "topology."
 	v.checkTopology(s.Topology)
 	for index, group := range s.Documents {
@@ -82,6 +86,7 @@ func (s *Scenario) Validate() error {
 		v.requireCondition(s.FindGroup(group.Name) == index, "name", "%q is used by an earlier group", group.Name)
 		checkBounds(v, "open_at", group.OpenAt.Duration, -s.Warmup.Duration, s.Duration.Duration)
 		v.checkGroup(group)
+		v.checkActivities(s, group)
 	}
 	for index, move := range s.Moves {
 		v.prefix = fmt.Sprintf("moves[%d].", index)
@@ -117,6 +122,9 @@ func (v *validator) checkTopology(topology Topology) {
 	checkChoice(v, "congestion_control", topology.CongestionControl, "requested", "bbr", "cubic")
 	checkBounds(v, "node_mbit", topology.NodeMbit, 0, maxRate)
 	checkBounds(v, "sessions_per_connection", topology.SessionsPerConnection, 1, maxSessionCount)
+	if topology.TokenLifetime.Duration != 0 {
+		checkBounds(v, "token_lifetime", topology.TokenLifetime.Duration, MinTokenLifetime, maxDuration)
+	}
 }
 
 func (v *validator) checkGroup(group Group) {
@@ -148,12 +156,32 @@ func (v *validator) checkGroup(group Group) {
 	v.checkSelector("seed_at", group.SeedAt, Editors)
 }
 
+// checkActivities checks the keys for what users do beside typing.
+func (v *validator) checkActivities(s *Scenario, group Group) {
+	checkChoice(v, "protocol", group.Protocol, Native, YWebsocket)
+	v.checkDuration("session", group.Session)
+	checkBounds(v, "new_fraction", group.NewFraction, 0, 1)
+	checkBounds(v, "deleted_fraction", group.DeletedFraction, 0, 1)
+	checkBounds(v, "paste_fraction", group.PasteFraction, 0, 1)
+	checkRange(v, "paste_bytes", group.PasteBytes, 0, service.MaxEditBytes)
+	checkBounds(v, "presence_fraction", group.PresenceFraction, 0, 1)
+	checkBounds(v, "snapshot_fraction", group.SnapshotFraction, 0, 1)
+	hasSessions, isOpenAtStart := group.Session.Duration > 0, group.OpenAt.Duration == 0 && group.OpenOver.Duration == 0 && !group.Idle
+	v.requireCondition(hasSessions || group.NewFraction+group.DeletedFraction == 0, "session", "is required with new_fraction or deleted_fraction")
+	v.requireCondition(!hasSessions || isOpenAtStart, "session", "cannot be combined with open_at, open_over or idle")
+	v.requireCondition(group.Protocol != YWebsocket || group.SnapshotFraction+group.ReadsPerSecond == 0 && !group.Idle,
+		"protocol", "is %q, which cannot be combined with snapshot_fraction, reads_per_second or idle", group.Protocol)
+	v.requireCondition(!s.IsSampled(&group) || group.InitialEdits == 0 && group.ReadsPerSecond == 0 && group.CreatedAt == Editors,
+		"idle", "cannot be combined with initial_edits, reads_per_second or created_at in a scenario with closed_probes")
+}
+
 func (v *validator) checkMove(s *Scenario, move Move) {
 	group := s.FindGroup(move.Documents)
 	v.requireCondition(group >= 0, "documents", "is %q, which names no [[documents]] group", move.Documents)
 	v.requireCondition(group < 0 || !s.Documents[group].Idle, "documents", "is %q, an idle group, which has no users", move.Documents)
 	checkBounds(v, "count", move.Count, 0, maxCount)
 	v.checkSchedule(s, move.At, move.Repeat, move.Every)
+	v.checkDuration("at_jitter", move.AtJitter)
 	v.checkDuration("over", move.Over)
 	v.checkSelector("to", move.To)
 	checkRange(v, "distance_km", move.DistanceKm, 0, maxDistanceKm)
@@ -173,6 +201,7 @@ func (v *validator) checkMove(s *Scenario, move Move) {
 func (v *validator) checkFault(s *Scenario, fault Fault) {
 	checkChoice(v, "kind", fault.Kind, FaultKinds...)
 	v.checkSchedule(s, fault.At, fault.Repeat, fault.Every)
+	v.checkDuration("at_jitter", fault.AtJitter)
 	v.checkDuration("duration", fault.Duration)
 	v.checkSelector("target", fault.Target, Busiest)
 	checkChoice(v, "scope", fault.Scope, ScopeNode, ScopeSite, ScopeDomain, ScopeAll)

@@ -26,8 +26,11 @@ func (p *Plan) addClientTraits(document *Document, index int) {
 				tabCounts = append(tabCounts, drawUniform(random, group.Tabs))
 			}
 			member.TabCount, member.MayVanish = 1, mayVanish
-			if member.IsEditor && tabCounts[number] > 1 {
-				member.TabCount, member.Subject = tabCounts[number], fmt.Sprintf("user-%d-%d", handoffCount, number)
+			if member.IsEditor {
+				member.TabCount = tabCounts[number]
+			}
+			if member.TabCount > 1 || p.Scenario.Topology.TokenLifetime.Duration > 0 {
+				member.Subject = fmt.Sprintf("user-%d-%d", handoffCount, number)
 			}
 			if group.SeedAt != scenario.Editors {
 				member.HasSeed, member.SeedSite = true, p.DrawSite(random, group.SeedAt)

@@ -30,6 +30,11 @@ type Document struct {
 	CreationSite int
 	// OpenTime is when the editors and the first viewer open their sessions.
 	OpenTime time.Duration
+	// CloseTime is when all its sessions end, or Never. IsSuccessor is set if it opens when another closes.
+	CloseTime   time.Duration
+	IsSuccessor bool
+	// IsNew is set if its first editor creates it, and IsDeleted if it is deleted after CloseTime.
+	IsNew, IsDeleted bool
 	// Phases holds the initial users and then the users after each move.
 	Phases []Phase
 	// Background holds the idle tabs and the bots. They open with the editors, and stay where they are.
@@ -99,23 +104,29 @@ func (p *Phase) ListEditorSites() []int {
 	return sites
 }
 
-func (p *Plan) buildDocument(group *groupPlan, index, centre int, random *rand.Rand) *Document {
+func (p *Plan) buildDocument(group *groupPlan, index int, period lifetime, centre int, random *rand.Rand) *Document {
 	document := &Document{
 		ID:             group.formatDocumentID(index),
 		Group:          group.Group,
 		GroupIndex:     group.index,
-		EditsPerSecond: group.editRates[index],
-		ReadsPerSecond: group.ReadsPerSecond * group.shares[index],
+		EditsPerSecond: group.editRates[period.slot],
+		ReadsPerSecond: group.ReadsPerSecond * group.shares[period.slot],
 		InitialBytes:   DrawByteCount(random, group.InitialBytes),
 		CreationSite:   centre,
-		Phases:         []Phase{p.drawFirstPhase(group, index, centre, random)},
+		Phases:         []Phase{p.drawFirstPhase(group, period.slot, centre, random)},
+		CloseTime:      period.end,
+		IsSuccessor:    period.generation > 0,
+		IsNew:          period.isNew || group.CreatedAt == scenario.FirstEdit,
+		IsDeleted:      period.isDeleted,
 	}
-	document.scheduleOpens(group.openRanks[index])
-	moves := slices.SortedStableFunc(slices.Values(group.moves[index]), func(a, b scheduledMove) int {
+	document.scheduleOpens(group.openRanks[period.slot], period.start)
+	moves := slices.SortedStableFunc(slices.Values(group.moves[period.slot]), func(a, b scheduledMove) int {
 		return cmp.Compare(a.start, b.start)
 	})
 	for _, move := range moves {
-		document.Phases = append(document.Phases, p.drawNextPhase(document, move, random))
+		if period.start <= move.start && move.start < period.end {
+			document.Phases = append(document.Phases, p.drawNextPhase(document, move, random))
+		}
 	}
 	if group.CreatedAt != scenario.Editors && group.CreatedAt != scenario.FirstEdit {
 		document.CreationSite = p.DrawSite(random, group.CreatedAt)
@@ -128,9 +139,9 @@ func (p *Plan) buildDocument(group *groupPlan, index, centre int, random *rand.R
 
 // scheduleOpens gives the document the part of its group's open window that has the given rank. The
 // viewers open evenly in that part. The editors open at its start, so that they can race to create it.
-func (d *Document) scheduleOpens(rank int) {
+func (d *Document) scheduleOpens(rank int, start time.Duration) {
 	group, members := d.Group, d.Phases[0].Members
-	d.OpenTime = BeforeWarmup
+	d.OpenTime = start
 	if group.OpenAt.Duration != 0 || group.OpenOver.Duration != 0 {
 		d.OpenTime = group.OpenAt.Duration + spreadEvenly(group.OpenOver.Duration, rank, group.Count)
 	}
@@ -187,7 +198,7 @@ func (p *Plan) drawNextPhase(document *Document, move scheduledMove, random *ran
 
 // addSiteRates adds the rate of each editor who types at the given time to the editor's site.
 func (d *Document) addSiteRates(rates []float64, at, warmup time.Duration) {
-	if at < d.OpenTime {
+	if at < d.OpenTime || at >= d.CloseTime {
 		return
 	}
 	phase := &d.Phases[0]

@@ -13,8 +13,9 @@ import (
 // own share of them.
 type Plan struct {
 	*World
-	groups []*groupPlan
-	// DocumentCount is the number of documents, idle ones included.
+	groups       []*groupPlan
+	storedRanges []storedRange
+	// DocumentCount is the number of documents, idle ones included, without those that follow a session.
 	DocumentCount int
 	// SessionCount bounds the number of sessions once every document is open and every move has happened.
 	SessionCount int
@@ -48,12 +49,16 @@ func NewPlan(s *scenario.Scenario) (*Plan, error) {
 	plan := &Plan{World: world}
 	for index := range s.Documents {
 		group := &groupPlan{Group: &s.Documents[index], index: index}
+		plan.groups = append(plan.groups, group)
+		plan.DocumentCount += group.Count
+		if s.IsSampled(group.Group) {
+			plan.addStoredRanges(group)
+			continue
+		}
 		random := world.NewRandom("group "+group.Name, 0)
 		plan.drawUserCounts(group, random)
 		group.openRanks = random.Perm(group.Count)
 		plan.scheduleMoves(group, random.Perm(group.Count))
-		plan.groups = append(plan.groups, group)
-		plan.DocumentCount += group.Count
 	}
 	return plan, nil
 }
@@ -97,9 +102,10 @@ func (p *Plan) scheduleMoves(group *groupPlan, order []int) {
 		if move.Documents != group.Name {
 			continue
 		}
+		at := move.At.Duration + p.DrawJitter("moves", moveIndex, move.AtJitter)
 		for rank := range move.Count {
 			index := order[(takenCount+rank)%len(order)]
-			start := move.At.Duration + spreadEvenly(move.Over.Duration, rank, move.Count)
+			start := at + spreadEvenly(move.Over.Duration, rank, move.Count)
 			for round := 0; round < move.Repeat && start < p.Scenario.Duration.Duration; round++ {
 				group.moves[index] = append(group.moves[index], scheduledMove{move, start})
 				start += move.Every.Duration
@@ -117,19 +123,22 @@ func spreadEvenly(window time.Duration, rank, count int) time.Duration {
 }
 
 // ListDocuments builds the documents for which isSelected returns true, given a document's number in
-// the whole run, its ID and its first centre.
+// the whole run, its ID and its first centre. It omits each StoredDocument.
 func (p *Plan) ListDocuments(isSelected func(number int, documentID string, centre int) bool) iter.Seq[*Document] {
 	return func(yield func(*Document) bool) {
 		number := 0
 		for _, group := range p.groups {
 			purpose := "document " + group.Name
-			for index := range group.Count {
-				random := p.NewRandom(purpose, index)
-				centre := p.DrawSite(random, group.Locations[0])
-				if isSelected(number, group.formatDocumentID(index), centre) && !yield(p.buildDocument(group, index, centre, random)) {
-					return
+			for slot := range group.editorCounts {
+				for period := range p.listLifetimes(group, slot) {
+					index := slot + period.generation*group.Count
+					random := p.NewRandom(purpose, index)
+					centre := p.DrawSite(random, group.Locations[0])
+					if isSelected(number, group.formatDocumentID(index), centre) && !yield(p.buildDocument(group, index, period, centre, random)) {
+						return
+					}
+					number++
 				}
-				number++
 			}
 		}
 	}

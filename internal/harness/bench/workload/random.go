@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,6 +23,16 @@ func (w *World) NewRandom(purpose string, index int) *rand.Rand {
 
 func drawUniform(random *rand.Rand, bounds scenario.Range[int]) int {
 	return bounds.Min() + random.IntN(bounds.Max()-bounds.Min()+1)
+}
+
+// DrawJitter returns the at_jitter of the element with index of one of the scenario's arrays.
+func (w *World) DrawJitter(array string, index int, jitter scenario.Duration) time.Duration {
+	return time.Duration(w.NewRandom("jitter "+array, index).Float64() * float64(jitter.Duration)).Truncate(time.Millisecond)
+}
+
+// DrawChance returns true with probability. It draws nothing for 0, so a key that is not used changes no other draw.
+func DrawChance(random *rand.Rand, probability float64) bool {
+	return probability > 0 && random.Float64() < probability
 }
 
 // DrawByteCount draws a size log-uniformly from bounds.

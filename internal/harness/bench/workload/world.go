@@ -77,7 +77,7 @@ func NewWorld(s *scenario.Scenario) (*World, error) {
 		if err != nil {
 			return nil, err
 		}
-		world.selections[selector] = newSelection(sample, sites)
+		world.selections[selector] = newSelection(sample, world.narrowRandomSelector(selector, sites))
 	}
 	for _, selector := range slices.Sorted(maps.Keys(topology.NodesAt)) {
 		for _, site := range world.MatchSites(selector) {
@@ -85,6 +85,23 @@ func NewWorld(s *scenario.Scenario) (*World, error) {
 		}
 	}
 	return world, nil
+}
+
+// narrowRandomSelector draws by weight. It returns the sites of any other selector unchanged.
+func (w *World) narrowRandomSelector(selector scenario.Selector, sites []int) []int {
+	switch site := newSelection(w.Map, sites).drawSite(w.NewRandom(string(selector), 0)); selector {
+	case scenario.RandomSite:
+		return []int{site}
+	case scenario.RandomRegion:
+		return w.FilterSites(func(other geography.Site) bool { return other.Region == w.Sites[site].Region })
+	default:
+		return sites
+	}
+}
+
+// FindBestCore returns the core site with the least mean ack path from entrySites. There must be one.
+func (w *World) FindBestCore(entrySites []int) int {
+	return w.Floor.FindBestAmong(entrySites, w.FilterSites(func(site geography.Site) bool { return site.IsCore }))
 }
 
 func (w *World) addNeighbours(site int) {
