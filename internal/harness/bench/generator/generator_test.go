@@ -42,14 +42,18 @@ read_from = "site:london"
 `
 
 func runGenerator(t *testing.T, extraKeys string, interceptor servicetest.Interceptor) *result.Measurements {
+	return runScenario(t, testScenario+extraKeys, interceptor)
+}
+
+func runScenario(t *testing.T, content string, interceptor servicetest.Interceptor) *result.Measurements {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(testScenario + extraKeys))
+	s, err := scenario.Parse([]byte(content))
 	require.NoError(t, err)
 	world, err := workload.NewWorld(s)
 	require.NoError(t, err)
 	service := servicetest.New(t)
 	service.SetInterceptor(interceptor)
-	job := Job{Scenario: *s, NodeHosts: world.AssignHosts(1, workload.Regional), Count: 1, Concurrency: 2, IsUnreplicated: true}
+	job := Job{Scenario: *s, NodeHosts: world.AssignHosts(1, workload.Regional), Count: 1, Concurrency: 2, StoredConcurrency: 2, IsUnreplicated: true}
 	for _, site := range world.Sites {
 		job.ClientURLs = append(job.ClientURLs, []string{gatewaytest.Start(t, gateway.Config{Service: service, Site: site.Name}).URL})
 	}

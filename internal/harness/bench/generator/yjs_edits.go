@@ -71,16 +71,17 @@ func (c *yjsClient) confirmEdits() {
 	if count == c.confirmedCount {
 		return
 	}
-	for _, edit := range c.edits[c.confirmedCount:count] {
-		if recorder := m.document.generator.recorder; !m.plan.IsBot {
-			recorder.updateMeasurements(func(measured *result.Measurements) {
-				if recorder.progress.UnconfirmedYjsEdits--; edit.scheduled >= 0 {
-					measured.Groups[m.document.plan.GroupIndex].Acknowledged++
-				}
-				recorder.progress.AcknowledgedEdits++
-			})
+	recorder := m.document.generator.recorder
+	recorder.updateMeasurements(func(measured *result.Measurements) {
+		for _, edit := range c.edits[c.confirmedCount:count] {
+			if recorder.progress.AcknowledgedEdits++; m.plan.IsBot {
+				continue
+			}
+			if recorder.progress.UnconfirmedYjsEdits--; edit.scheduled >= 0 {
+				measured.Groups[m.document.plan.GroupIndex].Acknowledged++
+			}
 		}
-	}
+	})
 	if c.confirmedCount = count; m.retirement != "" && !m.hasPendingEdits() {
 		m.endSession(m.retirement)
 	}
