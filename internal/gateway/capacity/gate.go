@@ -40,7 +40,10 @@ type Gate struct {
 
 // NewGate returns the Gate of controller.
 func NewGate(controller *admission.Controller) *Gate {
-	return &Gate{Controller: controller, holderCounts: map[bufferID]int{}}
+	return &Gate{
+		Controller: controller, holderCounts: map[bufferID]int{},
+		readers: readerQueue{waiting: admission.NewQueue[waitingReader](readerBatchSize)},
+	}
 }
 
 // AdmitRequest is Admit with the refusal as a client's error.

@@ -26,13 +26,13 @@ const (
 
 // GetAcceptPause returns how long a listener waits before it accepts connection number acceptedCount. A
 // connection costs nothing in the kernel's queue, and nearly a whole handshake if it is accepted and refused,
-// so the pause is as long as edits wait. It does not grow with a backlog of reads. Connections wait for that
+// so the pause is as long as edits or sockets wait. It does not grow with a backlog of reads. Connections wait for that
 // in AdmitHandshake, because those that overflow the kernel's queue return only after up to half a minute.
 func (g *Gate) GetAcceptPause(acceptedCount int) time.Duration {
 	if acceptedCount%acceptBatchSize != 0 {
 		return 0
 	}
-	return min(acceptBatchCost+g.GetDelay(admission.Edit), maxAcceptPause)
+	return min(acceptBatchCost+max(g.GetDelay(admission.Edit), g.getReaderWait(admission.Read)), maxAcceptPause)
 }
 
 // ReadPacer makes a busy node read the socket of a client that sends a lot in batches. System calls are most

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/stretchr/testify/require"
 )
 
@@ -53,8 +54,8 @@ func TestAcceptsSlowDownWithTheDelayOfEditsButNotOfReads(t *testing.T) {
 	}
 	defer loop.Stall(time.Second)()
 	require.Greater(t, measureAcceptRate(), 10_000.0)
-	loop.SetClientDelay(100 * time.Millisecond)
+	loop.SetClientDelay(admission.Edit, 100*time.Millisecond)
 	require.InDelta(t, 160, measureAcceptRate(), 1)
-	loop.SetClientDelay(time.Minute)
+	loop.SetClientDelay(admission.Edit, time.Minute)
 	require.InDelta(t, 50, measureAcceptRate(), 1)
 }

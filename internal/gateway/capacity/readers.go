@@ -19,7 +19,7 @@ const readerBatchSize = 16
 // Each step of a commit would wait for such a round, and so would the peers' probes and the admin port.
 type readerQueue struct {
 	mutex   sync.Mutex
-	waiting []waitingReader
+	waiting *admission.Queue[waitingReader]
 	// isDispatching is set while the goroutine of dispatchReaders runs.
 	isDispatching bool
 }
@@ -32,17 +32,18 @@ type waitingReader struct {
 // IsShortOfCPU reports whether readers have to wait.
 func (g *Gate) IsShortOfCPU() bool { return g.GetDelay(admission.Control) >= timeouts.BusyDelay }
 
-// WaitToRead returns when a client's socket may be read. Waiting readers get half of the CPU time.
-func (g *Gate) WaitToRead() (wait time.Duration) {
+// WaitToRead returns when a client's socket may be read. Waiting readers get half of the CPU time. class is
+// that of the connection's last request, so a typist does not wait behind a crowd that opens documents.
+func (g *Gate) WaitToRead(class admission.Class) (wait time.Duration) {
 	isShortOfCPU := g.IsShortOfCPU()
 	q := &g.readers
 	q.mutex.Lock()
-	if !isShortOfCPU && len(q.waiting) == 0 {
+	if !isShortOfCPU && q.waiting.Len(class) == 0 {
 		q.mutex.Unlock()
 		return 0
 	}
 	started, queuedAt := make(chan struct{}), time.Now()
-	q.waiting = append(q.waiting, waitingReader{started, queuedAt})
+	q.waiting.Push(class, waitingReader{started, queuedAt})
 	if !q.isDispatching {
 		q.isDispatching = true
 		go g.dispatchReaders()
@@ -65,16 +66,27 @@ func (g *Gate) wakeReaders() bool {
 	q := &g.readers
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isDispatching = len(q.waiting) > 0; !q.isDispatching {
-		q.waiting = nil
-		g.SetClientDelay(0)
-		return false
+	class, found := q.waiting.SelectClass()
+	g.SetClientDelay(admission.Edit, q.getWait(admission.Edit))
+	g.SetClientDelay(admission.Read, q.getWait(admission.Read))
+	for range min(q.waiting.Len(class), readerBatchSize) {
+		close(q.waiting.Pop(class).started)
+		q.waiting.Charge(class, 1)
 	}
-	g.SetClientDelay(time.Since(q.waiting[0].queuedAt))
-	count := min(len(q.waiting), readerBatchSize)
-	for _, reader := range q.waiting[:count] {
-		close(reader.started)
+	q.isDispatching = found
+	return found
+}
+
+func (g *Gate) getReaderWait(class admission.Class) time.Duration {
+	g.readers.mutex.Lock()
+	defer g.readers.mutex.Unlock()
+	return g.readers.getWait(class)
+}
+
+// getWait requires q.mutex.
+func (q *readerQueue) getWait(class admission.Class) time.Duration {
+	if q.waiting.Len(class) == 0 {
+		return 0
 	}
-	q.waiting = q.waiting[count:]
-	return true
+	return time.Since(q.waiting.Peek(class).queuedAt)
 }

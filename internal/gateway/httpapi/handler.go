@@ -121,6 +121,7 @@ func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (fa
 	if selected.hasBody {
 		class = admission.Edit
 	}
+	socket.RecordClass(c.request, class)
 	arrival := socket.TakeArrival(c.request)
 	c.receivedAt = time.Now().Add(-arrival.Wait)
 	if failure = c.checkEventLoop(); failure != nil {

@@ -136,14 +136,14 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 			return newViolation("the ID %d of an Open or Request is not above the previous one, %d", message.Id, c.lastID)
 		}
 		c.lastID = message.Id
-		c.busy.requestCounts[admission.Read]++
+		c.countRequest(admission.Read)
 		c.socket.WaitForDrain() // Their answers are large.
 	} else if message.GetPing() == nil && (message.Id == 0 || message.Id > c.lastID) {
 		return newViolation("no Open has had the ID %d", message.Id)
 	}
 	switch body := message.Body.(type) {
 	case *protocol.ClientMessage_Append:
-		c.busy.requestCounts[admission.Edit]++
+		c.countRequest(admission.Edit)
 		return c.handleAppend(message.Id, body.Append, size)
 	case *protocol.ClientMessage_Request:
 		return c.handleRequest(message.Id, body.Request)
@@ -163,6 +163,11 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		return newViolation("the message with ID %d has no known body", message.Id)
 	}
 	return nil
+}
+
+func (c *connection) countRequest(class admission.Class) {
+	c.busy.requestCounts[class]++
+	c.socket.RecordClass(class)
 }
 
 // withSession runs action with c.mutex held, if the session is open.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // tlsRecordType is the first byte that a TLS client sends.
@@ -41,3 +42,21 @@ func TakeArrival(r *http.Request) (arrival capacity.Arrival) {
 	}
 	return arrival
 }
+
+func (c *backlogConn) waitToRead(gate *capacity.Gate) {
+	class := admission.Read
+	if c.isEditing.Load() {
+		class = admission.Edit
+	}
+	c.readWait.Store(int64(gate.WaitToRead(class)))
+}
+
+// RecordClass makes class, which is that of r, the priority of the next input on its connection.
+func RecordClass(r *http.Request, class admission.Class) {
+	if conn, found := r.Context().Value(connKey{}).(*backlogConn); found {
+		conn.isEditing.Store(class == admission.Edit)
+	}
+}
+
+// RecordClass makes class, which is that of the last request, the priority of the next input.
+func (c *Conn) RecordClass(class admission.Class) { c.output.isEditing.Store(class == admission.Edit) }

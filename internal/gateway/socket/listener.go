@@ -61,7 +61,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		})
 		accepted := &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onUpgrade: onUpgrade, onClose: onClose}
 		if gate != nil {
-			conn.(*nonblocking.Conn).OnReadable = func() { accepted.readWait.Store(int64(gate.WaitToRead())) }
+			conn.(*nonblocking.Conn).OnReadable = func() { accepted.waitToRead(gate) }
 		}
 		return accepted, nil
 	}

@@ -17,7 +17,7 @@ func TestBusyListenerSkipsAConnectionWhoseClientHasGivenUp(t *testing.T) {
 	require.NoError(t, err)
 	defer tcp.Close()
 	loop := capacitytest.NewLoop()
-	loop.SetClientDelay(admission.BusyDelay)
+	loop.SetClientDelay(admission.Edit, admission.BusyDelay)
 	var clients [2]net.Conn
 	for index := range clients {
 		clients[index], err = net.Dial("tcp", tcp.Addr().String())

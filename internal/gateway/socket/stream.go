@@ -41,6 +41,8 @@ type backlogConn struct {
 	arrival       capacity.Arrival
 	// readWait is the time.Duration for which the last input waited to be read.
 	readWait atomic.Int64
+	// isEditing is set if the last request was an edit.
+	isEditing atomic.Bool
 
 	mutex   sync.Mutex
 	backlog []byte

@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -68,6 +69,7 @@ func (c *connection) getAuthorKey() authorKey { return authorKey{c.room.document
 // is closed.
 func (a *appender) enqueueEdit(data []byte) {
 	c := a.connection
+	c.socket.RecordClass(admission.Edit)
 	if c.socket.Acquire(len(data)) != nil {
 		return
 	}

@@ -53,14 +53,14 @@ type Controller struct {
 	startTokens [ClassCount]startTokens
 	eventWait   time.Duration
 
-	mutex       sync.Mutex
-	events      *Queue[event]
-	isClosed    bool
-	starts      *Queue[waitingStart]
-	loans       loans
-	clientDelay time.Duration
-	meanDelay   meanDelay
-	memory      memoryBudget
+	mutex        sync.Mutex
+	events       *Queue[event]
+	isClosed     bool
+	starts       *Queue[waitingStart]
+	loans        loans
+	clientDelays [ClassCount]time.Duration
+	meanDelay    meanDelay
+	memory       memoryBudget
 
 	runDurations  [ClassCount]time.Duration
 	refusalCounts [ClassCount]uint64

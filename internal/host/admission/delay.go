@@ -31,12 +31,12 @@ func (m *meanDelay) recordSample(now, delay time.Duration) {
 // SetInputDelay reports how long input now waits before it is posted. Only the event loop calls it.
 func (c *Controller) SetInputDelay(delay time.Duration) { c.inputDelay = delay }
 
-// SetClientDelay reports how long the gateway now lets the input of clients wait. That delays every class
-// but Control. It refuses no request, because one that has been read has that wait behind it.
-func (c *Controller) SetClientDelay(delay time.Duration) {
+// SetClientDelay reports how long the gateway now lets the input of class wait in its sockets. That refuses
+// no request, because one that has been read has this wait behind it.
+func (c *Controller) SetClientDelay(class Class, delay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.clientDelay = delay
+	c.clientDelays[class] = delay
 }
 
 // sampleDelay includes the lateness of timers, because a process that the kernel gives little CPU has
@@ -59,11 +59,8 @@ func (c *Controller) getWait(class Class, now time.Duration) time.Duration {
 
 func (c *Controller) getDelay(class Class, now time.Duration) time.Duration {
 	delay := c.meanDelay.getValue(now)
-	if class != Control {
-		delay = max(delay, c.clientDelay)
-	}
 	for other := range class + 1 {
-		delay = max(delay, c.getWait(other, now))
+		delay = max(delay, c.getWait(other, now), c.clientDelays[other])
 	}
 	return delay
 }

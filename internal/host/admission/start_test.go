@@ -52,7 +52,7 @@ func TestBurstIsRefusedAsSoonAsItsLengthPredictsALongWait(t *testing.T) {
 
 func TestWaitOfClientInputMakesTheNodeBusyAndRefusesNothing(t *testing.T) {
 	loop := newTestLoop()
-	loop.SetClientDelay(2 * admission.MaxDelay)
+	loop.SetClientDelay(admission.Edit, 2*admission.MaxDelay)
 	require.True(t, loop.IsBusy())
 	require.Zero(t, loop.GetDelay(admission.Control))
 	require.True(t, loop.isAdmitted(admission.Edit, 0))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
@@ -55,9 +56,9 @@ func (g *gateway) wakeReaders() {
 		reader.readInput()
 	}
 	if len(g.waitingReaders) == 0 {
-		g.gate.SetClientDelay(0)
+		g.gate.SetClientDelay(admission.Edit, 0)
 		return
 	}
-	g.gate.SetClientDelay(now - g.waitingReaders[0].input[0].arrivedAt)
+	g.gate.SetClientDelay(admission.Edit, now-g.waitingReaders[0].input[0].arrivedAt)
 	g.scheduleReaders()
 }
