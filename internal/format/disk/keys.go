@@ -37,6 +37,8 @@ const (
 	TableReleasedStorage Table = 'x'
 	// TableIncomplete maps the storage ID of an unfinished inbound transfer to its group key.
 	TableIncomplete Table = 'i'
+	// TableRetainedCopy maps a document's key to a RetainedCopy.
+	TableRetainedCopy Table = 'k'
 	// TableReplicaState maps a group key to a ReplicaState.
 	TableReplicaState Table = 'm'
 	// TableReplicaData maps a storage ID and a suffix to a log entry or a state machine value.

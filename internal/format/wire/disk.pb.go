@@ -1048,6 +1048,75 @@ func (x *InitialShards) GetShards() []*KeyedRecord {
 	return nil
 }
 
+// RetainedCopy is the committed entries of a removed replica, in (truncated_index, last_index].
+type RetainedCopy struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StorageId      uint64                 `protobuf:"fixed64,1,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	TruncatedIndex uint64                 `protobuf:"varint,3,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
+	LastIndex      uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RetainedCopy) Reset() {
+	*x = RetainedCopy{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedCopy) ProtoMessage() {}
+
+func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedCopy.ProtoReflect.Descriptor instead.
+func (*RetainedCopy) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RetainedCopy) GetStorageId() uint64 {
+	if x != nil {
+		return x.StorageId
+	}
+	return 0
+}
+
+func (x *RetainedCopy) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *RetainedCopy) GetTruncatedIndex() uint64 {
+	if x != nil {
+		return x.TruncatedIndex
+	}
+	return 0
+}
+
+func (x *RetainedCopy) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
@@ -1144,7 +1213,15 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\asubject\x18\x04 \x01(\tR\asubject\x12!\n" +
 	"\fis_expirable\x18\x05 \x01(\bR\visExpirable\"D\n" +
 	"\rInitialShards\x123\n" +
-	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shardsB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shards\"\x94\x01\n" +
+	"\fRetainedCopy\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x01 \x01(\x06R\tstorageId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\x06R\thistoryId\x12'\n" +
+	"\x0ftruncated_index\x18\x03 \x01(\x04R\x0etruncatedIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndexB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_disk_v1_disk_proto_rawDescOnce sync.Once
@@ -1158,7 +1235,7 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
 	(*CleanStop)(nil),       // 1: bivane.disk.v1.CleanStop
@@ -1172,28 +1249,29 @@ var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*EpochStart)(nil),      // 9: bivane.disk.v1.EpochStart
 	(*ClientWindow)(nil),    // 10: bivane.disk.v1.ClientWindow
 	(*InitialShards)(nil),   // 11: bivane.disk.v1.InitialShards
-	(*Record)(nil),          // 12: bivane.wire.v1.Record
-	(*Edit)(nil),            // 13: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 14: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 15: bivane.wire.v1.Restore
-	(*KeyedRecord)(nil),     // 16: bivane.wire.v1.KeyedRecord
+	(*RetainedCopy)(nil),    // 12: bivane.disk.v1.RetainedCopy
+	(*Record)(nil),          // 13: bivane.wire.v1.Record
+	(*Edit)(nil),            // 14: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 15: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 16: bivane.wire.v1.Restore
+	(*KeyedRecord)(nil),     // 17: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	12, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
-	13, // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	14, // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	13, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	14, // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	15, // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
 	8,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	15, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	16, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
 	6,  // 5: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
 	3,  // 6: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
 	4,  // 7: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
 	4,  // 8: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
 	8,  // 9: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	15, // 10: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	16, // 10: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
 	6,  // 11: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
 	3,  // 12: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
 	5,  // 13: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
-	16, // 14: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	17, // 14: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1214,7 +1292,7 @@ func file_bivane_disk_v1_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

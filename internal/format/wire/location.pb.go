@@ -253,7 +253,11 @@ type Configuration struct {
 	// A restore created the document, which serves no client until that has finished.
 	CreatedByRestore bool `protobuf:"varint,10,opt,name=created_by_restore,json=createdByRestore,proto3" json:"created_by_restore,omitempty"`
 	// Counts the restores and revivals that have replaced the group's history.
-	Generation    uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The sites of the owner and of its nearest followers before repairs replaced any. A closed document returns there.
+	HomeSites []string `protobuf:"bytes,14,rep,name=home_sites,json=homeSites,proto3" json:"home_sites,omitempty"`
+	// The nodes that should keep the entries of their removed replicas, newest first. Some may be members again.
+	CopyHolders   []*Node `protobuf:"bytes,15,rep,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +367,20 @@ func (x *Configuration) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Configuration) GetHomeSites() []string {
+	if x != nil {
+		return x.HomeSites
+	}
+	return nil
+}
+
+func (x *Configuration) GetCopyHolders() []*Node {
+	if x != nil {
+		return x.CopyHolders
+	}
+	return nil
 }
 
 // Record is a location record. It is immutable, and its version is
@@ -658,7 +676,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xa6\x03\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xfe\x03\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -673,7 +691,10 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	" \x01(\bR\x10createdByRestore\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
-	"generation\"~\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"home_sites\x18\x0e \x03(\tR\thomeSites\x127\n" +
+	"\fcopy_holders\x18\x0f \x03(\v2\x14.bivane.wire.v1.NodeR\vcopyHolders\"~\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +
@@ -724,20 +745,21 @@ var file_bivane_wire_v1_location_proto_goTypes = []any{
 	(*Hint)(nil),          // 8: bivane.wire.v1.Hint
 }
 var file_bivane_wire_v1_location_proto_depIdxs = []int32{
-	1, // 0: bivane.wire.v1.Member.node:type_name -> bivane.wire.v1.Node
-	0, // 1: bivane.wire.v1.Member.role:type_name -> bivane.wire.v1.Role
-	2, // 2: bivane.wire.v1.Configuration.members:type_name -> bivane.wire.v1.Member
-	1, // 3: bivane.wire.v1.Configuration.former_owners:type_name -> bivane.wire.v1.Node
-	3, // 4: bivane.wire.v1.Record.configuration:type_name -> bivane.wire.v1.Configuration
-	4, // 5: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
-	4, // 6: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
-	4, // 7: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
-	4, // 8: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: bivane.wire.v1.Member.node:type_name -> bivane.wire.v1.Node
+	0,  // 1: bivane.wire.v1.Member.role:type_name -> bivane.wire.v1.Role
+	2,  // 2: bivane.wire.v1.Configuration.members:type_name -> bivane.wire.v1.Member
+	1,  // 3: bivane.wire.v1.Configuration.former_owners:type_name -> bivane.wire.v1.Node
+	1,  // 4: bivane.wire.v1.Configuration.copy_holders:type_name -> bivane.wire.v1.Node
+	3,  // 5: bivane.wire.v1.Record.configuration:type_name -> bivane.wire.v1.Configuration
+	4,  // 6: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
+	4,  // 7: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
+	4,  // 8: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
+	4,  // 9: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_location_proto_init() }

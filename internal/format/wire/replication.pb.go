@@ -454,8 +454,10 @@ func (x *Signal) GetCommitTerm() uint64 {
 // Removal tells a node that a committed configuration excludes its replica, or that the home shard
 // has committed the deletion of the document.
 type Removal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// A snapshot has replaced the entries that the receiver may have retained.
+	DiscardsCopy  bool `protobuf:"varint,2,opt,name=discards_copy,json=discardsCopy,proto3" json:"discards_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *Removal) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Removal) GetDiscardsCopy() bool {
+	if x != nil {
+		return x.DiscardsCopy
+	}
+	return false
 }
 
 // Prepare asks a node to store dormant replicas durably (I6).
@@ -1157,9 +1166,10 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vcommit_term\x18\a \x01(\x04R\n" +
-	"commitTerm\"9\n" +
+	"commitTerm\"^\n" +
 	"\aRemoval\x12.\n" +
-	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\">\n" +
+	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
+	"\rdiscards_copy\x18\x02 \x01(\bR\fdiscardsCopy\">\n" +
 	"\aPrepare\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"<\n" +
 	"\x05Start\x123\n" +
