@@ -200,6 +200,18 @@ func TestSiteThatFillsInAStormSpillsItsQueue(t *testing.T) {
 	require.Equal(t, documentCount, c.moveCounts[east]+c.moveCounts[east+1])
 }
 
+func TestQueuedMovesDoNotWaitAtASiteThatSpills(t *testing.T) {
+	const documentCount = 1000
+	c := startCluster(t, placement.Config{})
+	c.openDocuments(east, c.createDocuments(documentCount))
+	c.keepEditsActive(east)
+	c.RunFor(time.Second)
+	c.runAt(east, func(f *fabric.Fabric) { f.Overlay().SetSpillShare(1) })
+	c.RunFor(5 * time.Second)
+	require.Equal(t, documentCount, c.moveCount)
+	require.Less(t, c.moveCounts[east], documentCount/4)
+}
+
 func TestStormIsPacedAtASiteThatHoldsItsReplicas(t *testing.T) {
 	const holder = west + 2
 	c := startCluster(t, placement.Config{})

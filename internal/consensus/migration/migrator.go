@@ -47,6 +47,8 @@ type Handler interface {
 	IsRegistrationStalled(key string) bool
 	// CheckCapacity returns why this node takes no more replicas, or nil.
 	CheckCapacity() error
+	// IsSpilling reports whether this node leaves key to other sites.
+	IsSpilling(key string) bool
 	// ChooseFollowers returns count nodes to hold the other voters of a group that this node will
 	// own, or fewer if it knows too few.
 	ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node
@@ -134,13 +136,19 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		done(ErrBusy)
 		return
 	}
-	// A move that only saves latency can wait until its target has time for the reservation.
-	if plan.Priority.GetSavingPerByte() > 0 && m.links.GetPeer(plan.Voters[0]).IsBusy() {
+	if isOptional(plan.Priority) && m.links.GetPeer(plan.Voters[0]).IsBusy() {
 		done(ErrBusy)
 		return
 	}
 	started := &move{plan: plan, done: done}
-	started.reviewTimer = m.env.Clock.NewTimer(func() { m.HandleOwnerChange(replica) })
+	started.reviewTimer = m.env.Clock.AfterFunc(reviewInterval, func() {
+		if !started.isProposed && started.isObsolete() {
+			// The wait in the target's queue would delay the move that is now needed.
+			m.endMove(replica, ErrAbandoned)
+		} else {
+			m.HandleOwnerChange(replica)
+		}
+	})
 	m.moves[replica] = started
 	replica.Pin()
 	request := &wire.Reserve{

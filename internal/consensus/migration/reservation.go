@@ -47,6 +47,9 @@ func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve
 	}
 }
 
+// isOptional reports whether a move only saves latency. Neither a repair nor an operator's move does.
+func isOptional(priority *wire.Priority) bool { return priority.GetSavingPerByte() > 0 }
+
 func withoutFollowers(request *wire.Reserve) *wire.Reserve {
 	return &wire.Reserve{SizeBytes: request.SizeBytes, Priority: request.Priority, Source: request.Source, Holders: request.Holders}
 }
@@ -62,7 +65,7 @@ func (m *Migrator) HandleReserve(from *link.Peer, message *wire.Message) {
 		}
 		from.Reply(message, &wire.Message{Body: &wire.Message_Reservation{Reservation: reservation}})
 	}
-	m.admitReplica(request, func(err error) {
+	m.admitReplica(message.Key, request, func(err error) {
 		if err != nil || request.FollowerCount == 0 {
 			reply(nil, err)
 			return
@@ -76,12 +79,19 @@ func (m *Migrator) HandleReserve(from *link.Peer, message *wire.Message) {
 	})
 }
 
-func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
+func (m *Migrator) admitReplica(key string, request *wire.Reserve, done func(error)) {
 	// The next owner has the most work, and its pace also limits that of its followers.
 	isOwner := request.FollowerCount > 0
+	deadline := m.env.Clock.Now() + maxReserveWait
+	check := func() error {
+		if m.env.Clock.Now() > deadline || isOwner && isOptional(request.Priority) && m.handler.IsSpilling(key) {
+			return ErrBusy
+		}
+		return nil
+	}
 	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
 		if isOwner {
-			m.ingress.enqueueRequest(&throttleRequest{cost: ownerCost, maxWait: maxReserveWait, priority: request.Priority, done: done})
+			m.ingress.enqueueRequest(&throttleRequest{cost: ownerCost, check: check, priority: request.Priority, done: done})
 		} else {
 			done(nil)
 		}
@@ -102,7 +112,7 @@ func (m *Migrator) admitReplica(request *wire.Reserve, done func(error)) {
 		cost = ownerCost
 	}
 	m.ingress.enqueueRequest(&throttleRequest{
-		sizeBytes: int(min(request.SizeBytes, chunkBytes)), cost: cost, maxWait: maxReserveWait, priority: request.Priority, isFollower: !isOwner,
+		sizeBytes: int(min(request.SizeBytes, chunkBytes)), cost: cost, check: check, priority: request.Priority, isFollower: !isOwner,
 		// The node may fill while the request waits.
 		done: func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
 	})

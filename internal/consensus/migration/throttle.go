@@ -55,8 +55,8 @@ type throttleRequest struct {
 	// isFollower marks a part of a move that its next owner has already admitted.
 	isFollower bool
 	arrivedAt  time.Duration
-	// maxWait, unless it is 0, is the wait after which the request is refused.
-	maxWait time.Duration
+	// check, unless it is nil, returns why the request is refused when its turn has come. A refusal delays no other request.
+	check func() error
 }
 
 func newThrottle(env *host.Environment, bytesPerSecond int) *throttle {
@@ -107,8 +107,11 @@ func (t *throttle) admitQueued() {
 		next := t.requests[class][0]
 		t.requests[class][0], t.requests[class] = nil, t.requests[class][1:]
 		var refusal error
-		if next.maxWait > 0 && now > next.arrivedAt+next.maxWait {
-			refusal, next.sizeBytes, next.cost = errQueueFull, 0, refusalCost
+		if next.check != nil {
+			refusal = next.check()
+		}
+		if refusal != nil {
+			next.sizeBytes, next.cost = 0, refusalCost
 		}
 		t.readyClasses.Charge(class, int64(next.sizeBytes))
 		t.readyClasses.Pop(class)

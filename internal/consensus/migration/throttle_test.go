@@ -110,8 +110,14 @@ func TestNoMoveStarvesInALongStorm(t *testing.T) {
 func TestExpiredRequestsDoNotDelayLaterOnes(t *testing.T) {
 	env := newEnvironment()
 	queue, admittedCount := newThrottle(env, DefaultBytesPerSecond), 0
+	check := func() error {
+		if env.Clock.Now() > 10*time.Second {
+			return ErrBusy
+		}
+		return nil
+	}
 	for range 1000 {
-		queue.enqueueRequest(&throttleRequest{cost: time.Second, maxWait: 10 * time.Second, done: func(err error) {
+		queue.enqueueRequest(&throttleRequest{cost: time.Second, check: check, done: func(err error) {
 			if err == nil {
 				admittedCount++
 			}

@@ -168,6 +168,11 @@ func (w wiring) DescribeUpgradeDelay(key string) string { return w.upgrade.Descr
 // IsRegistrationStalled implements migration.Handler.
 func (w wiring) IsRegistrationStalled(key string) bool { return w.directory.IsRegistrationStalled(key) }
 
+// IsSpilling implements migration.Handler.
+func (w wiring) IsSpilling(key string) bool {
+	return w.overlay.LocalSite().IsSpilling(location.Position(key))
+}
+
 // CheckCapacity implements migration.Handler.
 func (w wiring) CheckCapacity() error {
 	switch {
