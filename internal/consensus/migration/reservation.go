@@ -17,7 +17,7 @@ const (
 	maxReserveWait = reserveTimeout * 3 / 4
 	// followerCost is the CPU time that a move costs a new voter. ownerCost adds the election, the
 	// publication of the record and the subscriptions that follow.
-	followerCost = time.Millisecond
+	followerCost = 300 * time.Microsecond
 	ownerCost    = 2500 * time.Microsecond
 )
 

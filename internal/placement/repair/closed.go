@@ -19,7 +19,7 @@ const (
 	// replacementTimeout is how long a draining node waits for one replacement before it asks for the next.
 	replacementTimeout = 3 * time.Second
 	// electionCost is the CPU time of loading a closed group and electing its owner.
-	electionCost = 500 * time.Microsecond
+	electionCost = 200 * time.Microsecond
 )
 
 // closedSweep finds the groups that need an owner although no request asks for one.

@@ -28,9 +28,8 @@ const (
 	reviewInterval = time.Second
 	// maxRepairCount bounds the repairs that a node drives at a time. Admission bounds their bytes.
 	maxRepairCount = 128
-	// repairCost is the CPU time that one replacement costs its owner. A node is a follower in two of its
-	// neighbours' repairs for each of its own, so it includes those.
-	repairCost = 2 * time.Millisecond
+	// repairCost is the CPU time that one replacement costs its owner.
+	repairCost = 700 * time.Microsecond
 )
 
 // Dependencies are the parts of the node that repair uses.
