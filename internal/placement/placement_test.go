@@ -200,16 +200,13 @@ func TestSiteThatFillsInAStormSpillsItsQueue(t *testing.T) {
 	require.Equal(t, documentCount, c.moveCounts[east]+c.moveCounts[east+1])
 }
 
-func TestQueuedMovesDoNotWaitAtASiteThatSpills(t *testing.T) {
-	const documentCount = 1000
+func TestBacklogOfMovesSpillsToTheNextSite(t *testing.T) {
+	const documentCount = 4000
 	c := startCluster(t, placement.Config{})
 	c.openDocuments(east, c.createDocuments(documentCount))
 	c.keepEditsActive(east)
-	c.RunFor(time.Second)
-	c.runAt(east, func(f *fabric.Fabric) { f.Overlay().SetSpillShare(1) })
-	c.RunFor(5 * time.Second)
-	require.Equal(t, documentCount, c.moveCount)
-	require.Less(t, c.moveCounts[east], documentCount/4)
+	c.RunFor(4 * time.Second)
+	require.Greater(t, c.moveCounts[east+1], c.moveCounts[east])
 }
 
 func TestStormIsPacedAtASiteThatHoldsItsReplicas(t *testing.T) {

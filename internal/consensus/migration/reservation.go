@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -19,7 +20,14 @@ const (
 	// publication of the record and the subscriptions that follow.
 	followerCost = 300 * time.Microsecond
 	ownerCost    = 2500 * time.Microsecond
+	// A node with edits needs 20 s to admit maxMoveBacklog owners.
+	maxMoveBacklog = int(20 * time.Second / (3 * ownerCost))
 )
+
+// HasMoveBacklog reports whether a new move would wait for longer than editors should wait for their document.
+func (m *Migrator) HasMoveBacklog() bool {
+	return len(m.ingress.requests[admission.Move]) > maxMoveBacklog
+}
 
 // Reserve asks each of nodes to admit a replica of key. The first also reserves the followers that
 // request asks for. done receives the nodes and their boot IDs, the first node first.

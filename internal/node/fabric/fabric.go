@@ -129,7 +129,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
-	f.spiller = spill.New(env, f.overlay, func() int { return f.sessions.SessionCount() + int(f.moveCount) })
+	f.spiller = spill.New(env, f.overlay, handler)
 	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers)
 	f.upgrade = &upgrade.Barrier{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory, Recovery: f.recovery,

@@ -126,12 +126,15 @@ func (c *cluster) measureRepairIntervals(node *world.Node, intervalCount int) (i
 
 func TestRepairsArePacedByLoad(t *testing.T) {
 	c := newCluster(t)
-	measureMedianInterval := func(node *world.Node) time.Duration {
-		return slices.Sorted(slices.Values(c.measureRepairIntervals(node, 16)))[8]
+	measureMeanInterval := func(node *world.Node) (mean time.Duration) {
+		for _, interval := range c.measureRepairIntervals(node, 20)[4:] {
+			mean += interval / 16
+		}
+		return mean
 	}
-	require.Equal(t, 2*time.Millisecond, measureMedianInterval(c.Nodes()[0]))
+	require.InEpsilon(t, 700*time.Microsecond, measureMeanInterval(c.Nodes()[0]), 0.2)
 	c.overloadNodes(c.Nodes()[2])
-	require.Greater(t, measureMedianInterval(c.Nodes()[2]), 20*time.Millisecond)
+	require.Greater(t, measureMeanInterval(c.Nodes()[2]), 10*time.Millisecond)
 }
 
 func TestDrainDoesNotShrinkHomeShardsWhileOtherNodesAreFull(t *testing.T) {

@@ -59,7 +59,7 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	case !location.HasQuorum(state.Record.Configuration, r.isReachable):
 		done()
 	case r.isDraining():
-		r.Env.Admission.Defer(admission.Repair, repairCost, func() {
+		r.Env.Admission.Defer(admission.Repair, departureCost, func() {
 			c.requestReplacement(key, state)
 			deadline := r.Env.Clock.Now() + replacementTimeout
 			c.waitUntil(func() bool { return r.Engine.FindState(key) == nil || r.Env.Clock.Now() >= deadline }, done)

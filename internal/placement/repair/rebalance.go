@@ -97,7 +97,7 @@ func (b *rebalancer) startQueued() {
 		start := b.queue[0]
 		b.queue = b.queue[1:]
 		b.activeCount++
-		b.repairer.Env.Admission.Defer(admission.Background, repairCost, start)
+		b.repairer.Env.Admission.Defer(admission.Background, departureCost, start)
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 	maxRepairCount = 128
 	// repairCost is the CPU time that one replacement costs its owner.
 	repairCost = 700 * time.Microsecond
+	// departureCost is the same for a node that gives a replica up. It may own the group, and then also hands it over.
+	departureCost = 2 * time.Millisecond
 )
 
 // Dependencies are the parts of the node that repair uses.

@@ -29,11 +29,11 @@ type rule struct {
 
 func (r *rule) isIdle() bool { return r.share == 0 && r.lastDelay <= targetDelay && r.busyCount == 0 }
 
-// recordSample raises the share only if isGrowing. Spilling cannot relieve a node of other load, such as an import.
+// recordSample starts to spill only if isGrowing. Spilling cannot relieve a node of other load, such as an import.
 func (r *rule) recordSample(delay, neighbourDelay time.Duration, isGrowing bool) {
 	isHigh := neighbourDelay <= maxNeighbourDelay && delay > targetDelay+neighbourFactor*neighbourDelay
 	switch {
-	case !isHigh || !isGrowing || delay < r.lastDelay*minRetainedPercent/100:
+	case !isHigh || !isGrowing && r.share == 0 || delay < r.lastDelay*minRetainedPercent/100:
 		r.busyCount = max(0, r.busyCount-1)
 	case r.busyCount < toleratedSampleCount:
 		r.busyCount++

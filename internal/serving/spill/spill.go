@@ -28,14 +28,22 @@ const (
 	maxNeighbourRTT = 30 * time.Millisecond
 )
 
+// Node describes the work of the node.
+type Node interface {
+	// CountWork rises with each session and document that arrives.
+	CountWork() int
+	// HasMoveBacklog reports whether more documents wait to move here than the node can admit soon.
+	HasMoveBacklog() bool
+}
+
 // Spiller holds the share of one node.
 type Spiller struct {
 	env     *host.Environment
 	overlay *overlay.Overlay
 	timer   *host.Timer
 	rule    rule
-	// countWork rises with each session and document that arrives. It last rose a second before growthEndsAt.
-	countWork    func() int
+	node    Node
+	// workCount is the last result of CountWork, which last rose a second before growthEndsAt.
 	workCount    int
 	growthEndsAt time.Duration
 	// neighbourDelay is the median of the last answers, which are too old from nextQueryAt on.
@@ -48,8 +56,8 @@ type Spiller struct {
 }
 
 // New returns a spiller whose share is 0.
-func New(env *host.Environment, ring *overlay.Overlay, countWork func() int) *Spiller {
-	s := &Spiller{env: env, overlay: ring, countWork: countWork, neighbourDelay: admission.MaxDelay}
+func New(env *host.Environment, ring *overlay.Overlay, node Node) *Spiller {
+	s := &Spiller{env: env, overlay: ring, node: node, neighbourDelay: admission.MaxDelay}
 	s.timer = env.Clock.NewTimer(s.takeSample)
 	return s
 }
@@ -73,7 +81,17 @@ func (s *Spiller) GetShare() float64 { return s.rule.share }
 
 // HandleQuery answers a neighbour's LoadReport with the node's own.
 func (s *Spiller) HandleQuery(from *link.Peer, message *wire.Message) {
-	from.Reply(message, newLoadReport(s.env.Admission.GetDelay(admission.Edit)))
+	from.Reply(message, newLoadReport(s.getDelay()))
+}
+
+// getDelay counts a backlog of moves as busy. It shows a storm seconds before edits wait, because the
+// sessions that it brings arrive before their documents.
+func (s *Spiller) getDelay() time.Duration {
+	delay := s.env.Admission.GetDelay(admission.Edit)
+	if s.node.HasMoveBacklog() {
+		return max(delay, admission.BusyDelay)
+	}
+	return delay
 }
 
 func newLoadReport(delay time.Duration) *wire.Message {
@@ -81,12 +99,12 @@ func newLoadReport(delay time.Duration) *wire.Message {
 }
 
 func (s *Spiller) takeSample() {
-	now, delay, previousShare := s.env.Clock.Now(), s.env.Admission.GetDelay(admission.Edit), s.rule.share
+	now, delay, previousShare := s.env.Clock.Now(), s.getDelay(), s.rule.share
 	if (delay > targetDelay || previousShare > 0) && now >= s.nextQueryAt {
 		s.nextQueryAt = now + queryInterval
 		s.queryNeighbours(delay)
 	}
-	workCount := s.countWork()
+	workCount := s.node.CountWork()
 	if workCount > s.workCount {
 		s.growthEndsAt = now + time.Second
 	}
