@@ -10,9 +10,9 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// loadNodes gives each of nodes new sessions, and events that wait about 20 ms, for duration.
+// loadNodes gives each of nodes new sessions, and events that wait about 90 ms, for duration.
 func (c *cluster) loadNodes(duration time.Duration, nodes ...*world.Node) {
-	const period = 30 * time.Millisecond
+	const period = 100 * time.Millisecond
 	for range duration / period {
 		for _, node := range nodes {
 			node.SetCPUSlowdown(1)
@@ -33,7 +33,7 @@ func TestNodeThatStaysBusySpillsAndTakesWorkBackSlowly(t *testing.T) {
 	t.Cleanup(c.Close)
 	spiller := getFabric(c.Nodes()[0]).Spiller()
 	isSpillingForNeighbour := func() bool { return getFabric(c.Nodes()[2]).Overlay().PeekSite(getSiteName(0)).IsSpilling(0) }
-	c.loadNodes(2*time.Second, c.getSiteNodes(0)...)
+	c.loadNodes(3*time.Second, c.getSiteNodes(0)...)
 	require.True(t, spiller.IsSpilled(1<<63))
 	require.True(t, isSpillingForNeighbour())
 
@@ -61,8 +61,8 @@ func TestSpillingEndsAtOnceWhenTheNeighboursBecomeBusy(t *testing.T) {
 	c := newCluster(t)
 	t.Cleanup(c.Close)
 	spiller := getFabric(c.Nodes()[0]).Spiller()
-	c.loadNodes(2*time.Second, c.Nodes()[0])
+	c.loadNodes(3*time.Second, c.Nodes()[0])
 	require.True(t, spiller.IsSpilled(0))
-	c.loadNodes(2*time.Second, c.Nodes()[:sitesPerArea*nodesPerSite]...)
+	c.loadNodes(3*time.Second, c.Nodes()[:sitesPerArea*nodesPerSite]...)
 	require.False(t, spiller.IsSpilled(0))
 }

@@ -4,10 +4,8 @@ import "time"
 
 const (
 	sampleInterval = 100 * time.Millisecond
-	// targetDelay is the mean delay above which a typist's slowest edits take noticeably longer.
-	targetDelay = 2 * time.Millisecond
-	// A sample is busy if the delay exceeds targetDelay by neighbourFactor times that of the neighbours.
-	neighbourFactor = 4
+	// Above targetDelay, an edit waits for longer than the detour to any neighbour would take.
+	targetDelay = maxNeighbourRTT + maxNeighbourDelay
 	// Neighbours above maxNeighbourDelay have no time for the connections and moves that spilling causes.
 	maxNeighbourDelay = 10 * time.Millisecond
 	// The delay is a moving average, which loses a fifth between two samples after a stall has ended. So a
@@ -31,7 +29,7 @@ func (r *rule) isIdle() bool { return r.share == 0 && r.lastDelay <= targetDelay
 
 // recordSample starts to spill only if isGrowing. Spilling cannot relieve a node of other load, such as an import.
 func (r *rule) recordSample(delay, neighbourDelay time.Duration, isGrowing bool) {
-	isHigh := neighbourDelay <= maxNeighbourDelay && delay > targetDelay+neighbourFactor*neighbourDelay
+	isHigh := neighbourDelay <= maxNeighbourDelay && delay > targetDelay
 	switch {
 	case !isHigh || !isGrowing && r.share == 0 || delay < r.lastDelay*minRetainedPercent/100:
 		r.busyCount = max(0, r.busyCount-1)
