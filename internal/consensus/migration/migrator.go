@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -25,6 +26,8 @@ const (
 	DefaultBytesPerSecond = 16 << 20
 	// maxMoveCount bounds the moves that one node drives at a time.
 	maxMoveCount = 4096
+	// sourceCost is the CPU time of a move's configurations and publications at the old owner.
+	sourceCost = ownerCost / 2
 	// reviewInterval is how often a move that no event has advanced is looked at again.
 	reviewInterval = time.Second
 )
@@ -160,7 +163,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 			request.Holders = append(request.Holders, member.Node)
 		}
 	}
-	handleReservation := func(voters []*wire.Member, err error) {
+	proposeLearners := func(voters []*wire.Member, err error) {
 		if m.moves[replica] != started {
 			return
 		}
@@ -170,6 +173,14 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		}
 		started.isProposed = true
 		replica.ProposeConfiguration(func(next *wire.Configuration) { addLearners(replica, next, voters, plan.History) }, nil)
+	}
+	handleReservation := func(voters []*wire.Member, err error) {
+		// Several targets may admit moves at once. A repair has been paced before its reservation.
+		if err != nil || plan.Priority.GetRepair() {
+			proposeLearners(voters, err)
+		} else {
+			m.env.Admission.Defer(admission.Move, sourceCost, func() { proposeLearners(voters, nil) })
+		}
 	}
 	if voters := m.takeOffer(replica.Key(), plan.Voters, request); voters != nil {
 		handleReservation(voters, nil)

@@ -33,7 +33,7 @@ func TestNodeThatStaysBusySpillsAndTakesWorkBackSlowly(t *testing.T) {
 	t.Cleanup(c.Close)
 	spiller := getFabric(c.Nodes()[0]).Spiller()
 	isSpillingForNeighbour := func() bool { return getFabric(c.Nodes()[2]).Overlay().PeekSite(getSiteName(0)).IsSpilling(0) }
-	c.loadNodes(3*time.Second, c.getSiteNodes(0)...)
+	c.loadNodes(8*time.Second, c.getSiteNodes(0)...)
 	require.True(t, spiller.IsSpilled(1<<63))
 	require.True(t, isSpillingForNeighbour())
 
@@ -49,7 +49,7 @@ func TestRegionThatIsBusyAsAWholeSpillsNothing(t *testing.T) {
 	t.Cleanup(c.Close)
 	region := c.Nodes()[:sitesPerArea*nodesPerSite]
 	for range 2 {
-		c.loadNodes(3*time.Second, region...)
+		c.loadNodes(8*time.Second, region...)
 		for _, node := range region {
 			require.Zero(t, getFabric(node).Spiller().GetShare())
 		}
@@ -61,8 +61,8 @@ func TestSpillingEndsAtOnceWhenTheNeighboursBecomeBusy(t *testing.T) {
 	c := newCluster(t)
 	t.Cleanup(c.Close)
 	spiller := getFabric(c.Nodes()[0]).Spiller()
-	c.loadNodes(3*time.Second, c.Nodes()[0])
+	c.loadNodes(8*time.Second, c.Nodes()[0])
 	require.True(t, spiller.IsSpilled(0))
-	c.loadNodes(3*time.Second, c.Nodes()[:sitesPerArea*nodesPerSite]...)
+	c.loadNodes(8*time.Second, c.Nodes()[:sitesPerArea*nodesPerSite]...)
 	require.False(t, spiller.IsSpilled(0))
 }

@@ -1,6 +1,10 @@
 package spill
 
-import "time"
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/host/admission"
+)
 
 const (
 	sampleInterval = 100 * time.Millisecond
@@ -11,8 +15,9 @@ const (
 	// The delay is a moving average, which loses a fifth between two samples after a stall has ended. So a
 	// sample is busy only if it has at least minRetainedPercent of the one before, and one stall counts once.
 	minRetainedPercent = 90
-	// The share starts to rise once busy samples outnumber the others by toleratedSampleCount.
-	toleratedSampleCount = 3
+	// The share starts to rise once busy samples outnumber the others by toleratedSampleCount, so that a burst
+	// of reconnections displaces nobody. It rises at once at a delay at which the node refuses requests.
+	toleratedSampleCount = 30
 	// The share goes from 0 to 1 in riseDuration, and back in fallDuration, or as fast as it rose if the neighbours are busy.
 	riseDuration = 500 * time.Millisecond
 	fallDuration = time.Minute
@@ -33,7 +38,7 @@ func (r *rule) recordSample(delay, neighbourDelay time.Duration, isGrowing bool)
 	switch {
 	case !isHigh || !isGrowing && r.share == 0 || delay < r.lastDelay*minRetainedPercent/100:
 		r.busyCount = max(0, r.busyCount-1)
-	case r.busyCount < toleratedSampleCount:
+	case r.busyCount < toleratedSampleCount && delay < admission.MaxDelay:
 		r.busyCount++
 	default:
 		r.share = min(1, r.share+float64(sampleInterval)/float64(riseDuration))

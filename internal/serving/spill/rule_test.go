@@ -12,7 +12,7 @@ func TestOccasionalStallsSpillNothing(t *testing.T) {
 	var delay time.Duration
 	for index := range 1000 {
 		if delay = delay * 82 / 100; index%5 == 0 {
-			delay += 40 * time.Millisecond
+			delay += 100 * time.Millisecond
 		}
 		r.recordSample(delay, 0, true)
 		require.Zero(t, r.share)

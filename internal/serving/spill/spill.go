@@ -84,12 +84,12 @@ func (s *Spiller) HandleQuery(from *link.Peer, message *wire.Message) {
 	from.Reply(message, newLoadReport(s.getDelay()))
 }
 
-// getDelay counts a backlog of moves as busy. It shows a storm seconds before edits wait, because the
+// getDelay counts a backlog of moves as overload. It shows a storm seconds before edits wait, because the
 // sessions that it brings arrive before their documents.
 func (s *Spiller) getDelay() time.Duration {
 	delay := s.env.Admission.GetDelay(admission.Edit)
 	if s.node.HasMoveBacklog() {
-		return max(delay, admission.BusyDelay)
+		return max(delay, admission.MaxDelay)
 	}
 	return delay
 }
