@@ -26,8 +26,8 @@ const (
 	DefaultBytesPerSecond = 16 << 20
 	// maxMoveCount bounds the moves that one node drives at a time.
 	maxMoveCount = 4096
-	// sourceCost is the CPU time of a move's configurations and publications at the old owner.
-	sourceCost = ownerCost / 2
+	// sourceCost is the CPU time of a move's transfers, configurations and publications at the old owner.
+	sourceCost = ownerCost
 	// reviewInterval is how often a move that no event has advanced is looked at again.
 	reviewInterval = time.Second
 )
