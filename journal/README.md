@@ -14,6 +14,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 ## Storage
 
 - [storage.md](storage.md): why the store puts its own log and memtables in front of Pebble.
+- [erasure.md](erasure.md): erasing a small document without a compaction.
 - [damage.md](damage.md): confining a damaged block to the replicas in it.
 
 ## Network
@@ -36,6 +37,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [old-disks.md](old-disks.md): the recovery rules that keep one owner when nodes start from old disks.
 - [recovery-time.md](recovery-time.md): the round trips and the CPU time of a recovery under those rules.
 - [upgrade-barrier.md](upgrade-barrier.md): how those rules cover the moves that the first release did not register.
+- [transfers.md](transfers.md): transfers that resume, and the pace of repairs, moves and backups.
 - [move-order.md](move-order.md): the order of the steps of a move.
 
 ## Serving, documents and the directory
@@ -55,6 +57,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [placement-score.md](placement-score.md): which site owns a document, and when it moves.
 - [people-weights.md](people-weights.md): weighing people instead of connections, and telling a handoff from a turn.
 - [impairments.md](impairments.md): sites whose uplink or disk is slow for a while, or flaps.
+- [spill.md](spill.md): when a busy site sends clients and documents to its neighbours.
 - [convergence.md](convergence.md): changing the number of replicas, rebalancing a site and draining without a coordinator.
 
 ## Operations

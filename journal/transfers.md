@@ -48,3 +48,31 @@ A backup's memory came from 256 first requests at once, each of which could retu
 limit, and the refusal gives the size, which the command takes from a budget. Asking every document for its size first would have doubled the
 requests. The node's cache then kept everything that the backup had read (880 MiB for 450 MB), so it drops such a document after its last page.
 
+## Measurements
+
+All runs shared a busy machine, on cores of their own. Each figure is one run. The typist's p99 is in ms, beside the load and then idle before it.
+
+| load | without headroom, emulated disk | with it, emulated disk | with it, a real disk that others also used |
+|---|---|---|---|
+| backup | 20.8, 14.8 (9 s) | 17.2, 15.9 (16 s) | 26.8, 21.5 |
+| restore | 24.4, 14.2 (25 s) | 18.9, 13.3 (46 s) | 32.9, 18.4 |
+| repair | 18.9, 14.8 (22 s) | 21.6, 15.1 (19 s, with the lower costs below) | 26.1, 32.9 |
+| import, erasure, storage | | | 28.1, 18.4; 23.2, 25.5; 30.0, 22.4 |
+
+The first column ran with the execution tracer on. It shows what remains: events of 4 to 5 ms while a restore writes the 1 MiB parts of a snapshot,
+11 ms to allocate a snapshot of 20 MB, and slices of the collector of 2 to 5 ms, all on a node's only processor.
+
+`destroy-stored` on 6 cores repaired in 72 s with the old limiters. It took 150 s while a repair was charged 3.5 ms in all, and 85 s with 1.2 ms.
+
+Targets alone cannot pace moves, because one source serves many. In the simulator's `return` load, these are a typist's latencies after the overload, in ms:
+
+| the source's cost of a move | seeds 1 to 6 |
+|---|---|
+| none (an earlier build) | 8, 3, 3, 635, 14, 3 |
+| 1.25 ms | 12, 3, 3, 34, 149, 3 |
+| 1.25 ms, and 1 ms for a follower instead of 0.3 | 9, 3, 3, 7, 174, 3 |
+| 2.5 ms (chosen) | 3, 3, 3, 3, 5, 3 |
+
+The bystanders of `storm-fast` have gained nothing that we can measure. With one node for each site and a sixth of the load, their excess p99
+was 20 and 27 ms, against 18 and 20 ms with the old limiters in alternate runs, and 11.5 ms at a quieter time. A trace shows no single cause: the target
+uses half of its processor, a third of that in system calls. These runs preceded the pacing at the source.
