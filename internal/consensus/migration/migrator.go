@@ -55,6 +55,10 @@ type Handler interface {
 	// ChooseFollowers returns count nodes to hold the other voters of a group that this node will
 	// own, or fewer if it knows too few.
 	ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node
+	// NewContentOmitter returns the replication.Export.OmitContent for a transfer to peer, which may be nil.
+	NewContentOmitter(replica *replication.Replica, peer *link.Peer) (omit func(*wire.KeyValue), lastOmittedSeq uint64)
+	// NewContentRestorer returns the function that undoes that for each chunk of a transfer of key.
+	NewContentRestorer(key string) func(chunk *wire.Chunk, done func(restored *wire.Chunk, err error))
 }
 
 // Plan describes a move.
@@ -93,6 +97,7 @@ type Migrator struct {
 	// inbound holds the unfinished imports by the ID of their last transfer.
 	inbound         map[uint64]*receiver
 	inboundByKey    map[string]*receiver
+	relays          map[uint64]*relay
 	ingress, egress *throttle
 	offers          *simplelru.LRU[offerID, offer]
 	statistics      Statistics
@@ -106,6 +111,8 @@ type move struct {
 	// isProposed is set once the first configuration is in the log, and isDecided once the move can
 	// no longer be abandoned.
 	isProposed, isDecided bool
+	// hasRelayed is set once the move has started its one transfer through the target.
+	hasRelayed bool
 }
 
 // New returns an idle migrator.
@@ -115,7 +122,7 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 	return &Migrator{
 		offers: offers, env: env, links: links, engine: engine, handler: handler,
 		moves: map[*replication.Replica]*move{}, outbound: map[*replication.Replica][]*sender{}, inbound: map[uint64]*receiver{},
-		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{},
+		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{}, relays: map[uint64]*relay{},
 		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond),
 	}
 }

@@ -26,29 +26,52 @@ type receiver struct {
 	expiry     *host.Timer
 }
 
-// HandleChunk stores a chunk. Its acknowledgement waits for the disk and for the throttle, which paces
-// the sender. The reservation has paid for the first chunk.
+// HandleChunk takes a chunk from an owner, or from the target of a move that relays it.
 func (m *Migrator) HandleChunk(from *link.Peer, message *wire.Message) {
-	chunk := message.GetChunk()
-	if chunk.IsKeepalive {
+	switch chunk := message.GetChunk(); {
+	case chunk.IsKeepalive:
 		if transfer := m.inbound[chunk.TransferId]; transfer != nil {
 			transfer.expiry.Reset(importLifetime)
 		}
-		return
+		if relayed := m.relays[chunk.TransferId]; relayed != nil {
+			relayed.expiry.Reset(importLifetime)
+		}
+		for _, follower := range chunk.Relay.GetFollowers() {
+			m.links.GetPeer(follower.Node).Send(newKeepalive(chunk.TransferId, nil))
+		}
+	case chunk.Relay != nil:
+		m.relayChunk(from, message)
+	default:
+		owner, call := from, &wire.Message{CallId: message.CallId}
+		if chunk.Source != nil {
+			owner = m.links.GetPeer(chunk.Source)
+		}
+		m.receiveChunk(owner, message.Key, chunk, func(ack *wire.ChunkAck, err error) { from.Reply(call, newChunkAck(ack, err)) })
 	}
+}
+
+func newKeepalive(transferID uint64, relayed *wire.Relay) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Chunk{Chunk: &wire.Chunk{TransferId: transferID, IsKeepalive: true, Relay: relayed}}}
+}
+
+func newChunkAck(ack *wire.ChunkAck, refusal error) *wire.Message {
+	if refusal != nil {
+		ack = &wire.ChunkAck{Refusal: refusal.Error()}
+	}
+	return &wire.Message{Body: &wire.Message_ChunkAck{ChunkAck: ack}}
+}
+
+// receiveChunk stores a chunk. Its acknowledgement waits for the disk and for the throttle, which paces
+// the sender. The reservation has paid for the first chunk.
+func (m *Migrator) receiveChunk(owner *link.Peer, key string, chunk *wire.Chunk, done func(*wire.ChunkAck, error)) {
 	// The callbacks below must not retain the chunk's pairs.
-	call, sizeBytes, priority := &wire.Message{CallId: message.CallId}, chunk.SizeVT(), chunk.Priority
+	sizeBytes, priority := chunk.SizeVT(), chunk.Priority
 	isThrottled := !chunk.IsLive && chunk.Header == nil
 	if !chunk.IsLive {
 		m.statistics.ReceivedBytes += uint64(sizeBytes)
 	}
-	ack, err := m.storeChunk(from, message.Key, chunk)
-	reply := func(err error) {
-		if err != nil {
-			ack = &wire.ChunkAck{Refusal: err.Error()}
-		}
-		from.Reply(call, &wire.Message{Body: &wire.Message_ChunkAck{ChunkAck: ack}})
-	}
+	ack, err := m.storeChunk(owner, key, chunk)
+	reply := func(err error) { done(ack, err) }
 	if err != nil {
 		reply(err)
 		return

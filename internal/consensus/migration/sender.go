@@ -30,7 +30,7 @@ const (
 	keepaliveInterval = importLifetime / 4
 )
 
-// sender streams the state of a led group to one member.
+// sender streams the state of a led group to one member, which may relay it to others.
 type sender struct {
 	migrator  *Migrator
 	replica   *replication.Replica
@@ -39,12 +39,14 @@ type sender struct {
 	priority  *wire.Priority
 	id        uint64
 	keepalive *host.Timer
+	// relay is nil unless the member is the target of a move.
+	relay *wire.Relay
 
 	// export is nil until the first chunk is admitted.
 	export *replication.Export
 	// window holds the chunks after the first ackedCount, and calls the calls of those that are in flight.
 	// The others wait for their retransmission.
-	window      []*wire.Chunk
+	window      []sizedChunk
 	calls       []*link.Call
 	ackedCount  uint32
 	windowBytes int
@@ -54,25 +56,53 @@ type sender struct {
 	isWaiting, isStopped bool
 }
 
+type sizedChunk struct {
+	*wire.Chunk
+	// sizeBytes includes omitted content, which the receiver holds in memory too.
+	sizeBytes int
+}
+
+// listReplicaIDs returns the members that the transfer is for.
+func (s *sender) listReplicaIDs() []uint64 {
+	replicaIDs := []uint64{s.replicaID}
+	for _, follower := range s.relay.GetFollowers() {
+		replicaIDs = append(replicaIDs, follower.ReplicaId)
+	}
+	return replicaIDs
+}
+
+// planRelay returns the relay for a transfer to member, or nil. A target that has chosen its followers is near them.
+func (m *move) planRelay(replica *replication.Replica, member *wire.Member) *wire.Relay {
+	configuration := replica.Configuration()
+	if m.hasRelayed || m.plan.FollowerCount == 0 || member.ReplicaId != configuration.TargetOwnerId {
+		return nil
+	}
+	m.hasRelayed = true
+	return &wire.Relay{Followers: slices.DeleteFunc(slices.Clone(configuration.Members), func(other *wire.Member) bool {
+		return other == member || other.Role != wire.Role_ROLE_LEARNER || !replica.MemberStatus(other.ReplicaId).NeedsState
+	})}
+}
+
 // UpdateTransfers starts the transfers that the members of a led group need, and stops needless ones.
 func (m *Migrator) UpdateTransfers(replica *replication.Replica) {
 	configuration := replica.Configuration()
 	for _, running := range slices.Clone(m.outbound[replica]) {
-		if location.FindMember(configuration, running.replicaID) == nil {
+		if slices.ContainsFunc(running.listReplicaIDs(), func(id uint64) bool { return location.FindMember(configuration, id) == nil }) {
 			running.stopTransfer()
 		}
 	}
 	for _, member := range configuration.Members {
 		status := replica.MemberStatus(member.ReplicaId)
 		if !status.NeedsState || configuration.Deleted && replica.IsOwner() ||
-			slices.ContainsFunc(m.outbound[replica], func(s *sender) bool { return s.replicaID == member.ReplicaId }) {
+			slices.ContainsFunc(m.outbound[replica], func(s *sender) bool { return slices.Contains(s.listReplicaIDs(), member.ReplicaId) }) {
 			continue
 		}
 		started := &sender{
 			migrator: m, replica: replica, replicaID: member.ReplicaId, peer: status.Peer, id: m.env.NewID(), priority: &wire.Priority{Repair: true},
 		}
 		if own := m.moves[replica]; own != nil {
-			started.priority = own.plan.Priority
+			// The target is the first member, so its followers have no transfer yet.
+			started.priority, started.relay = own.plan.Priority, own.planRelay(replica, member)
 		}
 		started.keepalive = m.env.Clock.AfterFunc(keepaliveInterval, started.sendKeepalive)
 		m.outbound[replica] = append(m.outbound[replica], started)
@@ -86,7 +116,7 @@ func (s *sender) sendKeepalive() {
 		s.stopTransfer()
 		return
 	}
-	s.peer.Send(&wire.Message{Body: &wire.Message_Chunk{Chunk: &wire.Chunk{TransferId: s.id, IsKeepalive: true}}})
+	s.peer.Send(newKeepalive(s.id, s.relay))
 	s.keepalive.Reset(keepaliveInterval)
 }
 
@@ -141,21 +171,29 @@ func (s *sender) sendChunk(refusal error) {
 		s.stopTransfer()
 		return
 	}
-	chunk, queue := s.window[len(s.calls)], s.peer.GetQueue(getClass(s.priority))
-	if !chunk.IsLive {
-		s.migrator.statistics.SentBytes += uint64(chunk.SizeVT())
-	}
+	chunk, queue := s.window[len(s.calls)].Chunk, s.peer.GetQueue(getClass(s.priority))
+	s.migrator.countSentChunk(chunk)
 	s.calls = append(s.calls, queue.Call(&wire.Message{Key: s.replica.Key(), Body: &wire.Message_Chunk{Chunk: chunk}}, chunkTimeout, s.handleAck))
 	s.queueChunk()
+}
+
+func (m *Migrator) countSentChunk(chunk *wire.Chunk) {
+	if !chunk.IsLive {
+		m.statistics.SentBytes += uint64(chunk.SizeVT())
+	}
 }
 
 func (s *sender) readChunk() {
 	if s.export == nil {
 		s.export = s.replica.NewExport(s.replicaID)
+		if s.relay != nil {
+			s.export.OmitContent, s.relay.LastOmittedSeq = s.migrator.handler.NewContentOmitter(s.replica, s.peer)
+		}
 	}
-	chunk := s.export.ReadChunk(chunkBytes)
+	chunk, sizeBytes := s.export.ReadChunk(chunkBytes)
+	chunk.Relay = s.relay
 	chunk.TransferId, chunk.Number, chunk.Priority = s.id, s.ackedCount+uint32(len(s.window)), s.priority
-	s.window, s.windowBytes = append(s.window, chunk), s.windowBytes+chunk.SizeVT()
+	s.window, s.windowBytes = append(s.window, sizedChunk{chunk, sizeBytes}), s.windowBytes+sizeBytes
 	s.reserveMemory(s.windowBytes + s.export.CountBufferedBytes())
 }
 
@@ -183,8 +221,8 @@ func (s *sender) handleAck(reply *wire.Message, err error) {
 func (s *sender) removeAcknowledged(chunkCount uint32) (isComplete bool) {
 	for ; s.ackedCount < chunkCount && len(s.window) > 0; s.ackedCount++ {
 		isComplete = s.window[0].Header != nil
-		s.windowBytes -= s.window[0].SizeVT()
-		s.window[0], s.window = nil, s.window[1:]
+		s.windowBytes -= s.window[0].sizeBytes
+		s.window[0], s.window = sizedChunk{}, s.window[1:]
 		s.cancelCalls(min(1, len(s.calls)))
 	}
 	return isComplete
@@ -213,5 +251,7 @@ func (s *sender) stopTransfer() {
 	if len(outbound[s.replica]) == 0 {
 		delete(outbound, s.replica)
 	}
-	s.replica.EndTransfer(s.replicaID)
+	for _, replicaID := range s.listReplicaIDs() {
+		s.replica.EndTransfer(replicaID)
+	}
 }

@@ -22,6 +22,9 @@ const pairOverheadBytes = 16
 // moment. A fixed view of the store would be simpler, but by the end of a slow transfer the entries that
 // follow it may be truncated, and the transfer would start again for ever.
 type Export struct {
+	// OmitContent, if set, may replace a part of each log entry with a wire.Omission.
+	OmitContent func(*wire.KeyValue)
+
 	replica   *Replica
 	replicaID uint64
 	// lastIndex is that of the last entry read or skipped, and backlogIndex that of the backlog's last entry.
@@ -63,10 +66,10 @@ func (e *Export) SkipEntries(lastIndex uint64) {
 	}
 }
 
-// ReadChunk returns the next maxBytes of pairs. The last chunk has a header.
-func (e *Export) ReadChunk(maxBytes int) *wire.Chunk {
+// ReadChunk returns the next maxBytes of pairs, and their size. Both count omitted content. The last chunk has a header.
+func (e *Export) ReadChunk(maxBytes int) (chunk *wire.Chunk, sizeBytes int) {
 	r := e.replica
-	chunk := &wire.Chunk{HistoryId: r.historyID, TruncatedIndex: r.log.Truncated().Index, IsLive: !e.hasBacklog}
+	chunk = &wire.Chunk{HistoryId: r.historyID, TruncatedIndex: r.log.Truncated().Index, IsLive: !e.hasBacklog}
 	output := &chunkWriter{export: e, chunk: chunk, freeBytes: maxBytes}
 	e.SkipEntries(chunk.TruncatedIndex)
 	if remainder := e.remainder; remainder != nil {
@@ -90,7 +93,7 @@ func (e *Export) ReadChunk(maxBytes int) *wire.Chunk {
 			TruncatedTerm: r.log.Truncated().Term, TruncatedIndex: r.log.Truncated().Index,
 		}
 	}
-	return chunk
+	return chunk, maxBytes - output.freeBytes
 }
 
 func (e *Export) readEntries(output *chunkWriter, endIndex uint64) {
@@ -160,7 +163,11 @@ func (w *chunkWriter) hasCapacity() bool { return w.freeBytes > 0 }
 
 // addPair leaves the part of pair that does not fit to the next chunk, and reports whether capacity remains.
 func (w *chunkWriter) addPair(pair *wire.KeyValue) bool {
-	if length := w.freeBytes; len(pair.Value) > length {
+	if omit, valueBytes := w.export.OmitContent, len(pair.Value); omit != nil && pair.Key[0] == logSection && pair.Offset == 0 {
+		omit(pair)
+		w.freeBytes -= valueBytes - len(pair.Value)
+	}
+	if length := w.freeBytes; len(pair.Value) > length && pair.Omission == nil {
 		w.export.remainder = &wire.KeyValue{Key: pair.Key, Value: pair.Value[length:], Offset: pair.Offset + uint32(length)}
 		pair.Value, pair.RemainingBytes = pair.Value[:length], uint32(len(pair.Value)-length)
 	}

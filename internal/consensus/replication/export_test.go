@@ -53,7 +53,7 @@ func TestImportEqualsTheStateAtTheLastChunk(t *testing.T) {
 				export.Close()
 				export, number = f.NewExport(3), 0
 			}
-			chunk := export.ReadChunk(testChunkBytes)
+			chunk, _ := export.ReadChunk(testChunkBytes)
 			chunk.Number = number
 			require.NoError(t, target.WriteChunk(chunk), "seed %d", seed)
 			if chunk.Header != nil {
@@ -77,10 +77,12 @@ func TestImportKeepsOnlyEntriesThatTheNextSenderHas(t *testing.T) {
 			first, second := newOwnerFixture(t), newOwnerFixture(t)
 			prepare(first)
 			second.commitCommand([]byte("same"))
-			target, interrupted := second.engine.NewImport(second.key), first.NewExport(3).ReadChunk(1<<20)
+			target := second.engine.NewImport(second.key)
+			interrupted, _ := first.NewExport(3).ReadChunk(1 << 20)
+			complete, _ := second.NewExport(3).ReadChunk(1 << 20)
 			interrupted.Header = nil
 			require.NoError(t, target.WriteChunk(interrupted))
-			require.NoError(t, target.WriteChunk(second.NewExport(3).ReadChunk(1<<20)))
+			require.NoError(t, target.WriteChunk(complete))
 			require.Equal(t, second.readPairs(second.getLogStore().id), second.readPairs(target.id))
 		})
 	}
@@ -89,7 +91,8 @@ func TestImportKeepsOnlyEntriesThatTheNextSenderHas(t *testing.T) {
 func TestEntriesAfterTheHeaderStayUntilTheExportCloses(t *testing.T) {
 	f := newOwnerFixture(t)
 	export := f.NewExport(3)
-	header := export.ReadChunk(1 << 20).Header
+	chunk, _ := export.ReadChunk(1 << 20)
+	header := chunk.Header
 	f.commitCommand([]byte("snapshot"))
 	f.TruncateLog(f.log.Applied().Index)
 	require.Equal(t, header.AppliedIndex, f.log.Truncated().Index)

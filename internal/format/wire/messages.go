@@ -39,3 +39,11 @@ func (r *Request) CreatesDocument() bool {
 func (p *Page) CopyHeader(edits []*Edit) *Page {
 	return &Page{Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, Generation: p.Generation, Flags: p.Flags, Edits: edits}
 }
+
+// CopyWithPairs returns a shallow copy of the chunk that has pairs.
+func (c *Chunk) CopyWithPairs(pairs []*KeyValue) *Chunk {
+	return &Chunk{
+		TransferId: c.TransferId, Number: c.Number, Priority: c.Priority, Pairs: pairs, Header: c.Header,
+		HistoryId: c.HistoryId, TruncatedIndex: c.TruncatedIndex, IsLive: c.IsLive, Relay: c.Relay, Source: c.Source,
+	}
+}

@@ -218,7 +218,9 @@ type KeyValue struct {
 	Offset         uint32 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	RemainingBytes uint32 `protobuf:"varint,4,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	// The pair has been deleted since an earlier chunk carried it.
-	IsDeleted     bool `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	IsDeleted bool `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// If set, value is a whole log entry without some content, which the receiver takes from its cache.
+	Omission      *Omission `protobuf:"bytes,6,opt,name=omission,proto3" json:"omission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,155 @@ func (x *KeyValue) GetIsDeleted() bool {
 	return false
 }
 
+func (x *KeyValue) GetOmission() *Omission {
+	if x != nil {
+		return x.Omission
+	}
+	return nil
+}
+
+// Omission names the content of a document that a transfer has removed from a log entry.
+type Omission struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The low bits of the xxHash of the complete value.
+	Checksum uint32 `protobuf:"fixed32,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// If not 0, the command lacks its edits, and the remaining fields are unused.
+	EditCount uint32 `protobuf:"varint,2,opt,name=edit_count,json=editCount,proto3" json:"edit_count,omitempty"`
+	// The command lacks a range of the data of this snapshot, or without an index of the edit after seq.
+	SnapshotIndex uint64 `protobuf:"varint,3,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	Seq           uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Offset        uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	DataBytes     uint32 `protobuf:"varint,6,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Omission) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Omission) GetEditCount() uint32 {
+	if x != nil {
+		return x.EditCount
+	}
+	return 0
+}
+
+func (x *Omission) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *Omission) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Omission) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Omission) GetDataBytes() uint32 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
+// Relay makes the target of a move pass a Chunk on.
+type Relay struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Followers []*Member              `protobuf:"bytes,1,rep,name=followers,proto3" json:"followers,omitempty"`
+	// No edit after this seq is omitted.
+	LastOmittedSeq uint64 `protobuf:"varint,2,opt,name=last_omitted_seq,json=lastOmittedSeq,proto3" json:"last_omitted_seq,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Relay) GetFollowers() []*Member {
+	if x != nil {
+		return x.Followers
+	}
+	return nil
+}
+
+func (x *Relay) GetLastOmittedSeq() uint64 {
+	if x != nil {
+		return x.LastOmittedSeq
+	}
+	return 0
+}
+
 // TransferHeader describes the state that a transfer installs.
 type TransferHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -307,7 +458,7 @@ type TransferHeader struct {
 
 func (x *TransferHeader) Reset() {
 	*x = TransferHeader{}
-	mi := &file_bivane_wire_v1_migration_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +470,7 @@ func (x *TransferHeader) String() string {
 func (*TransferHeader) ProtoMessage() {}
 
 func (x *TransferHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_migration_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +483,7 @@ func (x *TransferHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferHeader.ProtoReflect.Descriptor instead.
 func (*TransferHeader) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferHeader) GetRecord() *Record {
@@ -408,14 +559,17 @@ type Chunk struct {
 	// The chunk holds only what the group has committed during the transfer, which no rate limit delays.
 	IsLive bool `protobuf:"varint,8,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	// The chunk has only transfer_id, needs no answer, and says that the transfer continues.
-	IsKeepalive   bool `protobuf:"varint,9,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
+	IsKeepalive bool   `protobuf:"varint,9,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
+	Relay       *Relay `protobuf:"bytes,10,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The owner, if another node has relayed the chunk.
+	Source        *Node `protobuf:"bytes,11,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_bivane_wire_v1_migration_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +581,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_migration_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +594,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetTransferId() uint64 {
@@ -506,6 +660,20 @@ func (x *Chunk) GetIsKeepalive() bool {
 	return false
 }
 
+func (x *Chunk) GetRelay() *Relay {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+func (x *Chunk) GetSource() *Node {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
 // ChunkAck answers a Chunk.
 type ChunkAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -521,7 +689,7 @@ type ChunkAck struct {
 
 func (x *ChunkAck) Reset() {
 	*x = ChunkAck{}
-	mi := &file_bivane_wire_v1_migration_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +701,7 @@ func (x *ChunkAck) String() string {
 func (*ChunkAck) ProtoMessage() {}
 
 func (x *ChunkAck) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_migration_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +714,7 @@ func (x *ChunkAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkAck.ProtoReflect.Descriptor instead.
 func (*ChunkAck) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChunkAck) GetRefusal() string {
@@ -587,14 +755,27 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\aholders\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\aholders\"Y\n" +
 	"\vReservation\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x120\n" +
-	"\amembers\x18\x02 \x03(\v2\x16.bivane.wire.v1.MemberR\amembers\"\x92\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x16.bivane.wire.v1.MemberR\amembers\"\xc8\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12'\n" +
 	"\x0fremaining_bytes\x18\x04 \x01(\rR\x0eremainingBytes\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x05 \x01(\bR\tisDeleted\"\xa8\x02\n" +
+	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x124\n" +
+	"\bomission\x18\x06 \x01(\v2\x18.bivane.wire.v1.OmissionR\bomission\"\xb5\x01\n" +
+	"\bOmission\x12\x1a\n" +
+	"\bchecksum\x18\x01 \x01(\aR\bchecksum\x12\x1d\n" +
+	"\n" +
+	"edit_count\x18\x02 \x01(\rR\teditCount\x12%\n" +
+	"\x0esnapshot_index\x18\x03 \x01(\x04R\rsnapshotIndex\x12\x10\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x06 \x01(\rR\tdataBytes\"g\n" +
+	"\x05Relay\x124\n" +
+	"\tfollowers\x18\x01 \x03(\v2\x16.bivane.wire.v1.MemberR\tfollowers\x12(\n" +
+	"\x10last_omitted_seq\x18\x02 \x01(\x04R\x0elastOmittedSeq\"\xa8\x02\n" +
 	"\x0eTransferHeader\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -604,7 +785,7 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x0ftruncated_index\x18\x05 \x01(\x04R\x0etruncatedIndex\x12%\n" +
 	"\x0etruncated_term\x18\x06 \x01(\x04R\rtruncatedTerm\x12\x1b\n" +
 	"\tsender_id\x18\a \x01(\x04R\bsenderId\x12\x12\n" +
-	"\x04term\x18\b \x01(\x04R\x04term\"\xe2\x02\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\"\xbd\x03\n" +
 	"\x05Chunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x16\n" +
@@ -616,7 +797,10 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"history_id\x18\x06 \x01(\x06R\thistoryId\x12'\n" +
 	"\x0ftruncated_index\x18\a \x01(\x04R\x0etruncatedIndex\x12\x17\n" +
 	"\ais_live\x18\b \x01(\bR\x06isLive\x12!\n" +
-	"\fis_keepalive\x18\t \x01(\bR\visKeepalive\"d\n" +
+	"\fis_keepalive\x18\t \x01(\bR\visKeepalive\x12+\n" +
+	"\x05relay\x18\n" +
+	" \x01(\v2\x15.bivane.wire.v1.RelayR\x05relay\x12,\n" +
+	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\"d\n" +
 	"\bChunkAck\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
@@ -636,33 +820,39 @@ func file_bivane_wire_v1_migration_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_migration_proto_rawDescData
 }
 
-var file_bivane_wire_v1_migration_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bivane_wire_v1_migration_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bivane_wire_v1_migration_proto_goTypes = []any{
 	(*Priority)(nil),       // 0: bivane.wire.v1.Priority
 	(*Reserve)(nil),        // 1: bivane.wire.v1.Reserve
 	(*Reservation)(nil),    // 2: bivane.wire.v1.Reservation
 	(*KeyValue)(nil),       // 3: bivane.wire.v1.KeyValue
-	(*TransferHeader)(nil), // 4: bivane.wire.v1.TransferHeader
-	(*Chunk)(nil),          // 5: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),       // 6: bivane.wire.v1.ChunkAck
-	(*Node)(nil),           // 7: bivane.wire.v1.Node
-	(*Member)(nil),         // 8: bivane.wire.v1.Member
-	(*Record)(nil),         // 9: bivane.wire.v1.Record
+	(*Omission)(nil),       // 4: bivane.wire.v1.Omission
+	(*Relay)(nil),          // 5: bivane.wire.v1.Relay
+	(*TransferHeader)(nil), // 6: bivane.wire.v1.TransferHeader
+	(*Chunk)(nil),          // 7: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),       // 8: bivane.wire.v1.ChunkAck
+	(*Node)(nil),           // 9: bivane.wire.v1.Node
+	(*Member)(nil),         // 10: bivane.wire.v1.Member
+	(*Record)(nil),         // 11: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_migration_proto_depIdxs = []int32{
-	0, // 0: bivane.wire.v1.Reserve.priority:type_name -> bivane.wire.v1.Priority
-	7, // 1: bivane.wire.v1.Reserve.source:type_name -> bivane.wire.v1.Node
-	7, // 2: bivane.wire.v1.Reserve.holders:type_name -> bivane.wire.v1.Node
-	8, // 3: bivane.wire.v1.Reservation.members:type_name -> bivane.wire.v1.Member
-	9, // 4: bivane.wire.v1.TransferHeader.record:type_name -> bivane.wire.v1.Record
-	0, // 5: bivane.wire.v1.Chunk.priority:type_name -> bivane.wire.v1.Priority
-	3, // 6: bivane.wire.v1.Chunk.pairs:type_name -> bivane.wire.v1.KeyValue
-	4, // 7: bivane.wire.v1.Chunk.header:type_name -> bivane.wire.v1.TransferHeader
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: bivane.wire.v1.Reserve.priority:type_name -> bivane.wire.v1.Priority
+	9,  // 1: bivane.wire.v1.Reserve.source:type_name -> bivane.wire.v1.Node
+	9,  // 2: bivane.wire.v1.Reserve.holders:type_name -> bivane.wire.v1.Node
+	10, // 3: bivane.wire.v1.Reservation.members:type_name -> bivane.wire.v1.Member
+	4,  // 4: bivane.wire.v1.KeyValue.omission:type_name -> bivane.wire.v1.Omission
+	10, // 5: bivane.wire.v1.Relay.followers:type_name -> bivane.wire.v1.Member
+	11, // 6: bivane.wire.v1.TransferHeader.record:type_name -> bivane.wire.v1.Record
+	0,  // 7: bivane.wire.v1.Chunk.priority:type_name -> bivane.wire.v1.Priority
+	3,  // 8: bivane.wire.v1.Chunk.pairs:type_name -> bivane.wire.v1.KeyValue
+	6,  // 9: bivane.wire.v1.Chunk.header:type_name -> bivane.wire.v1.TransferHeader
+	5,  // 10: bivane.wire.v1.Chunk.relay:type_name -> bivane.wire.v1.Relay
+	9,  // 11: bivane.wire.v1.Chunk.source:type_name -> bivane.wire.v1.Node
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_migration_proto_init() }
@@ -677,7 +867,7 @@ func file_bivane_wire_v1_migration_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_migration_proto_rawDesc), len(file_bivane_wire_v1_migration_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

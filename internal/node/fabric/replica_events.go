@@ -195,3 +195,20 @@ func (w wiring) CheckCapacity() error {
 func (w wiring) ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node {
 	return w.placer.ChooseFollowers(key, count, holders)
 }
+
+// NewContentOmitter implements migration.Handler.
+func (w wiring) NewContentOmitter(replica *replication.Replica, peer *link.Peer) (omit func(*wire.KeyValue), lastOmittedSeq uint64) {
+	split, isDocument := replica.StateMachine().(*document.Split)
+	if after, hasRead := w.sessions.Cache().FindRecentRead(replica.Key(), peer); isDocument && hasRead {
+		return split.NewContentOmitter(after), split.Seq()
+	}
+	return nil, 0
+}
+
+// NewContentRestorer implements migration.Handler.
+func (w wiring) NewContentRestorer(key string) func(*wire.Chunk, func(*wire.Chunk, error)) {
+	restorer := &document.ContentRestorer{LoadPage: func(historyID, snapshotIndex, seq, endSeq uint64, done func(*wire.Page, *wire.Error)) {
+		w.sessions.Cache().LoadContent(key, cache.Position{HistoryID: historyID, SnapshotIndex: snapshotIndex, Seq: seq}, endSeq, done)
+	}}
+	return restorer.RestoreChunk
+}

@@ -72,8 +72,10 @@ func TestTransferOfLargeEditsKeepsItsRate(t *testing.T) {
 	for !c.hasMoved() {
 		c.RunFor(50 * time.Millisecond)
 		elapsed := c.Now() - startedAt
-		require.Less(t, float64(c.countSentBytes()), (elapsed.Seconds()+0.15)*bytesPerSecond)
-		require.Less(t, elapsed, 11*time.Second)
+		for _, node := range c.Nodes() {
+			require.Less(t, float64(getFabric(node).Statistics().Migration.SentBytes), (elapsed.Seconds()+0.15)*bytesPerSecond)
+		}
+		require.Less(t, elapsed, 8*time.Second)
 	}
 	c.requireEdits(edits)
 }
@@ -132,7 +134,7 @@ func (c *cluster) abandonDistantMove(sentBytes int) {
 func TestRetriedMoveKeepsTheEntriesOfAnAbandonedOne(t *testing.T) {
 	const editCount, editBytes, totalBytes = 40, 100 << 10, learnerCount * 4000 << 10
 	c, edits := startTransferCluster(t, 1<<20, editCount, editBytes)
-	c.abandonDistantMove(totalBytes * 3 / 4)
+	c.abandonDistantMove(totalBytes / 2) // The owner has then sent three quarters of its one stream.
 	earlierBytes := c.countSentBytes()
 	c.startDistantMove()
 	require.True(t, c.RunUntil(time.Minute, c.hasMoved))

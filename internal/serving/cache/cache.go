@@ -14,6 +14,8 @@ package cache
 import (
 	"slices"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -53,17 +55,19 @@ type Cache struct {
 	documents  map[string]*document
 	confirmers map[confirmerID]*confirmer
 	// transfers holds those that other nodes may send chunks for.
-	transfers  map[uint64]*transfer
-	channels   map[*link.Peer]*channel
-	memory     *memory
-	lastID     uint64
-	statistics Statistics
+	transfers   map[uint64]*transfer
+	channels    map[*link.Peer]*channel
+	memory      *memory
+	recentReads *simplelru.LRU[recentReadID, recentRead]
+	lastID      uint64
+	statistics  Statistics
 }
 
 // New returns an empty cache.
 func New(env *host.Environment, sources Sources) *Cache {
+	recentReads, _ := simplelru.NewLRU[recentReadID, recentRead](maxRecentReads, nil) // It fails only for a size below 1.
 	return &Cache{
-		env: env, sources: sources, memory: newMemory(env), lastID: env.BootID >> (64 - idBits),
+		recentReads: recentReads, env: env, sources: sources, memory: newMemory(env), lastID: env.BootID >> (64 - idBits),
 		documents: map[string]*document{}, confirmers: map[confirmerID]*confirmer{},
 		transfers: map[uint64]*transfer{}, channels: map[*link.Peer]*channel{},
 	}

@@ -63,6 +63,7 @@ func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, co
 		// Committed content never changes, so even a deposed owner may send it without a quorum.
 		respond(&wire.Response{})
 	} else {
+		c.recordRead(key, site, request)
 		confirm(request.GetRead(), respond)
 	}
 }

@@ -60,7 +60,8 @@ func (d *document) findTransfer(start Position, tier wire.Tier) *transfer {
 	var usable []*transfer
 	for _, t := range d.transfers {
 		if t.tier >= tier {
-			if t.remaining.Position == start {
+			// The first confirmation knows no history yet, and brings everything after its seq.
+			if t.remaining.Position == start || t.remaining.HistoryID == 0 && t.remaining.Seq <= start.Seq {
 				return t
 			}
 			usable = append(usable, t)
