@@ -42,7 +42,7 @@ type Config struct {
 	// TLSConfig is used for https URLs. Nil means the defaults of crypto/tls.
 	TLSConfig *tls.Config
 	// KeepaliveInterval is the silence after which a connection that awaits no answer is checked. It
-	// bounds how long a viewer stays with a silent node. The default is 10 s.
+	// bounds how long a viewer stays with a silent node. By default the node chooses 1.4 or 10 s, by its load.
 	KeepaliveInterval time.Duration
 	// ReturnInterval is the longest time between two attempts to return to a nearer site. The default is 30 s.
 	ReturnInterval time.Duration
@@ -94,7 +94,6 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("site %q has no URLs", site.Name)
 		}
 	}
-	config.KeepaliveInterval = cmp.Or(config.KeepaliveInterval, 10*time.Second)
 	config.ReturnInterval = cmp.Or(config.ReturnInterval, 30*time.Second)
 	if config.KeepaliveInterval < 0 || config.ReturnInterval < 0 {
 		return nil, errors.New("neither Config.KeepaliveInterval nor Config.ReturnInterval may be negative")

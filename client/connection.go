@@ -78,7 +78,7 @@ func (c *connection) close(cause error) {
 func (c *connection) activate() {
 	c.adoptedAt = readClock()
 	c.sessions, c.requests = map[uint32]*Session{}, map[uint32]chan<- *protocol.Response{}
-	c.timer = time.AfterFunc(c.client.config.KeepaliveInterval, c.checkLiveness)
+	c.timer = time.AfterFunc(c.getKeepaliveInterval(), c.checkLiveness)
 	if !c.isBusy() {
 		c.sendPing() // The handshake gives only an upper bound of the RTT.
 	}

@@ -94,6 +94,19 @@ func TestShutdownMovesIdleViewer(t *testing.T) {
 	require.Equal(t, "london", receiveValue(t, connects))
 }
 
+func TestIdleViewerLeavesSilentSite(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, gateway.Config{}, "paris", "london")
+	c, connects := cluster.newClient(client.Config{})
+	waitForSite(t, connects, "paris")
+	_, err := c.Create(newContext(t), "notes")
+	require.NoError(t, err)
+	cluster.nodes["paris"].pauseOutput(t)
+	pausedAt := time.Now()
+	require.Equal(t, "london", receiveValue(t, connects))
+	require.Less(t, time.Since(pausedAt), 5*time.Second, "1.7 s on an idle machine, and 10 s without Pong.keepalive_ms")
+}
+
 func TestIsolationMovesIdleViewer(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, gateway.Config{}, "paris", "london")

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ const (
 	remeasureDelay = time.Second
 	// queueingHalfLife is how fast a queueing delay is forgotten.
 	queueingHalfLife = 2 * time.Second
+
+	defaultKeepaliveInterval = 10 * time.Second
 )
 
 // clockStart is the Unix epoch, so that readClock is also positive on the earlier clock of testing/synctest.
@@ -41,6 +44,8 @@ type liveness struct {
 	pingedAt     time.Duration
 	// silent is set while the Client looks for a replacement.
 	silent bool
+	// nodeKeepaliveInterval is that of the last answer to a ping.
+	nodeKeepaliveInterval time.Duration
 }
 
 // silenceRecorder reads from a connection's stream and maintains readingSince.
@@ -83,7 +88,7 @@ func (c *connection) handleInput() {
 	}
 	c.sendHeldRequests()
 	if c.awaitedCount == 0 {
-		c.timer.Reset(c.client.config.KeepaliveInterval) // Cheaper than a wake-up after each edit.
+		c.timer.Reset(c.getKeepaliveInterval()) // Cheaper than a wake-up after each edit.
 	}
 }
 
@@ -109,7 +114,7 @@ func (c *connection) checkLiveness() {
 	now := readClock()
 	silentSince := min(now, time.Duration(c.readingSince.Load()))
 	pinged := c.pingNonce != 0 && c.pingedAt > silentSince
-	deadline := silentSince + c.client.config.KeepaliveInterval
+	deadline := silentSince + c.getKeepaliveInterval()
 	if pinged {
 		deadline = c.pingedAt + c.rtt + max(c.getPongTimeout(), 3*c.getQueueingDelay(now))
 	} else if c.awaitedCount > 0 {
@@ -126,6 +131,10 @@ func (c *connection) checkLiveness() {
 		c.sendPing()
 		c.timer.Reset(c.rtt + pingDelay)
 	}
+}
+
+func (c *connection) getKeepaliveInterval() time.Duration {
+	return cmp.Or(c.client.config.KeepaliveInterval, c.nodeKeepaliveInterval, defaultKeepaliveInterval)
 }
 
 func (c *connection) getPingDelay() time.Duration {
@@ -154,6 +163,8 @@ func (c *connection) handlePong(pong *protocol.Pong) {
 	}
 	if pong.Nonce == 0 {
 		c.recordProgress() // The node is still reading what the client has sent.
+	} else {
+		c.nodeKeepaliveInterval = time.Duration(pong.KeepaliveMs) * time.Millisecond
 	}
 	if now := readClock(); pong.Nonce == c.pingNonce {
 		sample := now - c.pingedAt

@@ -2992,8 +2992,10 @@ func (x *Ping) GetNonce() uint32 {
 // receiving a large message, it sends a Pong with nonce 0 every 100 ms. So any received byte shows
 // that the node works, and only silence shows that it does not.
 type Pong struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint32                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint32                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Until its next Pong, the client may ping after this much silence although it awaits nothing. 0 means 10 s.
+	KeepaliveMs   uint32 `protobuf:"varint,2,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3031,6 +3033,13 @@ func (*Pong) Descriptor() ([]byte, []int) {
 func (x *Pong) GetNonce() uint32 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Pong) GetKeepaliveMs() uint32 {
+	if x != nil {
+		return x.KeepaliveMs
 	}
 	return 0
 }
@@ -3409,9 +3418,10 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\"\x1c\n" +
 	"\x04Ping\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"\x1c\n" +
+	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"?\n" +
 	"\x04Pong\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"J\n" +
+	"\x05nonce\x18\x01 \x01(\rR\x05nonce\x12!\n" +
+	"\fkeepalive_ms\x18\x02 \x01(\rR\vkeepaliveMs\"J\n" +
 	"\x04Busy\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
 	"durationMs\x12!\n" +

@@ -1163,6 +1163,7 @@ func (m *Pong) CloneVT() *Pong {
 	}
 	r := new(Pong)
 	r.Nonce = m.Nonce
+	r.KeepaliveMs = m.KeepaliveMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3926,6 +3927,11 @@ func (m *Pong) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepaliveMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepaliveMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Nonce != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nonce))
 		i--
@@ -5228,6 +5234,9 @@ func (m *Pong) SizeVT() (n int) {
 	_ = l
 	if m.Nonce != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nonce))
+	}
+	if m.KeepaliveMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepaliveMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11476,6 +11485,25 @@ func (m *Pong) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Nonce |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepaliveMs", wireType)
+			}
+			m.KeepaliveMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepaliveMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -43,8 +43,9 @@ type busyState struct {
 	noticeDueAt time.Time
 
 	// The reader owns the remaining fields.
-	pongs capacity.PongPacer
-	reads capacity.ReadPacer
+	editedAt time.Time
+	pongs    capacity.PongPacer
+	reads    capacity.ReadPacer
 	// requestCounts has the requests of each class since the input was last empty.
 	requestCounts [admission.Read + 1]int
 }
@@ -128,11 +129,15 @@ func (c *connection) handlePing(nonce uint32) {
 	if c.closeIfUnhealthy() {
 		return
 	}
+	pong, isBusy := &protocol.Pong{Nonce: nonce}, c.config.Gate.IsBusy()
+	if !isBusy {
+		pong.KeepaliveMs = uint32(c.keepalives.ChooseInterval(time.Now(), c.busy.editedAt).Milliseconds())
+	}
 	sendPong := func() {
-		c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: nonce}}})
+		c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: pong}})
 		c.socket.FlushUnlessHung()
 	}
-	isWaiting := c.busy.awaitedCount.Load() > 0 && c.config.Gate.IsBusy()
+	isWaiting := c.busy.awaitedCount.Load() > 0 && isBusy
 	if delay := c.busy.pongs.ChooseDelay(time.Since(c.startedAt), isWaiting); delay > 0 {
 		time.AfterFunc(delay, sendPong)
 	} else {

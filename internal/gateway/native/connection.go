@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/socket"
@@ -144,6 +145,7 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 	switch body := message.Body.(type) {
 	case *protocol.ClientMessage_Append:
 		c.countRequest(admission.Edit)
+		c.busy.editedAt = time.Now()
 		return c.handleAppend(message.Id, body.Append, size)
 	case *protocol.ClientMessage_Request:
 		return c.handleRequest(message.Id, body.Request)

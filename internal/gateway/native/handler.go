@@ -60,16 +60,19 @@ type Config struct {
 
 // Handler serves /v1/ws.
 type Handler struct {
-	config Config
-	pages  pageEncoder
-	runs   pagememo.Memo[parts]
+	config     Config
+	keepalives *capacity.KeepaliveBudget
+	pages      pageEncoder
+	runs       pagememo.Memo[parts]
 	// notifiedCount counts the connections that get Busy notices, and multiplexedCount those of them with many requests.
 	notifiedCount, multiplexedCount atomic.Int64
 	startedAt                       time.Time
 }
 
 // New returns a Handler.
-func New(config Config) *Handler { return &Handler{config: config, startedAt: time.Now()} }
+func New(config Config) *Handler {
+	return &Handler{config: config, keepalives: capacity.NewKeepaliveBudget(), startedAt: time.Now()}
+}
 
 func checkHandshake(r *http.Request) *protocol.Error {
 	offered := strings.FieldsFunc(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","), func(r rune) bool {

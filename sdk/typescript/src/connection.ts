@@ -3,6 +3,7 @@ import { coalesceCalls, Deferred, sleep } from "./async.ts";
 import { BivaneError, createRetryableError, decodeError } from "./errors.ts";
 import { concatenateParts, FrameAssembler } from "./frame-assembler.ts";
 import { LivenessMonitor, type Expectation } from "./liveness.ts";
+import { isPageHidden } from "./page.ts";
 import * as protocol from "./protocol.ts";
 import { RequestThrottle } from "./throttle.ts";
 import { TransferTracker } from "./transfer.ts";
@@ -206,17 +207,19 @@ export class Connection {
     }
     if (message.opened ?? message.response) this.throttle.unansweredIds.delete(message.id);
     if (message.appendResult) this.transfer.recordAppendResult();
-    if (message.pong) {
-      // The node is still reading what the client has sent.
-      if (message.pong.nonce === 0) this.transfer.recordProgress();
-      this.pongs.get(message.pong.nonce)?.resolve();
-      this.pongs.delete(message.pong.nonce);
-      return;
-    }
+    if (message.pong) return this.handlePong(message.pong);
     const error =
       message.appendResult?.error ?? message.response?.error ?? message.stalled ?? message.closed;
     if (error?.code === "site_isolated") return this.close(decodeError(error));
     this.handlers.get(message.id)?.handleMessage(message);
+  }
+
+  private handlePong({ nonce, keepaliveMs }: protocol.Pong): void {
+    // The node is still reading what the client has sent.
+    if (nonce === 0) return this.transfer.recordProgress();
+    this.liveness?.setKeepaliveInterval(isPageHidden() ? 0 : keepaliveMs);
+    this.pongs.get(nonce)?.resolve();
+    this.pongs.delete(nonce);
   }
 
   private handleHello(hello: protocol.Hello): void {

@@ -10,6 +10,8 @@ const BUSY_PING_DELAY_MS = 600;
 const QUEUEING_FACTOR = 3;
 const QUEUEING_HALF_LIFE_MS = 2000;
 const KEEPALIVE_INTERVAL_MS = 10_000;
+/** With a short keepalive interval, a phone's radio does not have to wake for the ping. */
+const SHORT_KEEPALIVE_TIMEOUT_MS = 400;
 const SECOND_SAMPLE_DELAY_MS = 1000;
 /** A ping may be queued behind a page of which no part has arrived yet. */
 const DOWNLOAD_TIMEOUT_MS = 2000;
@@ -40,6 +42,7 @@ export class LivenessMonitor {
   private extension = { factor: 1, expiresAt: 0 };
   /** The highest recent difference between a round trip and rttMs. */
   private queueing = { delayMs: 0, time: 0 };
+  private nodeKeepaliveMs = 0;
   private silentSince = performance.now();
   private phase: "idle" | "waiting" | "pinged" = "idle";
   private silence?: AbortController;
@@ -94,6 +97,12 @@ export class LivenessMonitor {
     this.rttMs = Math.min(sampleMs, this.rttMs + (sampleMs - this.rttMs) / 8);
   }
 
+  /** `intervalMs` is that of a Pong, and 0 for the default. */
+  setKeepaliveInterval(intervalMs: number): void {
+    this.nodeKeepaliveMs = intervalMs;
+    if (this.phase === "idle") this.startWaiting();
+  }
+
   /** Multiplies the timeout by `factor` for each silence that starts within `durationMs`. */
   extendTimeout(factor: number, durationMs: number): void {
     this.extension = { factor, expiresAt: performance.now() + durationMs };
@@ -122,7 +131,8 @@ export class LivenessMonitor {
   private checkSilence(): void {
     const isIdle = this.target.getExpectation() === "none";
     const pingDelayMs = this.target.wasRecentlyBusy?.() ? BUSY_PING_DELAY_MS : PING_DELAY_MS;
-    const intervalMs = isIdle ? KEEPALIVE_INTERVAL_MS : this.extendForQueueing(pingDelayMs);
+    const keepaliveMs = this.nodeKeepaliveMs || KEEPALIVE_INTERVAL_MS;
+    const intervalMs = isIdle ? keepaliveMs : this.extendForQueueing(pingDelayMs);
     const remainingMs = Math.max(
       this.silentSince + intervalMs - performance.now(),
       this.getBusyMs(),
@@ -150,7 +160,9 @@ export class LivenessMonitor {
    * adds one interval only, and reads the node's answer before the next.
    */
   private checkPing(waitedMs: number): void {
-    const marginMs = PING_MARGINS_MS[this.target.getExpectation()];
+    const expectation = this.target.getExpectation();
+    const isShortKeepalive = expectation === "none" && this.nodeKeepaliveMs > 0;
+    const marginMs = isShortKeepalive ? SHORT_KEEPALIVE_TIMEOUT_MS : PING_MARGINS_MS[expectation];
     const factor = this.silentSince < this.extension.expiresAt ? this.extension.factor : 1;
     const remainingMs = factor * (this.rttMs + this.extendForQueueing(marginMs)) - waitedMs;
     if (remainingMs > 0) {

@@ -34,6 +34,14 @@ test.each([
   expect(startMonitor(expectation).measureTimeoutMs()).toBe(timeoutMs),
 );
 
+test("with the node's short keepalive interval, an idle client reports silence within 2 s", () => {
+  const { monitor, measureTimeoutMs } = startMonitor("none");
+  vi.advanceTimersByTime(1000);
+  monitor.recordMessage();
+  monitor.setKeepaliveInterval(1400);
+  expect(measureTimeoutMs()).toBe(1810);
+});
+
 test("a late Pong ends the silence and lengthens the next timeout, until it decays", () => {
   const { monitor, silences, measureTimeoutMs } = startMonitor("answer");
   measureTimeoutMs();

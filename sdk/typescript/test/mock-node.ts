@@ -52,7 +52,8 @@ export class MockNode {
     socket.on("message", (data: Buffer) => {
       for (const message of protocol.ClientFrame.decode(data).messages) {
         if (message.open) this.opens.push(message.open);
-        if (message.ping) setTimeout(() => send({ id: 0, pong: message.ping }), this.pongDelayMs);
+        const pong = message.ping && { ...message.ping, keepaliveMs: 0 };
+        if (pong) setTimeout(() => send({ id: 0, pong }), this.pongDelayMs);
         else send(...this.answerMessage(message).map((answer) => ({ id: message.id, ...answer })));
       }
     });

@@ -553,6 +553,8 @@ export interface Ping {
  */
 export interface Pong {
   nonce: number;
+  /** Until its next Pong, the client may ping after this much silence although it awaits nothing. 0 means 10 s. */
+  keepaliveMs: number;
 }
 
 /**
@@ -3558,13 +3560,16 @@ export const Ping: MessageFns<Ping> = {
 };
 
 function createBasePong(): Pong {
-  return { nonce: 0 };
+  return { nonce: 0, keepaliveMs: 0 };
 }
 
 export const Pong: MessageFns<Pong> = {
   encode(message: Pong, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.nonce !== 0) {
       writer.uint32(8).uint32(message.nonce);
+    }
+    if (message.keepaliveMs !== 0) {
+      writer.uint32(16).uint32(message.keepaliveMs);
     }
     return writer;
   },
@@ -3588,6 +3593,14 @@ export const Pong: MessageFns<Pong> = {
             }
 
             message.nonce = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.keepaliveMs = reader.uint32();
             continue;
           }
         }
