@@ -117,6 +117,7 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 // routeRequest does not use http.ServeMux, which would clean the "." and ".." segments of a
 // document ID and redirect to another document.
 func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
+	socket.RecordProtocol(r)
 	defer socket.TakeArrival(r) // The next request must not inherit it.
 	// EscapedPath alone turns %2F into a slash if the path also has an unescaped non-ASCII byte.
 	path := cmp.Or(r.URL.RawPath, r.URL.EscapedPath())

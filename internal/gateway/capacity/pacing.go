@@ -35,6 +35,12 @@ func (g *Gate) GetAcceptPause(acceptedCount int) time.Duration {
 	return min(acceptBatchCost+max(g.GetDelay(admission.Edit), g.getReaderWait(admission.Read)), maxAcceptPause)
 }
 
+// GetHTTPAcceptPause replaces GetAcceptPause while new connections carry HTTP requests. Each of those is due an
+// answer within its timeout, whereas a WebSocket that waits mostly replaces one that still works.
+func (g *Gate) GetHTTPAcceptPause(acceptedCount int) time.Duration {
+	return min(g.GetAcceptPause(acceptedCount), g.GetInterval(admission.Control, acceptBatchCost))
+}
+
 // ReadPacer makes a busy node read the socket of a client that sends a lot in batches. System calls are most
 // of the cost of a refusal, so refusing a flood one request at a time would take the CPU from admitted work.
 type ReadPacer struct {

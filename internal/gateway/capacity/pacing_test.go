@@ -59,3 +59,13 @@ func TestAcceptsSlowDownWithTheDelayOfEditsButNotOfReads(t *testing.T) {
 	loop.SetClientDelay(admission.Edit, time.Minute)
 	require.InDelta(t, 50, measureAcceptRate(), 1)
 }
+
+func TestBacklogOfEditsDoesNotKeepHTTPConnectionsInTheKernel(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	loop.SetClientDelay(admission.Edit, admission.MaxDelay)
+	var total time.Duration
+	for acceptedCount := range 10_000 {
+		total += loop.GetHTTPAcceptPause(acceptedCount)
+	}
+	require.Equal(t, 200*time.Millisecond, total)
+}

@@ -34,6 +34,14 @@ func (c *backlogConn) admitHandshake(isTLS bool) bool {
 	return !isTLS || !getPeerState(c.Stream).hasClosed && (c.arrival.IsAdmitted || !gate.IsBusy() || gate.IsHung())
 }
 
+// RecordProtocol tells the listener what its new connections are used for. Call it for each request.
+func RecordProtocol(r *http.Request) {
+	if conn, found := r.Context().Value(connKey{}).(*backlogConn); found && conn.onFirstRequest != nil {
+		conn.onFirstRequest(r.Header.Get("Upgrade") == "")
+		conn.onFirstRequest = nil
+	}
+}
+
 // TakeArrival returns what has happened to r before its handler. A second call returns zero.
 func TakeArrival(r *http.Request) (arrival capacity.Arrival) {
 	if conn, found := r.Context().Value(connKey{}).(*backlogConn); found {

@@ -36,11 +36,15 @@ type listener struct {
 	// httpCount is the part of openCount that has not been upgraded.
 	openCount, httpCount atomic.Int64
 	acceptedCount        int
+	// isLastHTTP is set if the first request of the last new connection was not a WebSocket handshake.
+	isLastHTTP atomic.Bool
 }
 
 func (l *listener) Accept() (net.Conn, error) {
 	for gate := l.config.Gate; ; {
-		if l.acceptedCount++; gate != nil {
+		if l.acceptedCount++; gate != nil && l.isLastHTTP.Load() {
+			time.Sleep(gate.GetHTTPAcceptPause(l.acceptedCount))
+		} else if gate != nil {
 			time.Sleep(gate.GetAcceptPause(l.acceptedCount))
 		}
 		conn, err := l.acceptAwaited()
@@ -59,7 +63,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			onUpgrade()
 			l.openCount.Add(-1)
 		})
-		accepted := &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onUpgrade: onUpgrade, onClose: onClose}
+		accepted := &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onFirstRequest: l.isLastHTTP.Store, onUpgrade: onUpgrade, onClose: onClose}
 		if gate != nil {
 			conn.(*nonblocking.Conn).OnReadable = func() { accepted.waitToRead(gate) }
 		}

@@ -36,6 +36,8 @@ type backlogConn struct {
 	Stream
 	onUpgrade, onClose func()
 	isUpgraded         atomic.Bool
+	// onFirstRequest is nil once it has been called.
+	onFirstRequest func(isHTTP bool)
 	// handshakeGate, unless it is nil, admits the connection in its first Read, which sets arrival.
 	handshakeGate *capacity.Gate
 	arrival       capacity.Arrival
