@@ -2,7 +2,7 @@
 
 ## Problem
 
-The gateway had nine limits on memory, none of which knew of the others, and no limit on CPU time. On one core, 1,000 viewers of a
+The gateway had eight node-wide limits on memory, none of which knew of the others, and no limit on CPU time. On one core, 1,000 viewers of a
 600 KB document took 2.5 GB and delayed a typist by 4 s. Ten times the capacity in edits delayed the typist by 16 s, and in creations
 by 56 s. A first prototype had shown that a node which stops reading its sockets collapses, because clients take silence for failure.
 
@@ -21,7 +21,8 @@ it on the loop was rejected without building it, because it would use one core. 
 
 **Starting is cheap.** The event that starts a creation takes about 3 µs of its 300. The loop so started tens of thousands, which all timed out:
 goodput was 6 of 3,071 a second. `PaceStart` starts 128 requests for each delay of the class Control, which gave 1,586. A window of unfinished
-requests was rejected, because requests that wait for a partition would fill it.
+requests was rejected, because requests that wait for a partition would fill it. With 48 instead of 128, a typist's median beside
+creations halved, but so did the goodput of released readers.
 
 **Handshakes.** At first each got a loan at once, ahead of queued reads. The simulator then spent all its CPU time on handshakes that their
 clients had abandoned. A handshake is now admitted like an open, waits behind earlier reads, and expires after 2 s. Pacing `accept` by the
@@ -35,6 +36,13 @@ queue before their system call while commits wait, and get half of the processor
 |---|---|---|---|
 | readers run at once | 111,000 | 15.6 s | 3.6 s |
 | readers queue | 88,000 | 3.5 s | 0.8 s |
+
+One queue was wrong: beside 10,000 viewers, the typist waited in it for up to 11 s. A connection now queues in the class of its last request,
+which gave 136 ms.
+
+**Accepting.** `storm-collapse` needs as few as 50 accepts a second, but that pace kept some of 10,000 HTTP connections waiting for 42 s. We first
+slowed only the connections that replace closed ones. That gave 4 and 12 s for HTTP reads and edits, but the storm then had 1,838 and 1,188 late
+documents, against 349 and 37, in alternating runs. The slow pace now applies while the last new connection was a WebSocket, which gave 3.3 and 2.7 s.
 
 ## Refusals cost CPU time
 
@@ -64,7 +72,13 @@ key update could then have blocked the event loop.
 ## Yjs
 
 Compacting 49 MB grew three slices by `append`, and the scheduler cannot interrupt a copy. The encoder now collects references, copies once, and
-yields every 64 KiB. The typist's worst ack fell from 328 to 85 ms, and to 21 ms in a later build that also stores a snapshot in parts.
+yields every 64 KiB. The typist's worst ack fell from 328 to 85 ms. Later builds, which had other changes too, gave 21 and 70 ms.
 
 Each member of a crowd encoded its own parts of a transfer. Sharing them failed at first, because a part's size follows the measured rate of its
 link. Sizes are now rounded down to a power of two: with 10,000 clients, the peak fell from 947 to 417 MB and the typist's p99 from 250 to 27 ms.
+
+## What remains
+
+Creations slow down as the store grows, also without overload. A third of their CPU time is then point reads of the store, and each new document
+stays in memory for 20 s, so the collector runs near its limit. On one processor, a crowd of 10,000 still adds 20 to 60 ms to a typist's p99. We suspect
+the collector, because a second processor reduces that to 2 to 6 ms, but have not traced it.
