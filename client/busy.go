@@ -13,6 +13,8 @@ const (
 	// client therefore seeks no nearer node, and pings after busyPingDelay, which still finds a stop within a second.
 	busyMemory    = 30 * time.Second
 	busyPingDelay = 600 * time.Millisecond
+	// busyKeepaliveInterval is within the 30 s of the protocol.
+	busyKeepaliveInterval = 25 * time.Second
 )
 
 // throttle holds back a connection's Opens and Requests while its node is busy. Client.mutex guards it.

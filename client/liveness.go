@@ -134,6 +134,9 @@ func (c *connection) checkLiveness() {
 }
 
 func (c *connection) getKeepaliveInterval() time.Duration {
+	if c.wasRecentlyBusy() {
+		return max(c.client.config.KeepaliveInterval, busyKeepaliveInterval)
+	}
 	return cmp.Or(c.client.config.KeepaliveInterval, c.nodeKeepaliveInterval, defaultKeepaliveInterval)
 }
 

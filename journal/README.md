@@ -45,6 +45,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [hints-and-path-compression.md](hints-and-path-compression.md): what hints and path compression each gain.
 - [routing-in-partitions.md](routing-in-partitions.md): avoiding delays in routing while a site is cut off.
 - [parallel-detection.md](parallel-detection.md): running the timeouts of the client, the router and the voters at the same time.
+- [request-path.md](request-path.md): deadlines, admission and batches between the gateway and the owner, and a storm that tests them.
+- [client-expiry.md](client-expiry.md): forgetting past clients without applying a retry twice.
 - [final-answers.md](final-answers.md): keeping an abandoned attempt from taking effect after its request was answered.
 - [presence.md](presence.md): keeping cursors correct across moves, failovers and disconnections.
 - [conditional-append.md](conditional-append.md): keeping nearby editors from starving a distant one.

@@ -58,7 +58,7 @@ func TestTypistsDoNotReduceTheRequestsOfAMultiplexedConnection(t *testing.T) {
 	defer loop.Stall(admission.BusyDelay)()
 	for _, s := range sockets {
 		s.sendMessages(openEditor)
-		require.EqualValues(t, 256, readUntil(s, (*protocol.ServerMessage).GetBusy).MaxRequests)
+		require.EqualValues(t, 1024, readUntil(s, (*protocol.ServerMessage).GetBusy).MaxRequests)
 	}
 }
 

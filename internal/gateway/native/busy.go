@@ -26,7 +26,7 @@ const (
 	// need only one each, and counting them would leave a backend with one request at a time.
 	minMultiplexedCount  = 5
 	busyRequestCount     = 4096
-	minRequestShareCount = 16
+	minRequestShareCount = 4
 )
 
 // busyState is what a connection has told its client of the node's load. None of it uses the event loop.

@@ -25,7 +25,7 @@ type fenceID struct {
 }
 
 // submission is a request of this gateway, until its answer or its deadline. It has one attempt at a time,
-// at the node that routes the key for this site.
+// at the node that routes the key for this site. It is a value, so that its callback is its only allocation.
 type submission struct {
 	manager *Manager
 	key     string
@@ -44,7 +44,7 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 		m.env.Clock.AfterFunc(0, func() { done(&wire.Response{Error: failure}, nil) })
 		return
 	}
-	submitted := &submission{manager: m, key: key, request: request, done: done, receivedAt: m.env.Clock.Now() - request.GetElapsed()}
+	submitted := submission{manager: m, key: key, request: request, done: done, receivedAt: m.env.Clock.Now() - request.GetElapsed()}
 	if !request.IsFencedByClient {
 		request.FenceCount = m.fenceCounts[submitted.getFenceID()]
 	}
@@ -54,15 +54,15 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 	submitted.sendAttempt()
 }
 
-func (s *submission) getFenceID() fenceID {
+func (s submission) getFenceID() fenceID {
 	return fenceID{s.key, s.request.GetAppend() != nil || s.request.GetRead() != nil}
 }
 
-func (s *submission) getRemainingTime() time.Duration {
+func (s submission) getRemainingTime() time.Duration {
 	return s.receivedAt + routing.GetTimeout(s.request.SizeVT()) - s.manager.env.Clock.Now()
 }
 
-func (s *submission) sendAttempt() {
+func (s submission) sendAttempt() {
 	m, request, peer := s.manager, s.request, s.manager.findRouterPeer(s.key)
 	request.SetElapsed(m.env.Clock.Now() - s.receivedAt)
 	if request.GetAppend() != nil && peer.IsSelf() {
@@ -81,7 +81,7 @@ func (s *submission) sendAttempt() {
 	})
 }
 
-func (s *submission) handleResponse(response *wire.Response, responder *link.Peer) {
+func (s submission) handleResponse(response *wire.Response, responder *link.Peer) {
 	failure := response.Error
 	isFenced := failure.GetCode() == wire.ErrorCode_ERROR_CODE_FENCED
 	if isFenced || response.FenceCount != 0 {
@@ -103,7 +103,7 @@ func (s *submission) handleResponse(response *wire.Response, responder *link.Pee
 
 // renewKnownSeq does for an anonymous append what a client library does for its own. It reports whether it
 // has sent the append again. CLIENT_EXPIRED has passed ResolveRetry, so no attempt can have been applied.
-func (s *submission) renewKnownSeq(response *wire.Response) bool {
+func (s submission) renewKnownSeq(response *wire.Response) bool {
 	knownSeqs, code := s.manager.knownSeqs, response.Error.GetCode()
 	if len(response.Acks) > 0 && knownSeqs[s.key] > 0 {
 		knownSeqs[s.key] = response.Acks[0].FirstSeq
@@ -119,14 +119,14 @@ func (s *submission) renewKnownSeq(response *wire.Response) bool {
 	return true
 }
 
-func (s *submission) copyRequest() *wire.Request {
+func (s submission) copyRequest() *wire.Request {
 	next := routing.CopyRequest(s.request)
 	next.RouteToken, next.IsFencedByClient = s.request.RouteToken, s.request.IsFencedByClient
 	return next
 }
 
 // retryAfter sends next after delay, or answers the request with failure if its deadline comes first.
-func (s *submission) retryAfter(delay time.Duration, next *wire.Request, failure *wire.Error) {
+func (s submission) retryAfter(delay time.Duration, next *wire.Request, failure *wire.Error) {
 	if delay >= s.getRemainingTime() {
 		s.done(&wire.Response{Error: failure}, nil)
 		return

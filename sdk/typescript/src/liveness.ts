@@ -7,6 +7,7 @@ const PING_DELAY_MS = 100;
 const PONG_TIMEOUT_MS = 200;
 /** It saves a busy node most pings, and still finds one that has stopped within a second. */
 const BUSY_PING_DELAY_MS = 600;
+const BUSY_KEEPALIVE_INTERVAL_MS = 25_000;
 const QUEUEING_FACTOR = 3;
 const QUEUEING_HALF_LIFE_MS = 2000;
 const KEEPALIVE_INTERVAL_MS = 10_000;
@@ -130,8 +131,9 @@ export class LivenessMonitor {
 
   private checkSilence(): void {
     const isIdle = this.target.getExpectation() === "none";
-    const pingDelayMs = this.target.wasRecentlyBusy?.() ? BUSY_PING_DELAY_MS : PING_DELAY_MS;
-    const keepaliveMs = this.nodeKeepaliveMs || KEEPALIVE_INTERVAL_MS;
+    const [keepaliveMs, pingDelayMs] = this.target.wasRecentlyBusy?.()
+      ? [BUSY_KEEPALIVE_INTERVAL_MS, BUSY_PING_DELAY_MS]
+      : [this.nodeKeepaliveMs || KEEPALIVE_INTERVAL_MS, PING_DELAY_MS];
     const intervalMs = isIdle ? keepaliveMs : this.extendForQueueing(pingDelayMs);
     const remainingMs = Math.max(
       this.silentSince + intervalMs - performance.now(),
