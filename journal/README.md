@@ -35,6 +35,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [replication-engine.md](replication-engine.md): Raft groups that cost nothing while they are idle.
 - [raft-package.md](raft-package.md): the rules of Raft without I/O, and callbacks that run after a step.
 - [old-disks.md](old-disks.md): the recovery rules that keep one owner when nodes start from old disks.
+- [resumed-terms.md](resumed-terms.md): opening a closed document without an election.
 - [recovery-time.md](recovery-time.md): the round trips and the CPU time of a recovery under those rules.
 - [upgrade-barrier.md](upgrade-barrier.md): how those rules cover the moves that the first release did not register.
 - [transfers.md](transfers.md): transfers that resume, and the pace of repairs, moves and backups.

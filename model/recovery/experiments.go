@@ -33,8 +33,8 @@ func parseScope(text string) (bounds scope) {
 		"exceed-voter-bound": &bounds.exceedsVoterBound, "exceed-shard-bound": &bounds.exceedsShardBound,
 		"exceed-token-bound": &bounds.exceedsTokenBound, "exceed-removal-bound": &bounds.exemptsEarlyRemoval,
 		"upgrade": &bounds.startsInFirstRelease, "early-tokens": &bounds.offersTokensEarly,
-		"strict-shard-bound": &bounds.hasStrictShardBound,
-		"removed-runs":       &bounds.keepsRemovedRunning, "foreign-holders": &bounds.allowsForeignHolders, "intents": &bounds.allowsIntents,
+		"strict-shard-bound": &bounds.hasStrictShardBound, "closes": &bounds.allowsClosing,
+		"removed-runs": &bounds.keepsRemovedRunning, "foreign-holders": &bounds.allowsForeignHolders, "intents": &bounds.allowsIntents,
 	}
 	sets := map[string]*nodeSet{"cloned": &bounds.clonedNode, "same-node": &bounds.colocated, "same-domain": &bounds.sameDomain, "slow": &bounds.slowAskers}
 	limits := map[string]*uint8{

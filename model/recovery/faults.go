@@ -12,7 +12,7 @@ func (m *model) restartMember(s *state, subject int) {
 	n := &s.nodes[subject]
 	n.loseUnsyncedFences()
 	m.assignGeneration(s, subject)
-	n.memory, n.isUnconfirmed = memory{}, m.usesWitnesses
+	n.memory, n.isUnconfirmed = memory{hasClosed: n.hasClosed && m.resumesInLaterBoot}, m.usesWitnesses
 	if n.token == 0 {
 		n.minimum = noEntry // The next survey replaces it.
 	}

@@ -21,6 +21,8 @@ type rules struct {
 
 	// startsNewTerm: a leader that counts on an entry which a recovering asker lacks ends its term.
 	startsNewTerm bool
+	// resumesInLaterBoot: an owner remembers across a restart that it has closed its group.
+	resumesInLaterBoot bool
 
 	// Each of these weakens or replaces one clause of the final rules.
 	registersAfterJoint, exemptsSingleReplacement                                             bool
@@ -106,6 +108,8 @@ type scope struct {
 	startsInFirstRelease, postponesUpgrade bool
 	// offersTokensEarly lets a node keep working between giving out its token and halting.
 	offersTokensEarly bool
+	// allowsClosing lets an owner close its group and resume its term.
+	allowsClosing bool
 }
 
 const unlimited = 255
@@ -169,7 +173,8 @@ func (m *model) listActions() []action {
 		actions = append(actions, (*model).emitUpgradeSteps)
 	}
 	if m.hasDetailedRaft {
-		return append(actions, (*model).emitCampaign, (*model).emitVotes, (*model).emitProposals, (*model).emitAppends, (*model).emitCommit)
+		return append(actions, (*model).emitCampaign, (*model).emitVotes, (*model).emitProposals, (*model).emitAppends, (*model).emitCommit,
+			(*model).emitClosing)
 	}
 	return append(actions, (*model).emitAtomicCommits, (*model).emitCatchUps)
 }

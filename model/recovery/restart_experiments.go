@@ -1,6 +1,6 @@
 package main
 
-// listRestartExperiments covers the upgrade from the first release, and a token that precedes the halt.
+// listRestartExperiments covers the upgrade from the first release, a token that precedes the halt, and resumed terms.
 func listRestartExperiments() (experiments []experiment) {
 	addSearch := func(name, scopeText string, expected violation, modify func(*rules)) *experiment {
 		experiments = append(experiments, experiment{
@@ -37,5 +37,15 @@ func listRestartExperiments() (experiments []experiment) {
 		addSearch("early token: larger scope", scopeText+" early-tokens", "", keepRules).isLong = true
 	}
 	addWalks("early token: random", "ABC nodes=5 early-tokens")
+
+	addSearch("closing: ablation, resumed in a later boot", "ABC closes terms=1 edits=2 rollbacks=1 no-crashes", obsoleteOwner, func(r *rules) { r.resumesInLaterBoot = true })
+	addSearch("closing: one term", "ABC closes terms=1 edits=2 rollbacks=1 no-crashes", "", keepRules)
+	for _, scopeText := range []string{
+		"ABC terms=2 edits=1 rollbacks=1", "ABC cloned=A clones=1 terms=1 edits=1",
+		"ABC>ABD terms=2 rollbacks=1 no-crashes no-home-lag narrow",
+	} {
+		addSearch("closing: larger scope", scopeText+" closes", "", keepRules).isLong = true
+	}
+	addWalks("closing: random", "ABC nodes=5 closes")
 	return experiments
 }

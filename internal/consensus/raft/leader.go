@@ -13,7 +13,7 @@ type Leader struct {
 	progressList
 	// isMoving is set if the applied configuration is part of a move.
 	isMoving bool
-	// firstIndex is that of the first entry of the term.
+	// firstIndex is that of the first entry of the term, or of the last one before ResumeTerm.
 	firstIndex uint64
 	// announcedIndex is the last entry whose commit followers must learn of at once.
 	announcedIndex uint64
@@ -30,6 +30,31 @@ func (c *Core) becomeLeader() {
 	leader.progressList = leader.matchMembers(c.getConfiguration().Members, newProbingFlow(firstIndex))
 	c.role, c.leader, c.leaderID = RoleLeader, leader, c.state.ReplicaId
 	leader.appendEntry(&wire.Entry{})
+}
+
+// CanSuspend reports whether the leader's log is synced and applied, as ResumeTerm requires.
+func (l *Leader) CanSuspend() bool {
+	c := l.core
+	return c.log.applied == c.log.last && l.FindProgress(c.state.ReplicaId).flow.Match == c.log.last.Index
+}
+
+// ReadCount returns the number of the last read batch.
+func (l *Leader) ReadCount() uint64 { return l.sentReadCount }
+
+// ResumeTerm makes the replica lead its term again. The caller must know that it has led that term, and
+// that its log has not changed since CanSuspend held.
+//
+// It counts on no earlier acknowledgement, because a member may have restarted with an old disk since.
+// readCount is at least the last ReadCount of the term, or a late answer could confirm a new read (I3).
+func (c *Core) ResumeTerm(readCount uint64) {
+	last := c.log.last
+	c.assert(c.role == RoleFollower && last.Term == c.state.Term && c.log.applied == last, "only a suspended leader resumes")
+	leader := &Leader{
+		core: c, isMoving: location.IsMoving(c.getConfiguration()), firstIndex: last.Index, sentReadCount: readCount, takenReadCount: readCount,
+	}
+	leader.progressList = leader.matchMembers(c.getConfiguration().Members, newProbingFlow(last.Index+1))
+	leader.FindProgress(c.state.ReplicaId).flow.MaybeUpdate(last.Index)
+	c.role, c.leader, c.leaderID = RoleLeader, leader, c.state.ReplicaId
 }
 
 // Propose appends a command to the log and returns its index.

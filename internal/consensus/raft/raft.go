@@ -57,7 +57,7 @@ type Core struct {
 // NewCore returns a follower. Several cores may share outbox, because it is empty between steps.
 func NewCore(state *wire.ReplicaState, log *Log, transport Transport, outbox *Outbox) Core {
 	core := Core{state: state, log: log, transport: transport, outbox: outbox}
-	// A replica never resumes its own term as leader, because it has forgotten what it sent in that term.
+	// A replica leads its own term again only through ResumeTerm, because it may have forgotten what it sent.
 	if state.Record.Epoch == state.Term && state.Record.OwnerId != state.ReplicaId {
 		core.leaderID = state.Record.OwnerId
 	}

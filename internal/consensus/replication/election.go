@@ -138,14 +138,14 @@ func (e *election) isUnableToWin() bool {
 
 func (e *election) startCampaign() {
 	r := e.replica
-	e.extendAttempt(attemptMargin)
 	// The last owner skips the pre-vote. Any later leader already has the next term or a higher
 	// one, so this cannot depose it. A voter that recovered later would find its vote in that term spent (I8).
 	isLastOwner := r.Record().OwnerId == r.ID() && r.Record().Epoch == r.Term()
-	if isLastOwner && r.core.Role() == raft.RoleFollower && r.endpoints.hasQuorum((*endpoint).canAnswer) {
-		e.campaignWithoutPreVote()
-	} else {
+	if !isLastOwner || r.core.Role() != raft.RoleFollower || !r.endpoints.hasQuorum((*endpoint).canAnswer) {
+		e.extendAttempt(attemptMargin)
 		e.startPreVote()
+	} else if !r.resumeTerm() {
+		e.campaignWithoutPreVote()
 	}
 }
 

@@ -106,6 +106,8 @@ type Engine struct {
 	orphans      *orphanCollector
 	isStopping   bool
 	statistics   Statistics
+	// maxReadCount is the highest raft.Leader.ReadCount of the leaderships that have ended.
+	maxReadCount uint64
 	encodeBuffer [16 << 10]byte
 }
 

@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // lastCommit describes the voters that took part in a leader's last commit. Acks name their sites, and
@@ -41,8 +43,12 @@ func (c *lastCommit) updateVoters(r *Replica) {
 	if mask == c.memberMask && mask != 0 {
 		return
 	}
+	c.setVoters(r.Configuration(), mask)
+}
+
+func (c *lastCommit) setVoters(configuration *wire.Configuration, mask uint64) {
 	c.sites, c.memberMask = nil, mask
-	for memberIndex, member := range r.Configuration().Members {
+	for memberIndex, member := range configuration.Members {
 		if mask&(1<<memberIndex) != 0 && !slices.Contains(c.sites, member.Node.Site) {
 			c.sites = append(c.sites, member.Node.Site)
 		}

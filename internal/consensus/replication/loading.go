@@ -80,11 +80,12 @@ func HasOwnerDuties(state *wire.ReplicaState) bool {
 // stored without a tail.
 func (r *Replica) closeIdle() {
 	if r.leadership != nil {
+		r.recordClosedTerm()
 		r.sender.broadcastHeartbeat()
 		r.signaler.broadcastSignal(wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
 	}
 	r.unloadFromMemory()
-	if r.state.HasTail {
+	if r.state.HasTail || r.state.ClosedTerm != nil {
 		r.applier.writeCheckpoint()
 	}
 	r.engine.handler.HandleUnload(r.state)

@@ -146,6 +146,7 @@ func (l *leadership) notifyApplied() {
 func (l *leadership) reportEnd() {
 	r := l.replica
 	r.markUsed()
+	r.engine.maxReadCount = max(r.engine.maxReadCount, l.leader.ReadCount())
 	for index := range r.endpoints {
 		member := &r.endpoints[index]
 		member.isDraining, member.stall = false, stall{}

@@ -47,8 +47,10 @@ type ReplicaState struct {
 	MinimumTerm  uint64 `protobuf:"varint,14,opt,name=minimum_term,json=minimumTerm,proto3" json:"minimum_term,omitempty"`
 	// Configuration index of the last record with this owner that the home shard acknowledged.
 	PublishedIndex uint64 `protobuf:"varint,15,opt,name=published_index,json=publishedIndex,proto3" json:"published_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set when an owner closes the group.
+	ClosedTerm    *ClosedTerm `protobuf:"bytes,20,opt,name=closed_term,json=closedTerm,proto3" json:"closed_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -186,6 +188,75 @@ func (x *ReplicaState) GetPublishedIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetClosedTerm() *ClosedTerm {
+	if x != nil {
+		return x.ClosedTerm
+	}
+	return nil
+}
+
+// ClosedTerm lets an owner continue its term after it has closed its group.
+type ClosedTerm struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Has a bit for each member that has synced the whole log, by its index in the configuration.
+	StoredMask    uint64 `protobuf:"varint,3,opt,name=stored_mask,json=storedMask,proto3" json:"stored_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedTerm) Reset() {
+	*x = ClosedTerm{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedTerm) ProtoMessage() {}
+
+func (x *ClosedTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedTerm.ProtoReflect.Descriptor instead.
+func (*ClosedTerm) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClosedTerm) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *ClosedTerm) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ClosedTerm) GetStoredMask() uint64 {
+	if x != nil {
+		return x.StoredMask
+	}
+	return 0
+}
+
 // CleanStop is the last write of a boot that stopped cleanly. The next boot erases it.
 type CleanStop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -199,7 +270,7 @@ type CleanStop struct {
 
 func (x *CleanStop) Reset() {
 	*x = CleanStop{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[1]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +282,7 @@ func (x *CleanStop) String() string {
 func (*CleanStop) ProtoMessage() {}
 
 func (x *CleanStop) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[1]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +295,7 @@ func (x *CleanStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
 func (*CleanStop) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{1}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CleanStop) GetBootId() uint64 {
@@ -282,7 +353,7 @@ type DocumentCommand struct {
 
 func (x *DocumentCommand) Reset() {
 	*x = DocumentCommand{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +365,7 @@ func (x *DocumentCommand) String() string {
 func (*DocumentCommand) ProtoMessage() {}
 
 func (x *DocumentCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +378,7 @@ func (x *DocumentCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentCommand.ProtoReflect.Descriptor instead.
 func (*DocumentCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{2}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DocumentCommand) GetPreviousSeq() uint64 {
@@ -422,7 +493,7 @@ type ClientRetention struct {
 
 func (x *ClientRetention) Reset() {
 	*x = ClientRetention{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +505,7 @@ func (x *ClientRetention) String() string {
 func (*ClientRetention) ProtoMessage() {}
 
 func (x *ClientRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +518,7 @@ func (x *ClientRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientRetention.ProtoReflect.Descriptor instead.
 func (*ClientRetention) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClientRetention) GetTrimmed() *Watermark {
@@ -476,7 +547,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +559,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +572,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Watermark) GetSeq() uint64 {
@@ -537,7 +608,7 @@ type ClientCounts struct {
 
 func (x *ClientCounts) Reset() {
 	*x = ClientCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +620,7 @@ func (x *ClientCounts) String() string {
 func (*ClientCounts) ProtoMessage() {}
 
 func (x *ClientCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +633,7 @@ func (x *ClientCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientCounts.ProtoReflect.Descriptor instead.
 func (*ClientCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClientCounts) GetUntrimmedCount() uint32 {
@@ -612,7 +683,7 @@ type LargeEdit struct {
 
 func (x *LargeEdit) Reset() {
 	*x = LargeEdit{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +695,7 @@ func (x *LargeEdit) String() string {
 func (*LargeEdit) ProtoMessage() {}
 
 func (x *LargeEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +708,7 @@ func (x *LargeEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LargeEdit.ProtoReflect.Descriptor instead.
 func (*LargeEdit) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LargeEdit) GetSeq() uint64 {
@@ -691,7 +762,7 @@ type DocumentState struct {
 
 func (x *DocumentState) Reset() {
 	*x = DocumentState{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +774,7 @@ func (x *DocumentState) String() string {
 func (*DocumentState) ProtoMessage() {}
 
 func (x *DocumentState) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +787,7 @@ func (x *DocumentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentState.ProtoReflect.Descriptor instead.
 func (*DocumentState) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DocumentState) GetSeq() uint64 {
@@ -829,7 +900,7 @@ type FenceCounts struct {
 
 func (x *FenceCounts) Reset() {
 	*x = FenceCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +912,7 @@ func (x *FenceCounts) String() string {
 func (*FenceCounts) ProtoMessage() {}
 
 func (x *FenceCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +925,7 @@ func (x *FenceCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceCounts.ProtoReflect.Descriptor instead.
 func (*FenceCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FenceCounts) GetAppends() uint64 {
@@ -882,7 +953,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +965,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +978,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -940,7 +1011,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1023,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1036,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -1013,7 +1084,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1096,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1109,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -1061,7 +1132,7 @@ type RetainedCopy struct {
 
 func (x *RetainedCopy) Reset() {
 	*x = RetainedCopy{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1144,7 @@ func (x *RetainedCopy) String() string {
 func (*RetainedCopy) ProtoMessage() {}
 
 func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1157,7 @@ func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedCopy.ProtoReflect.Descriptor instead.
 func (*RetainedCopy) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetainedCopy) GetStorageId() uint64 {
@@ -1121,7 +1192,7 @@ var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\x98\x04\n" +
+	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xd5\x04\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -1140,7 +1211,15 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x11recovered_boot_id\x18\f \x01(\x06R\x0frecoveredBootId\x12#\n" +
 	"\rminimum_index\x18\r \x01(\x04R\fminimumIndex\x12!\n" +
 	"\fminimum_term\x18\x0e \x01(\x04R\vminimumTerm\x12'\n" +
-	"\x0fpublished_index\x18\x0f \x01(\x04R\x0epublishedIndex\"T\n" +
+	"\x0fpublished_index\x18\x0f \x01(\x04R\x0epublishedIndex\x12;\n" +
+	"\vclosed_term\x18\x14 \x01(\v2\x1a.bivane.disk.v1.ClosedTermR\n" +
+	"closedTerm\"Z\n" +
+	"\n" +
+	"ClosedTerm\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vstored_mask\x18\x03 \x01(\x04R\n" +
+	"storedMask\"T\n" +
 	"\tCleanStop\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -1235,48 +1314,50 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
-	(*CleanStop)(nil),       // 1: bivane.disk.v1.CleanStop
-	(*DocumentCommand)(nil), // 2: bivane.disk.v1.DocumentCommand
-	(*ClientRetention)(nil), // 3: bivane.disk.v1.ClientRetention
-	(*Watermark)(nil),       // 4: bivane.disk.v1.Watermark
-	(*ClientCounts)(nil),    // 5: bivane.disk.v1.ClientCounts
-	(*LargeEdit)(nil),       // 6: bivane.disk.v1.LargeEdit
-	(*DocumentState)(nil),   // 7: bivane.disk.v1.DocumentState
-	(*FenceCounts)(nil),     // 8: bivane.disk.v1.FenceCounts
-	(*EpochStart)(nil),      // 9: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 10: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 11: bivane.disk.v1.InitialShards
-	(*RetainedCopy)(nil),    // 12: bivane.disk.v1.RetainedCopy
-	(*Record)(nil),          // 13: bivane.wire.v1.Record
-	(*Edit)(nil),            // 14: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 15: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 16: bivane.wire.v1.Restore
-	(*KeyedRecord)(nil),     // 17: bivane.wire.v1.KeyedRecord
+	(*ClosedTerm)(nil),      // 1: bivane.disk.v1.ClosedTerm
+	(*CleanStop)(nil),       // 2: bivane.disk.v1.CleanStop
+	(*DocumentCommand)(nil), // 3: bivane.disk.v1.DocumentCommand
+	(*ClientRetention)(nil), // 4: bivane.disk.v1.ClientRetention
+	(*Watermark)(nil),       // 5: bivane.disk.v1.Watermark
+	(*ClientCounts)(nil),    // 6: bivane.disk.v1.ClientCounts
+	(*LargeEdit)(nil),       // 7: bivane.disk.v1.LargeEdit
+	(*DocumentState)(nil),   // 8: bivane.disk.v1.DocumentState
+	(*FenceCounts)(nil),     // 9: bivane.disk.v1.FenceCounts
+	(*EpochStart)(nil),      // 10: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 11: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 12: bivane.disk.v1.InitialShards
+	(*RetainedCopy)(nil),    // 13: bivane.disk.v1.RetainedCopy
+	(*Record)(nil),          // 14: bivane.wire.v1.Record
+	(*Edit)(nil),            // 15: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 16: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 17: bivane.wire.v1.Restore
+	(*KeyedRecord)(nil),     // 18: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	13, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
-	14, // 1: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	15, // 2: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
-	8,  // 3: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	16, // 4: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
-	6,  // 5: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
-	3,  // 6: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	4,  // 7: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
-	4,  // 8: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
-	8,  // 9: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	16, // 10: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	6,  // 11: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
-	3,  // 12: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	5,  // 13: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
-	17, // 14: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	1,  // 1: bivane.disk.v1.ReplicaState.closed_term:type_name -> bivane.disk.v1.ClosedTerm
+	15, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	16, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	9,  // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	17, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	7,  // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
+	4,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	5,  // 8: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
+	5,  // 9: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
+	9,  // 10: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	17, // 11: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	7,  // 12: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
+	4,  // 13: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	6,  // 14: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
+	18, // 15: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }
@@ -1292,7 +1373,7 @@ func file_bivane_disk_v1_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

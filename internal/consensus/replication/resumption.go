@@ -1,0 +1,39 @@
+package replication
+
+import "github.com/bivane/fabric/internal/format/wire"
+
+// An owner that closes an idle group continues its term when the group is needed again, which saves the
+// commonest open an election and a commit. To the other members, it was idle all along.
+//
+// Only the same boot may do so, because a later one may have an old disk, and would then write other
+// entries at positions that it has already sent (rule 14 of model/recovery).
+
+// recordClosedTerm notes in the state what resumeTerm needs, if the log is committed and synced.
+func (r *Replica) recordClosedTerm() {
+	if r.IsOwner() && r.core.Leader().CanSuspend() {
+		r.state.ClosedTerm = &wire.ClosedTerm{BootId: r.engine.env.BootID, Term: r.Term(), StoredMask: r.leadership.lastCommit.memberMask}
+	}
+}
+
+// resumeTerm makes the replica the owner if it has closed the group in its present term, and reports whether it did.
+func (r *Replica) resumeTerm() bool {
+	closed := r.state.ClosedTerm
+	if closed.GetBootId() != r.engine.env.BootID || closed.Term != r.Term() {
+		return false
+	}
+	// The first new entry stores the state. Until then, the stored mark still holds.
+	r.state.ClosedTerm = nil
+	r.core.ResumeTerm(r.engine.maxReadCount)
+	r.leadership = newLeadership(r, r.core.Leader())
+	r.leadership.lastCommit.setVoters(r.Configuration(), closed.StoredMask)
+	r.votes.deferredPreVote = nil
+	// A member that is behind, lost or in a later term shows that in its answer. A request sends its own message.
+	if r.engine.retransmitter.monitorLeader(r); len(r.election.waiters) == 0 {
+		r.sender.broadcastHeartbeat()
+	}
+	if r.TryRead(func() { r.StateMachine() }) {
+		r.leadership.startOwnership(r.Record())
+	}
+	r.election.endAttempt()
+	return true
+}
