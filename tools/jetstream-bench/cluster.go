@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bivane/fabric/internal/harness/launcher"
 )
@@ -85,6 +86,13 @@ func (c *cluster) measureUsage() (cpuSeconds float64, residentBytes int, err err
 		cpuSeconds, residentBytes = cpuSeconds+status.CPUTime(), residentBytes+status.ResidentMemory()
 	}
 	return cpuSeconds, residentBytes, nil
+}
+
+// startProfiles runs saveProfiles for each server in group, if profiles were requested.
+func (c *cluster) startProfiles(group *errgroup.Group) {
+	for index := 0; index < len(c.profileURLs) && c.profileDirectory != ""; index++ {
+		group.Go(func() error { return c.saveProfiles(index) })
+	}
 }
 
 // saveProfiles saves a server's CPU profile over the measurement, and then its heap profile.

@@ -143,9 +143,7 @@ func (l *load) measureThroughput(ctx context.Context, servers *cluster, measured
 		return err
 	}
 	var profiles errgroup.Group
-	for index := 0; index < len(servers.profileURLs) && l.profileDirectory != ""; index++ {
-		profiles.Go(func() error { return servers.saveProfiles(index) })
-	}
+	servers.startProfiles(&profiles)
 	startSeconds, _, err := servers.measureUsage()
 	if err != nil {
 		return err

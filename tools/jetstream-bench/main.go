@@ -28,6 +28,7 @@ type options struct {
 	seed                                                    uint64
 	warmup, duration, setupTimeout                          time.Duration
 	dataDirectory, nodeBinary, natsBinary, profileDirectory string
+	measuresColdOpens                                       bool
 }
 
 // system is a running cluster with a client.
@@ -65,6 +66,7 @@ func main() {
 	pflag.StringVar(&o.natsBinary, "nats-binary", "", "nats-server executable (default: built from this module)")
 	pflag.StringVar(&o.nodeBinary, "node-binary", "", "bivane executable (default: built from this checkout)")
 	pflag.StringVar(&o.profileDirectory, "profile-directory", "", "directory for CPU and heap profiles of the fabric's nodes")
+	pflag.BoolVar(&o.measuresColdOpens, "cold-opens", false, "measure the fabric's open and first edit of each closed document instead")
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -132,6 +134,9 @@ func runSystem(ctx context.Context, o options, name string) error {
 		return err
 	}
 	defer target.closeClients()
+	if fabric, isFabric := target.(*fabricSystem); isFabric && o.measuresColdOpens {
+		return fabric.measureColdOpens(setupContext, servers)
+	}
 	load, err := prepareLoad(setupContext, o, target)
 	if err != nil {
 		return err

@@ -92,7 +92,7 @@ func TestStalledFollowerGetsFewHeartbeatsAndOthersNone(t *testing.T) {
 
 func TestRecoveringVoterAnswersCampaignWithoutItsRepetition(t *testing.T) {
 	s := newScript(t)
-	s.runFor(time.Minute)
+	s.closeWithoutResumption()
 	term := s.getState("A").Term
 	s.getNode("C").Disk.SetExtraDelay(60 * time.Millisecond)
 	s.restartNodes(s.getNode("B"))

@@ -179,6 +179,14 @@ func (s *script) runUntilStep(step, from, to string) (sender, receiver *world.No
 	return sender, receiver, message
 }
 
+// closeWithoutResumption lets the owner A close the document and then restarts it, so the next request needs an election.
+func (s *script) closeWithoutResumption() {
+	s.runFor(30 * time.Second)
+	s.restartNodes(s.getNode("A"))
+	s.runFor(30 * time.Second)
+	require.Nil(s.t, s.getReplica("A"))
+}
+
 // partitionSites blocks both directions between two sets of sites.
 func (s *script) partitionSites(sites, others string) (heal func()) {
 	heal = s.Block(func(from, to *world.Node) bool {

@@ -36,8 +36,7 @@ func TestRequestThatJoinsTheRouteOfDeletedDocumentIsAnswered(t *testing.T) {
 func TestReadOfEarlierBootDoesNotSubscribeTheNextBoot(t *testing.T) {
 	s := newScript(t)
 	s.writeAt("D")
-	s.runFor(30 * time.Second)
-	require.Nil(t, s.getReplica("A"))
+	s.closeWithoutResumption()
 
 	// The read waits at A for votes, which wait for these disks.
 	for _, voter := range s.getNodes("BC") {
