@@ -33,7 +33,7 @@ func newSimulateCommand() *cobra.Command {
 		PreRun:  func(*cobra.Command, []string) { debug.SetGCPercent(simulationGCPercent) },
 	}
 	addSeedRunner(command, simulation.RunSeed)
-	command.AddCommand(newChurnCommand(), newSimulateOverloadCommand())
+	command.AddCommand(newChurnCommand(), newAgeingCommand(), newSimulateOverloadCommand())
 	return command
 }
 

@@ -70,6 +70,9 @@ type Plan struct {
 	Priority      *wire.Priority
 	// History replaces the group's placement history, unless it is nil.
 	History []byte
+	// Configure changes the move's first configuration, in which the leaving members are marked. If it is
+	// nil, the move gives the document a new home.
+	Configure func(next *wire.Configuration)
 	// IsObsolete, if set, abandons the move when it returns true before the voters change.
 	IsObsolete func() bool
 	// OnRegistrationWait, if set, runs once if the state has arrived and only the home shard is awaited.
@@ -179,7 +182,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 			return
 		}
 		started.isProposed = true
-		replica.ProposeConfiguration(func(next *wire.Configuration) { addLearners(replica, next, voters, plan.History) }, nil)
+		replica.ProposeConfiguration(func(next *wire.Configuration) { addLearners(replica, next, voters, plan) }, nil)
 	}
 	handleReservation := func(voters []*wire.Member, err error) {
 		// Several targets may admit moves at once. A repair has been paced before its reservation.

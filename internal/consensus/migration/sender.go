@@ -42,6 +42,8 @@ type sender struct {
 	// relay is nil unless the member is the target of a move.
 	relay *wire.Relay
 
+	// mayHaveCopy makes the first chunk empty. Its acknowledgement says which entries the member has retained.
+	mayHaveCopy bool
 	// export is nil until the first chunk is admitted.
 	export *replication.Export
 	// window holds the chunks after the first ackedCount, and calls the calls of those that are in flight.
@@ -104,6 +106,7 @@ func (m *Migrator) UpdateTransfers(replica *replication.Replica) {
 			// The target is the first member, so its followers have no transfer yet.
 			started.priority, started.relay = own.plan.Priority, own.planRelay(replica, member)
 		}
+		started.mayHaveCopy = started.relay == nil && location.IsCopyHolder(configuration, member.Node.Name)
 		started.keepalive = m.env.Clock.AfterFunc(keepaliveInterval, started.sendKeepalive)
 		m.outbound[replica] = append(m.outbound[replica], started)
 		started.queueChunk()
@@ -124,7 +127,8 @@ func (s *sender) isLive() bool { return s.export != nil && !s.export.HasBacklog(
 
 func (s *sender) canReadChunk() bool {
 	isComplete := len(s.window) > 0 && s.window[len(s.window)-1].Header != nil
-	return !isComplete && (s.windowBytes < backlogWindowBytes || s.isLive() && s.windowBytes < liveWindowBytes)
+	isProbing := s.mayHaveCopy && s.ackedCount == 0 && len(s.window) > 0
+	return !isComplete && !isProbing && (s.windowBytes < backlogWindowBytes || s.isLive() && s.windowBytes < liveWindowBytes)
 }
 
 // queueChunk sends the next chunk when the window, the link, the memory budget and the throttle allow it.
@@ -184,13 +188,17 @@ func (m *Migrator) countSentChunk(chunk *wire.Chunk) {
 }
 
 func (s *sender) readChunk() {
+	maxBytes := chunkBytes
 	if s.export == nil {
+		if s.mayHaveCopy {
+			maxBytes = 0
+		}
 		s.export = s.replica.NewExport(s.replicaID)
 		if s.relay != nil {
 			s.export.OmitContent, s.relay.LastOmittedSeq = s.migrator.handler.NewContentOmitter(s.replica, s.peer)
 		}
 	}
-	chunk, sizeBytes := s.export.ReadChunk(chunkBytes)
+	chunk, sizeBytes := s.export.ReadChunk(maxBytes)
 	chunk.Relay = s.relay
 	chunk.TransferId, chunk.Number, chunk.Priority = s.id, s.ackedCount+uint32(len(s.window)), s.priority
 	s.window, s.windowBytes = append(s.window, sizedChunk{chunk, sizeBytes}), s.windowBytes+sizeBytes

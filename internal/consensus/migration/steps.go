@@ -99,7 +99,7 @@ func (m *Migrator) completeMove(replica *replication.Replica, own *move) {
 }
 
 // addLearners starts a move to voters. A node keeps the replica that it has unless that is lost.
-func addLearners(replica *replication.Replica, next *wire.Configuration, voters []*wire.Member, history []byte) {
+func addLearners(replica *replication.Replica, next *wire.Configuration, voters []*wire.Member, plan Plan) {
 	leaving := next.Members
 	next.Members = nil
 	for _, voter := range voters {
@@ -120,8 +120,15 @@ func addLearners(replica *replication.Replica, next *wire.Configuration, voters 
 	}
 	next.Members = append(next.Members, leaving...)
 	next.TargetOwnerId = next.Members[0].ReplicaId
-	if history != nil {
-		next.PlacementHistory = history
+	if plan.History != nil {
+		next.PlacementHistory = plan.History
+	}
+	if plan.Configure != nil {
+		plan.Configure(next)
+	} else {
+		next.HomeSites, next.CopyHolders = nil, slices.DeleteFunc(next.CopyHolders, func(holder *wire.Node) bool {
+			return !slices.ContainsFunc(voters, func(voter *wire.Member) bool { return voter.Node.Name == holder.Name })
+		})
 	}
 	if owner := location.FindMember(next, replica.ID()); owner.Leaving {
 		others := slices.DeleteFunc(next.FormerOwners, func(node *wire.Node) bool { return node.Name == owner.Node.Name })

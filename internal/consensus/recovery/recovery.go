@@ -240,7 +240,7 @@ func (r *Recovery) EndPass() {
 }
 
 // HandleUnload checks later whether a closed replica has missed its removal.
-func (r *Recovery) HandleUnload(state *wire.ReplicaState) {
+func (r *Recovery) HandleUnload(_ string, state *wire.ReplicaState) {
 	if mayHaveMissedRemoval(state) {
 		r.sweep.RequestPass(removalCheckDelay)
 	}

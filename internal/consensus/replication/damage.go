@@ -68,6 +68,7 @@ func (e *Engine) applyStoredDamage() {
 	if len(ranges) == 0 {
 		return
 	}
+	e.discardDamagedCopies(ranges)
 	var keys []string
 	e.ScanStates("", func(key string, state *wire.ReplicaState) bool {
 		if slices.ContainsFunc(ranges, storageID(state.StorageId).getRange().Overlaps) {
@@ -118,6 +119,7 @@ func (s *damageScan) VisitReplica(key string, state *wire.ReplicaState, done fun
 // EndPass implements SweepHandler.
 func (s *damageScan) EndPass() {
 	s.engine.env.Disk.AcknowledgeDamage(len(s.current))
+	s.engine.discardDamagedCopies(s.current)
 	s.acknowledged, s.current = append(s.acknowledged, s.current...), nil
 	s.engine.discardDamagedData()
 }

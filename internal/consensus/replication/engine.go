@@ -63,7 +63,7 @@ type Handler interface {
 	// HandleQuarantinedMember reports that peer has lost the replica replicaID of key to a damaged block.
 	HandleQuarantinedMember(key string, peer *link.Peer, replicaID uint64)
 	// HandleUnload reports that an idle replica has left memory.
-	HandleUnload(state *wire.ReplicaState)
+	HandleUnload(key string, state *wire.ReplicaState)
 	// ReadHomeShard reads the registered record of key, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 }

@@ -47,7 +47,7 @@ func (*fixtureHost) HandleOwnershipStart(*Replica, *wire.Record) {}
 func (*fixtureHost) HandleOwnershipStop(*Replica)                {}
 func (*fixtureHost) HandleOwnerChange(*Replica)                  {}
 func (*fixtureHost) HandleRecord(string, *wire.Record)           {}
-func (*fixtureHost) HandleUnload(*wire.ReplicaState)             {}
+func (*fixtureHost) HandleUnload(string, *wire.ReplicaState)     {}
 func (*fixtureHost) Apply(*wire.Entry)                           {}
 func (h *fixtureHost) NotifyApplied()                            { h.onApplied() }
 func (*fixtureHost) Checkpoint()                                 {}

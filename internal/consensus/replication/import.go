@@ -34,11 +34,15 @@ type Import struct {
 	fragments []byte
 }
 
-// NewImport starts an empty import for the group of key.
+// NewImport starts an import for the group of key, from its retained copy if there is one.
 func (e *Engine) NewImport(key string) *Import {
-	id := e.env.NewID()
-	e.env.Disk.Set(disk.TableIncomplete.NumericKey(id), []byte(key))
-	return &Import{engine: e, key: key, id: storageID(id), earlierDamageCount: len(e.damage.acknowledged)}
+	started := &Import{engine: e, key: key, id: storageID(e.env.NewID()), earlierDamageCount: len(e.damage.acknowledged)}
+	if retained := e.takeCopy(key); retained != nil {
+		started.id, started.hasPairs = storageID(retained.StorageId), true
+		started.historyID, started.truncatedIndex, started.lastIndex = retained.HistoryId, retained.TruncatedIndex, retained.LastIndex
+	}
+	e.env.Disk.Set(disk.TableIncomplete.NumericKey(uint64(started.id)), []byte(key))
+	return started
 }
 
 // GetLastIndex returns the index up to which the import needs no more entries.
@@ -204,6 +208,7 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
 		engine.releaseStorage(key, replica.getLogStore().id)
 	}
 	engine.env.Disk.Delete(disk.TableIncomplete.NumericKey(uint64(i.id)))
+	engine.DiscardCopy(key)
 	engine.env.Disk.Delete(disk.TableForwarding.Key(key))
 	engine.createState(key, state)
 }

@@ -88,7 +88,7 @@ func (r *Replica) closeIdle() {
 	if r.state.HasTail || r.state.ClosedTerm != nil {
 		r.applier.writeCheckpoint()
 	}
-	r.engine.handler.HandleUnload(r.state)
+	r.engine.handler.HandleUnload(r.key, r.state)
 }
 
 // unloadFromMemory removes the replica from memory without writing to the store.

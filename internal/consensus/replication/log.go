@@ -46,6 +46,7 @@ func (r *Replica) TruncateLog(index uint64) {
 	}
 	if previous := r.log.Truncated().Index; index > previous && r.log.TruncatePrefix(index) {
 		r.getLogStore().deleteEntries(previous+1, index+1)
+		r.announceTruncation()
 		r.applier.writeCheckpoint()
 	}
 }

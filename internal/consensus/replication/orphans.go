@@ -126,7 +126,11 @@ func (c *orphanCollector) listCandidates(start []byte) {
 		e.env.Clock.AfterFunc(sweepPause, func() { c.listCandidates(start) })
 		return
 	}
-	// An ID passes from an import to a replica and then to the quarantine, so checks in that order miss none.
+	// An ID passes from a retained copy to an import, a replica and the quarantine, so checks in that order miss none.
+	e.ScanCopies("", func(_ string, retained *wire.RetainedCopy) bool {
+		delete(c.candidates, storageID(retained.StorageId))
+		return true
+	})
 	c.excludeTable(disk.TableIncomplete)
 	e.NewSweep(1, c).RequestPass(0)
 }

@@ -41,14 +41,16 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	e.quarantine.releaseReplicas(key, record)
 	state := e.FindState(key)
 	if configuration.GetDeleted() {
+		e.DiscardCopy(key)
 		e.eraseReleasedStorage(key)
 	}
 	if state == nil || !excludesReplica(configuration, state) {
 		return false
 	}
+	replica := e.replicas[key]
 	e.deleteState(key, state)
 	e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
-	e.releaseStorage(key, storageID(state.StorageId))
+	e.retainOrRelease(key, state, replica, configuration)
 	e.handler.HandleRecord(key, record)
 	return true
 }

@@ -72,10 +72,14 @@ func (c *tailCache) addEntries(id uint64, entries []*wire.Entry) {
 // takeEntries returns the tail for a load, and forgets it because the loaded replica will change it.
 func (c *tailCache) takeEntries(state *wire.ReplicaState) []*wire.Entry {
 	entries, isCached := c.entries[state.StorageId]
-	delete(c.entries, state.StorageId)
-	c.summaries.Remove(state.StorageId)
+	c.forgetTail(state)
 	if !isCached {
 		return newLogStore(c.store, state).readTail(state)
 	}
 	return entries
+}
+
+func (c *tailCache) forgetTail(state *wire.ReplicaState) {
+	delete(c.entries, state.StorageId)
+	c.summaries.Remove(state.StorageId)
 }

@@ -196,3 +196,8 @@ func RankMembers(record *wire.Record) []*wire.Member {
 	}
 	return ranked
 }
+
+// IsCopyHolder reports whether configuration, which may be nil, asks the named node to keep the entries of a removed replica.
+func IsCopyHolder(configuration *wire.Configuration, nodeName string) bool {
+	return slices.ContainsFunc(configuration.GetCopyHolders(), func(holder *wire.Node) bool { return holder.Name == nodeName })
+}

@@ -115,6 +115,12 @@ func (c *cluster) checkStore(node *world.Node) (err error) {
 		}
 		return err == nil
 	})
+	engine.ScanCopies("", func(key string, retained *wire.RetainedCopy) bool {
+		if storageIDs[retained.StorageId] = true; engine.FindState(key) != nil {
+			err = fmt.Errorf("%s has both a replica and a retained copy", key)
+		}
+		return true
+	})
 	for _, table := range []disk.Table{disk.TableDormant, disk.TableIncomplete, disk.TableQuarantined, disk.TableReplicaData} {
 		start, end := table.Bounds()
 		node.Environment().Disk.Scan(start, end, func(key, _ []byte) bool {

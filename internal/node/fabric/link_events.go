@@ -26,6 +26,10 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	case *wire.Message_Signal:
 		w.engine.HandleSignal(from, message.Key, body.Signal)
 	case *wire.Message_Removal:
+		if body.Removal.DiscardsCopy {
+			w.engine.DiscardCopy(message.Key)
+			return
+		}
 		w.migrator.HandleRemoval(message.Key, body.Removal.Record)
 		w.engine.HandleRemoval(message.Key, body.Removal.Record)
 		from.Reply(message, wire.NewOutcome(nil))

@@ -157,9 +157,9 @@ func (w wiring) HandleQuarantinedMember(key string, peer *link.Peer, replicaID u
 func (w wiring) HandleUnrecovered() { w.recovery.RequestPass() }
 
 // HandleUnload implements replication.Handler.
-func (w wiring) HandleUnload(state *wire.ReplicaState) {
-	w.recovery.HandleUnload(state)
-	w.repairer.HandleUnload(state)
+func (w wiring) HandleUnload(key string, state *wire.ReplicaState) {
+	w.recovery.HandleUnload(key, state)
+	w.repairer.HandleUnload(key, state)
 }
 
 // DescribeUpgradeDelay implements recovery.Handler.

@@ -73,6 +73,10 @@ func (r *Repairer) assessMember(key string, member *wire.Member) memberHealth {
 	}
 }
 
+func (r *Repairer) hasImpairedMember(key string, configuration *wire.Configuration) bool {
+	return slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool { return r.assessMember(key, member) < memberHealthy })
+}
+
 // VisitReplica implements replication.SweepHandler.
 func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	defer done()

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/migration"
@@ -61,6 +60,7 @@ func (b *rebalancer) handleHealthChange(peer *link.Peer) {
 // HandleRecord notices a replica that is misplaced although this node has seen no change in its site:
 // the owner that placed it may have suspected another node.
 func (r *Repairer) HandleRecord(key string) {
+	r.copies.checkSpace()
 	if r.Engine.Find(key) != nil && r.rebalancer.findDestination(key) != nil {
 		r.rebalancer.requestPass()
 	}
@@ -80,9 +80,8 @@ func (b *rebalancer) VisitReplica(key string, state *wire.ReplicaState, done fun
 		return
 	}
 	// Repair goes first, and a move needs every member.
-	isImpaired := func(member *wire.Member) bool { return r.assessMember(key, member) < memberHealthy }
 	if r.Env.Clock.Now() < b.changedAt[destination]+rebalanceDelay || destination.IsRecovering() ||
-		slices.ContainsFunc(state.Record.Configuration.Members, isImpaired) {
+		r.hasImpairedMember(key, state.Record.Configuration) {
 		b.requestPass()
 		done()
 		return
@@ -132,7 +131,7 @@ func (r *Repairer) RelocateReplica(replica *replication.Replica, request *wire.R
 				voters = append(voters, member.Node)
 			}
 		}
-		r.Migrator.Move(replica, migration.Plan{Voters: voters}, func(err error) {
+		r.Migrator.Move(replica, migration.Plan{Voters: voters, Configure: func(*wire.Configuration) {}}, func(err error) {
 			if err != nil {
 				reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, "%v", err))
 			} else {

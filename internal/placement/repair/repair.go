@@ -1,6 +1,7 @@
 // Package repair replaces the replicas that are lost, down for long, or on a draining node, and keeps
 // the home shards at the ring successors of their positions. It also gives each document the configured
-// number of voters, and each node its share of its site's replicas.
+// number of voters, and each node its share of its site's replicas, and returns closed documents to the
+// sites that they were repaired away from.
 //
 // Only an owner repairs. For a closed group, a sweep over the replica metadata elects one first.
 package repair
@@ -67,6 +68,8 @@ type Repairer struct {
 	census         censusSweep
 	obsolete       obsoleteSweep
 	rebalancer     rebalancer
+	returns        returnSweep
+	copies         copyReviewer
 	target         voterTarget
 }
 
@@ -84,6 +87,11 @@ func New(dependencies Dependencies) *Repairer {
 	r.obsolete.sweep = r.Engine.NewSweep(maxRepairCount, &r.obsolete)
 	r.rebalancer = rebalancer{repairer: r, changedAt: map[*link.Peer]time.Duration{}}
 	r.rebalancer.sweep = r.Engine.NewSweep(maxRelocationCount, &r.rebalancer)
+	r.returns = returnSweep{repairer: r}
+	r.returns.sweep = r.Engine.NewSweep(maxReturnCount, &r.returns)
+	r.returns.sites = siteMonitor{repairer: r, sweep: r.returns.sweep, timer: r.Env.Clock.NewTimer(r.returns.sites.pollSites)}
+	r.returns.sweep.RequestPass(timeouts.Recovery)
+	r.copies = copyReviewer{repairer: r, timer: r.Env.Clock.AfterFunc(firstCopyReviewDelay, r.copies.reviewBatch)}
 	r.target = voterTarget{repairer: r, settings: map[string]replicaSetting{}}
 	r.target.followSettings()
 	r.HandleMembershipChange()
@@ -117,13 +125,15 @@ func (r *Repairer) HandleMembershipChange() {
 func (r *Repairer) HandleTopologyChange() {
 	r.shards.timer.RunWithin(shardReviewDelay)
 	r.rebalancer.requestPass()
+	r.copies.checkSpace()
 	if r.isDraining() {
 		r.HandleMembershipChange()
 	}
 }
 
-// HandleUnload makes sure that a group whose owner left work undone gets an owner again.
-func (r *Repairer) HandleUnload(state *wire.ReplicaState) {
+// HandleUnload makes sure that a group whose owner left work undone gets an owner again, and that a displaced one returns.
+func (r *Repairer) HandleUnload(key string, state *wire.ReplicaState) {
+	r.returns.handleUnload(key, state)
 	if hasOwnDuties(state) {
 		r.closed.sweep.RequestPass(sweepRetryDelay)
 	}
@@ -181,6 +191,7 @@ func (r *Repairer) startRepair(replica *replication.Replica) {
 	if voters := r.chooseVoters(replica); voters != nil {
 		r.moveTo(replica, migration.Plan{
 			Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
+			Configure: r.recordDisplacement(replica),
 		})
 	}
 }

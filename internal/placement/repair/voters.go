@@ -58,14 +58,22 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 }
 
 // listCandidateSites returns the sites for new voters, the best first. A document's replica stays at its
-// site if another node there can take it, because the rebalancer returns replicas only within a site.
+// site if another node there can take it. Next come its home sites, and the sites that have retained a copy.
 func (r *Repairer) listCandidateSites(replica *replication.Replica) (sites []*overlay.Site) {
 	nearby := r.Placer.ListNearbySites()
 	if location.IsShardKey(replica.Key()) {
 		return slices.Concat(nearby[:1], r.Overlay.RingNeighbours(), nearby[1:])
 	}
+	var names []string
 	for _, member := range location.RankMembers(replica.Record()) {
-		if site := r.Overlay.PeekSite(member.Node.Site); site != nil {
+		names = append(names, member.Node.Site)
+	}
+	names = append(names, replica.Configuration().HomeSites...)
+	for _, holder := range replica.Configuration().CopyHolders {
+		names = append(names, holder.Site)
+	}
+	for _, name := range names {
+		if site := r.Overlay.PeekSite(name); site != nil {
 			sites = append(sites, site)
 		}
 	}

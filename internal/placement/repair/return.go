@@ -1,0 +1,100 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+// maxReturnCount bounds the returns that a node starts before earlier ones have ended.
+const maxReturnCount = 64
+
+// returnSweep moves closed documents back to their home sites. Without it, every outage would push them
+// further toward the central sites. The last owner decides, because a home site may return without its disks.
+// An open document follows its editors instead.
+type returnSweep struct {
+	repairer *Repairer
+	sweep    *replication.Sweep
+	sites    siteMonitor
+}
+
+// StartPass implements replication.SweepHandler.
+func (s *returnSweep) StartPass() { s.sites.startPass() }
+
+// EndPass implements replication.SweepHandler.
+func (s *returnSweep) EndPass() {
+	s.sites.endPass()
+	s.sweep.DelayNextPass()
+}
+
+func (s *returnSweep) handleUnload(key string, state *wire.ReplicaState) {
+	if s.prepareReturn(key, state) != nil {
+		s.sweep.RequestPass(sweepRetryDelay)
+	}
+}
+
+// VisitReplica implements replication.SweepHandler.
+func (s *returnSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
+	r := s.repairer
+	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() || s.prepareReturn(key, state) == nil {
+		done()
+		return
+	}
+	r.Env.Admission.Defer(admission.Move, departureCost, func() {
+		r.closed.electOwner(key, func() { s.startReturn(key, done) })
+	})
+}
+
+func (s *returnSweep) startReturn(key string, done func()) {
+	r := s.repairer
+	finish := func(err error) {
+		if err != nil {
+			s.sweep.RequestPass(rebalanceDelay)
+		}
+		done()
+	}
+	replica := r.Engine.Find(key)
+	if replica == nil || !r.Migrator.CanMove(replica) || len(r.queue) > 0 || r.needsRepair(replica) {
+		finish(migration.ErrBusy)
+	} else if voters := s.prepareReturn(key, r.Engine.FindState(key)); voters == nil {
+		done()
+	} else {
+		r.Migrator.Move(replica, migration.Plan{Voters: voters, Configure: r.recordDisplacement(replica)}, finish)
+	}
+}
+
+// prepareReturn returns voters that are nearer to the document's home, the next owner first. Otherwise it
+// returns nil, and arranges a pass for the time when there may be some.
+func (s *returnSweep) prepareReturn(key string, state *wire.ReplicaState) (voters []*wire.Node) {
+	r, configuration := s.repairer, state.Record.Configuration
+	if state.Record.OwnerId != state.ReplicaId || !r.isDisplaced(state.Record) || location.IsMoving(configuration) || configuration.Deleted {
+		return nil
+	}
+	isNearer := false
+	for index, site := range configuration.HomeSites {
+		if member := findMemberAt(configuration, site); member != nil {
+			voters, isNearer = append(voters, member.Node), isNearer || index == 0 && member.ReplicaId != state.ReplicaId
+		} else if host := s.sites.awaitHost(site, location.Position(key)); host != nil {
+			voters, isNearer = append(voters, host), true
+		}
+	}
+	if !isNearer {
+		return nil
+	}
+	// Repair goes first, and a move needs every member.
+	if r.hasImpairedMember(key, configuration) {
+		s.sweep.RequestPass(rebalanceDelay)
+		return nil
+	}
+	// Repairs add their voters at the end, so those are the ones to leave.
+	for _, member := range configuration.Members {
+		if !slices.ContainsFunc(voters, func(voter *wire.Node) bool { return voter.FailureDomain == member.Node.FailureDomain }) {
+			voters = append(voters, member.Node)
+		}
+	}
+	return voters[:len(configuration.Members)]
+}
