@@ -68,6 +68,21 @@ func (c *Client) Create(ctx context.Context, documentID string) (created bool, e
 	return response.GetCreated(), err
 }
 
+// CreateWithPrefix creates a document whose generated ID starts with prefix, which is faster than Create.
+// Config.Token is called with prefix. A retry may leave an empty document behind.
+func (c *Client) CreateWithPrefix(ctx context.Context, prefix string) (documentID string, err error) {
+	if failure := protocol.ValidateIDPrefix(prefix); failure != nil {
+		return "", failure
+	}
+	create := &protocol.Request_Create{Create: &protocol.Create{GeneratesId: new(true)}}
+	err = c.retryAttempts(ctx, prefix, func(conn *connection, token string) error {
+		response, err := conn.exchangeRequest(ctx, &protocol.Request{DocumentId: prefix, Token: token, Operation: create})
+		documentID = response.GetDocumentId()
+		return err
+	})
+	return documentID, err
+}
+
 // Locate returns the location of a document, confirmed by its owner.
 func (c *Client) Locate(ctx context.Context, documentID string) (*Location, error) {
 	response, _, err := c.sendRequest(ctx, newLocateRequest(documentID))

@@ -17,6 +17,11 @@ func (c *Client) retryOperation(ctx context.Context, documentID string, attempt 
 	if failure := protocol.ValidateDocumentID(documentID); failure != nil {
 		return failure
 	}
+	return c.retryAttempts(ctx, documentID, attempt)
+}
+
+// retryAttempts is retryOperation for a documentID that may be a prefix.
+func (c *Client) retryAttempts(ctx context.Context, documentID string, attempt attemptFunc) error {
 	var lastError error
 	var isOutcomeUnknown bool
 	var refusals tokenRefusals

@@ -2,7 +2,8 @@
  * I6: a document exists once, and its deletion is final.
  *
  * Two creators race on three nodes. A Prepare may arrive at any time and any number of times. Nodes
- * restart, and one disk is wiped. Raft is reduced to the votes of the group's first election.
+ * restart, and one disk is wiped. Raft is reduced to the founding term, in which each replica starts with
+ * its vote cast for node 0, and to the votes of the next election.
  */
 #define NODES 3
 #define NONE 0
@@ -14,9 +15,11 @@
 
 byte replicas[2 * NODES];
 byte prepared[3];       /* by group: the nodes that have acknowledged its Prepare */
+bool discarded[3];      /* by group: its creator has given it up without asking for a registration */
 bool restarted[NODES];  /* the boot for which the replicas were allocated has ended */
 bool voted[NODES];
-bool wiped, elected, deleted;
+bool may_found;         /* in the memory of node 0 */
+bool wiped, founded, elected, deleted;
 byte started;
 
 /* The home shard. */
@@ -39,13 +42,18 @@ end:
        && chosen == group
 #endif
        -> assert(started == NONE || started == group);
-       replica(group, node) = STARTED; started = group }
+       replica(group, node) = STARTED; started = group;
+       may_found = may_found || node == 0
+#ifndef WITHOUT_FOUNDING_BOOT_CHECK
+         && !restarted[node]
+#endif
+       }
   :: d_step { /* The replica times out and asks the home shard to abort its group. */
        replica(group, node) == DORMANT && chosen == NONE -> aborted[group] = true }
   :: d_step { /* Delete the dormant replica. */
        replica(group, node) == DORMANT
 #ifndef WITHOUT_ABORT_BEFORE_DELETE
-       && (aborted[group] || chosen != NONE && chosen != group)
+       && (aborted[group] || discarded[group] || chosen != NONE && chosen != group)
 #endif
        -> replica(group, node) = ABSENT }
   :: d_step { /* Erase the replica of a deleted document. */
@@ -62,7 +70,12 @@ end:
 
 proctype Creator(byte group) {
 end:
-  d_step {
+  if
+  :: discarded[group] = true
+#ifdef WITHOUT_DISCARD_ONLY_BEFORE_REQUEST
+     ; goto end
+#endif
+  :: d_step {
     chosen == NONE
 #ifndef WITHOUT_PREPARE_BEFORE_REGISTER
     && prepared[group] == (1 << NODES) - 1
@@ -71,18 +84,26 @@ end:
     && !aborted[group]
 #endif
     -> chosen = group }
+  fi
 }
 
 proctype Node(byte node) {
   byte next = (node + 1) % NODES;
 end:
   do
-  :: restarted[node] = true
+  :: d_step { restarted[node] = true; may_found = may_found && node != 0 }
+  :: d_step { node == 0 && may_found -> assert(!founded); may_found = false; founded = true }
+  :: d_step { /* The node starts from a disk on which its replica is dormant. Its recovery restores its vote. */
+       node == 0 && !wiped && chosen != NONE && replica(chosen, node) == STARTED ->
+       wiped = true; restarted[node] = true; may_found = false; replica(chosen, node) = DORMANT }
   :: d_step { !wiped ->
-       wiped = true; restarted[node] = true; voted[node] = false;
+       wiped = true; restarted[node] = true; voted[node] = false; may_found = may_found && node != 0;
        replica(1, node) = ABSENT; replica(2, node) = ABSENT }
   :: d_step { can_vote(node) && can_vote(next) ->
        assert(!elected); /* one owner in the epoch */
+#ifdef WITHOUT_FOUNDING_VOTE
+       assert(!founded); founded = true;
+#endif
        voted[node] = true; voted[next] = true; elected = true }
   od
 }

@@ -2468,7 +2468,9 @@ func (x *Read) GetHistoryId() uint64 {
 
 // Create creates the document if it does not exist.
 type Create struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Request.document_id is a prefix, which may be empty. Each such request creates a document with a new ID.
+	GeneratesId   *bool `protobuf:"varint,1,opt,name=generates_id,json=generatesId,proto3,oneof" json:"generates_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2501,6 +2503,13 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
 	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Create) GetGeneratesId() bool {
+	if x != nil && x.GeneratesId != nil {
+		return *x.GeneratesId
+	}
+	return false
 }
 
 // Locate returns the document's location, confirmed by its owner.
@@ -2698,6 +2707,8 @@ type Response struct {
 	Location *Location `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
 	// For CompactYjsDocument.
 	SnapshotBytes uint64 `protobuf:"varint,6,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// For Create with generates_id.
+	DocumentId    *string `protobuf:"bytes,15,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2772,6 +2783,13 @@ func (x *Response) GetSnapshotBytes() uint64 {
 		return x.SnapshotBytes
 	}
 	return 0
+}
+
+func (x *Response) GetDocumentId() string {
+	if x != nil && x.DocumentId != nil {
+		return *x.DocumentId
+	}
+	return ""
 }
 
 // Location says where a document is.
@@ -3384,8 +3402,10 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\tknown_seq\x18\x03 \x01(\x04R\bknownSeq\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x04 \x01(\x04R\thistoryIdB\b\n" +
-	"\x06_limit\"\b\n" +
-	"\x06Create\"\b\n" +
+	"\x06_limit\"A\n" +
+	"\x06Create\x12&\n" +
+	"\fgenerates_id\x18\x01 \x01(\bH\x00R\vgeneratesId\x88\x01\x01B\x0f\n" +
+	"\r_generates_id\"\b\n" +
 	"\x06Locate\"X\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x122\n" +
@@ -3394,14 +3414,17 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05Fence\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x19\n" +
 	"\bis_retry\x18\x02 \x01(\bR\aisRetry\"\b\n" +
-	"\x06Delete\"\x8d\x02\n" +
+	"\x06Delete\"\xc3\x02\n" +
 	"\bResponse\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.bivane.client.v1.ErrorR\x05error\x12-\n" +
 	"\x05route\x18\x02 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12*\n" +
 	"\x04page\x18\x03 \x01(\v2\x16.bivane.client.v1.PageR\x04page\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\bR\acreated\x126\n" +
 	"\blocation\x18\x05 \x01(\v2\x1a.bivane.client.v1.LocationR\blocation\x12%\n" +
-	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\"\xd9\x01\n" +
+	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12$\n" +
+	"\vdocument_id\x18\x0f \x01(\tH\x00R\n" +
+	"documentId\x88\x01\x01B\x0e\n" +
+	"\f_document_id\"\xd9\x01\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -3592,7 +3615,9 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_CompactYjsDocument)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[28].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[29].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[31].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -986,6 +986,10 @@ func (m *Create) CloneVT() *Create {
 		return (*Create)(nil)
 	}
 	r := new(Create)
+	if rhs := m.GeneratesId; rhs != nil {
+		tmpVal := *rhs
+		r.GeneratesId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1076,6 +1080,10 @@ func (m *Response) CloneVT() *Response {
 	r.Created = m.Created
 	r.Location = m.Location.CloneVT()
 	r.SnapshotBytes = m.SnapshotBytes
+	if rhs := m.DocumentId; rhs != nil {
+		tmpVal := *rhs
+		r.DocumentId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3462,6 +3470,16 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GeneratesId != nil {
+		i--
+		if *m.GeneratesId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3658,6 +3676,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DocumentId != nil {
+		i -= len(*m.DocumentId)
+		copy(dAtA[i:], *m.DocumentId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.DocumentId)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.SnapshotBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBytes))
@@ -5059,6 +5084,9 @@ func (m *Create) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.GeneratesId != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5144,6 +5172,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.SnapshotBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotBytes))
+	}
+	if m.DocumentId != nil {
+		l = len(*m.DocumentId)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10400,6 +10432,27 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Create: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GeneratesId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.GeneratesId = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10945,6 +10998,39 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DocumentId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.DocumentId = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -152,3 +152,18 @@ func SelectNodeIndex(documentID string, nodeCount int) int {
 	index, _ := bits.Mul64(xxhash.Sum64String("d"+documentID), uint64(nodeCount))
 	return int(index)
 }
+
+// A generated document ID is its prefix and GeneratedIDBytes letters and digits. The last GeneratedSuffixBytes
+// of those select the home shard, and the others are random.
+const (
+	GeneratedIDBytes     = 26
+	GeneratedSuffixBytes = 4
+)
+
+// ValidateIDPrefix returns an error unless a generated document ID can start with prefix.
+func ValidateIDPrefix(prefix string) *Error {
+	if limit := MaxIDBytes - GeneratedIDBytes; len(prefix) > limit {
+		return NewError(CodeInvalidDocumentID, "the prefix has %d bytes; the limit is %d", len(prefix), limit)
+	}
+	return ValidateDocumentID(prefix + "A")
+}

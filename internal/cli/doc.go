@@ -44,7 +44,7 @@ func newDocCommand() *cobra.Command {
 	shared.BoolVar(&flags.json, "json", false, "print JSON")
 	refuseEmptyFlags(shared, "url")
 	command.AddCommand(
-		flags.newCommand("create ID", "Create a document if it does not exist", cobra.ExactArgs(1), (*docCall).createDocument),
+		newDocCreateCommand(flags),
 		newDocAppendCommand(flags),
 		newDocCompactCommand(flags),
 		newDocReadCommand(flags),

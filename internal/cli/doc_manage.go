@@ -10,6 +10,39 @@ import (
 	"github.com/bivane/fabric/client"
 )
 
+func newDocCreateCommand(flags *docFlags) *cobra.Command {
+	var prefix string
+	generating := flags.newCommand("", "", nil, (*docCall).createWithPrefix)
+	command := flags.newCommand("create {ID | --prefix PREFIX}", "Create a document if it does not exist, or one with a generated ID",
+		func(command *cobra.Command, arguments []string) error {
+			if !command.Flags().Changed("prefix") {
+				return cobra.ExactArgs(1)(command, arguments)
+			} else if len(arguments) > 0 {
+				return fmt.Errorf("--prefix generates the ID, so the argument %q has no use", arguments[0])
+			}
+			return nil
+		}, (*docCall).createDocument)
+	runWithID := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 {
+			return generating.RunE(command, []string{prefix})
+		}
+		return runWithID(command, arguments)
+	}
+	command.Flags().StringVar(&prefix, "prefix", "", "generate an ID that starts with this, which may be empty, and print it")
+	return command
+}
+
+func (c *docCall) createWithPrefix() error {
+	ctx, cancel := c.newStepContext()
+	defer cancel()
+	documentID, err := c.client.CreateWithPrefix(ctx, c.documentID)
+	if err != nil {
+		return err
+	}
+	return c.printResult(map[string]any{"id": documentID, "created": true}, "%s", documentID)
+}
+
 func (c *docCall) createDocument() error {
 	ctx, cancel := c.newStepContext()
 	defer cancel()

@@ -143,6 +143,9 @@ func TestTokenCommandGrantsAccess(t *testing.T) {
 	requireCommandError(t, "token_missing", "", "doc", "create", "team/notes")
 	t.Setenv("BIVANE_TOKEN", strings.TrimSpace(captureOutput(t, "", "token", "--key", keyFile, "--prefix=team/", "--permissions=write")))
 	captureOutput(t, "", "doc", "append", "team/notes", "x")
+	generatedID := strings.TrimSpace(captureOutput(t, "", "doc", "create", "--prefix=team/"))
+	require.Contains(t, captureOutput(t, "", "doc", "create", generatedID), "already exists")
+	requireCommandError(t, "has no use", "", "doc", "create", "--prefix=team/", "notes")
 	requireCommandError(t, "permission_denied", "", "doc", "append", "notes", "x")
 	requireCommandError(t, "permission_denied", "", "doc", "delete", "team/notes")
 

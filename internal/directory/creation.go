@@ -2,12 +2,14 @@ package directory
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/routing"
 )
 
 const (
@@ -17,41 +19,74 @@ const (
 	dormantReviewLimit = 1024
 )
 
-// CreateDocument prepares a new group for key and asks the home shard to register it. creator is the
-// request that needs the document. done receives the record of whichever group is registered.
-func (d *Directory) CreateDocument(key string, creator *wire.Request, done func(record *wire.Record, isCreated bool, failure *wire.Error)) {
+// CreateDocument prepares a new group and asks the home shard to register it. done receives the record of
+// whichever group is registered.
+func (d *Directory) CreateDocument(creation routing.Creation, done func(*wire.Record, *wire.Error)) {
 	fail := func(cause any) {
+		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document could not be created: %v", cause)
+		if creation.IsSpeculative {
+			done(nil, failure)
+			return
+		}
 		// The document may exist: a lookup is only a hint, and its replicas refuse a second group.
-		d.ReadHomeShard(key, func(registered *wire.Record, _ *wire.Error) {
+		d.ReadHomeShard(creation.Key, func(registered *wire.Record, _ *wire.Error) {
 			if registered != nil {
-				done(registered, false, nil)
-			} else {
-				done(nil, false, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document could not be created: %v", cause))
+				failure = nil
 			}
+			done(registered, failure)
 		})
 	}
-	d.chooseMembers(key, func(members []*wire.Member, err error) {
+	d.chooseMembers(creation.Key, func(members []*wire.Member, err error) {
 		if err != nil {
 			fail(err)
 			return
 		}
-		group := &wire.KeyedRecord{Key: key, Record: location.NewRecord(d.env.NewID(), members)}
-		group.Record.Configuration.CreatedByRestore = creator.GetRestore() != nil
+		group := &wire.KeyedRecord{Key: creation.Key, Record: location.NewRecord(d.env.NewID(), members)}
+		group.Record.Configuration.CreatedByRestore = creation.Creator.GetRestore() != nil
 		// The next attempt chooses another node in place of one whose disk has stalled.
 		d.callMembers([]*wire.KeyedRecord{group}, (*link.Peer).CallDurable, newPrepare, func(err error) {
+			if err == nil && !creation.ShouldRegister(group.Record.Configuration.GroupId) {
+				err = errors.New("it is no longer needed")
+			}
 			if err != nil {
+				d.discardGroup(group)
 				fail(err)
 				return
 			}
-			d.writeHomeShard(key, &wire.ShardCommand{Create: group}, func(registered *wire.Record, failure *wire.Error) {
+			d.registerGroup(group, creation, func(registered *wire.Record, failure *wire.Error) {
 				if registered == nil && failure == nil {
 					fail("a replica timed out and aborted the group")
-					return
+				} else {
+					done(registered, failure)
 				}
-				done(registered, isSameGroup(registered, group.Record), failure)
 			})
 		})
 	})
+}
+
+// registerGroup tells the members of a prepared group what its home shard has decided.
+func (d *Directory) registerGroup(group *wire.KeyedRecord, creation routing.Creation, done func(*wire.Record, *wire.Error)) {
+	command := &wire.ShardCommand{Create: group, IsSpeculative: creation.IsSpeculative}
+	d.writeHomeShard(group.Key, command, func(registered *wire.Record, failure *wire.Error) {
+		switch {
+		case registered == nil:
+		case !isSameGroup(registered, group.Record):
+			d.discardGroup(group)
+		case creation.Creator.GetCreate() != nil:
+			// Any other request goes on to the owner, and starts the group itself.
+			d.StartGroups(location.Owner(group.Record), []*wire.KeyedRecord{group}, func(error) {})
+		}
+		done(registered, failure)
+	})
+}
+
+// discardGroup saves the members of group an abort each. Its creator calls it only if it has never asked for
+// the registration, or if the key belongs to another group, which is final (I6).
+func (d *Directory) discardGroup(group *wire.KeyedRecord) {
+	discard := &wire.Prepare{DiscardedGroupId: group.Record.Configuration.GroupId}
+	for _, member := range group.Record.Configuration.Members {
+		d.links.GetPeer(member.Node).Send(&wire.Message{Key: group.Key, Body: &wire.Message_Prepare{Prepare: discard}})
+	}
 }
 
 func isSameGroup(record, other *wire.Record) bool {
@@ -103,10 +138,19 @@ func (d *Directory) callMembers(
 	}, func() { done(firstError) })
 }
 
-// HandlePrepare stores dormant replicas durably.
-func (d *Directory) HandlePrepare(from *link.Peer, message *wire.Message) {
+// HandlePrepare stores dormant replicas durably, or discards one. It refuses a new document with
+// capacityError, unless that is nil.
+func (d *Directory) HandlePrepare(from *link.Peer, message *wire.Message, capacityError error) {
+	if groupID := message.GetPrepare().DiscardedGroupId; groupID != 0 {
+		d.engine.DeleteDormant(message.Key, groupID)
+		return
+	}
 	var firstError error
 	for _, group := range message.GetPrepare().Groups {
+		if capacityError != nil && !location.IsShardKey(group.Key) {
+			firstError = capacityError
+			break
+		}
 		firstError = cmp.Or(firstError, d.engine.Prepare(group))
 	}
 	d.dormantTimer.RunWithin(dormantGracePeriod)

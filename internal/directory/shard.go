@@ -53,6 +53,9 @@ func NewShard(replica *replication.Replica) *Shard {
 	return &Shard{replica: replica, recordCount: recordCount}
 }
 
+// RecordCount returns the number of registered keys.
+func (s *Shard) RecordCount() uint64 { return s.recordCount }
+
 // FindRecord returns the registered record of key as this replica has applied it, or nil.
 func (s *Shard) FindRecord(key string) *wire.Record {
 	stored, found := s.replica.Values().Get(recordPrefix + key)
@@ -107,6 +110,12 @@ func (s *Shard) scanRecords(afterKey string, limit int) (records []*wire.KeyedRe
 
 // Write replies when command has committed. It is for the owner only.
 func (s *Shard) Write(command *wire.ShardCommand, reply func(*wire.Response)) {
+	if command.IsSpeculative {
+		if registered := s.FindRecord(command.Create.GetKey()); registered != nil {
+			reply(&wire.Response{Registered: registered})
+			return
+		}
+	}
 	if len(s.proposals) >= maxProposalCount {
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the home shard has %d uncommitted commands", len(s.proposals)))
 		return

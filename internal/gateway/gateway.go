@@ -122,6 +122,8 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	// EscapedPath alone turns %2F into a slash if the path also has an unescaped non-ASCII byte.
 	path := cmp.Or(r.URL.RawPath, r.URL.EscapedPath())
 	switch {
+	case path+"/" == documentsPrefix:
+		g.documents.ServeCollection(w, r)
 	case strings.HasPrefix(path, documentsPrefix):
 		g.documents.ServeDocument(w, r, path[len(documentsPrefix):])
 	case strings.HasPrefix(path, yjsPrefix):

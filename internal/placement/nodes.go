@@ -3,11 +3,15 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
+
+// shardOwnerTolerance spreads the ownership of home shards over all sites that are about equally central.
+const shardOwnerTolerance = 8 * time.Millisecond
 
 // ListNearbySites returns the local site and then the nearest ones.
 func (p *Placer) ListNearbySites() []*overlay.Site {
@@ -52,15 +56,32 @@ func NewDomainShortage(domainCount, voterCount int) error {
 		"draining nor full: add a site, or bring one back", voterCount, domainCount)
 }
 
-// ChooseShardNodes returns the nodes of a home shard, from the sites clockwise of its position. It
-// returns none if fewer than location.MinShardVoterCount failure domains can host it.
-func (p *Placer) ChooseShardNodes(shardKey string, successors []*overlay.Site) []*wire.Node {
-	switch nodes := p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount); {
-	case len(nodes) == location.ShardVoterCount:
-		return nodes
-	case len(nodes) >= location.MinShardVoterCount:
-		return nodes[:location.MinShardVoterCount]
-	default:
+// ChooseShardNodes returns the nodes of a home shard, from the sites clockwise of its position. It returns
+// none if fewer than location.MinShardVoterCount failure domains can host it. The first is the owner: the node
+// that is nearest to a quorum, or the one named ownerName unless that is clearly farther.
+func (p *Placer) ChooseShardNodes(shardKey string, successors []*overlay.Site, ownerName string) []*wire.Node {
+	nodes := p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount)
+	if len(nodes) < location.MinShardVoterCount {
 		return nil
 	}
+	if len(nodes) < location.ShardVoterCount {
+		nodes = nodes[:location.MinShardVoterCount]
+	}
+	sites := make([]*overlay.Site, len(nodes))
+	for index, node := range nodes {
+		sites[index] = successors[slices.IndexFunc(successors, func(site *overlay.Site) bool { return site.Name() == node.Site })]
+	}
+	rtts := make([]time.Duration, len(nodes))
+	for index, site := range sites {
+		rtts[index] = p.overlay.EstimateQuorumRTT(site, sites)
+		if nodes[index].Name != ownerName && site.GetImpairment() != (overlay.Impairment{}) {
+			rtts[index] += unreachableRTT
+		}
+	}
+	ownerIndex := slices.IndexFunc(nodes, func(node *wire.Node) bool { return node.Name == ownerName })
+	if ownerIndex < 0 || overlay.IsLate(rtts[ownerIndex], slices.Min(rtts)) {
+		ownerIndex = slices.IndexFunc(rtts, func(rtt time.Duration) bool { return rtt <= slices.Min(rtts)+shardOwnerTolerance })
+	}
+	nodes[0], nodes[ownerIndex] = nodes[ownerIndex], nodes[0]
+	return nodes
 }

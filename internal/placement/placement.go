@@ -69,12 +69,34 @@ func New(
 	return p
 }
 
+// findConnectedMembers returns the members of a new document if owner is this node and its links already know
+// the followers' boots, which saves the round trip of a reservation. Otherwise it returns nil.
+func (p *Placer) findConnectedMembers(key string, owner *wire.Node) []*wire.Member {
+	if owner.Name != p.env.Self.Name {
+		return nil
+	}
+	members := []*wire.Member{{Node: p.env.Self, BootId: p.env.BootID}}
+	for _, node := range p.ChooseFollowers(key, p.replicaCount-1, nil) {
+		if peer := p.links.GetPeer(node); peer.IsConnected() && peer.BootID() != 0 {
+			members = append(members, &wire.Member{Node: peer.Node(), BootId: peer.BootID()})
+		}
+	}
+	if len(members) < p.replicaCount {
+		return nil
+	}
+	return members
+}
+
 // ChooseInitialMembers picks and reserves the nodes of a new document, its owner first.
 func (p *Placer) ChooseInitialMembers(key string, done func([]*wire.Member, error)) {
 	reserve := func(sites ...*overlay.Site) {
 		owners := p.ChooseNodes(key, sites, nil, 1)
 		if len(owners) == 0 {
 			done(nil, errors.New("no site can host it"))
+			return
+		}
+		if members := p.findConnectedMembers(key, owners[0]); members != nil {
+			done(members, nil)
 			return
 		}
 		p.migrator.Reserve(key, owners, &wire.Reserve{FollowerCount: uint32(p.replicaCount - 1)}, func(members []*wire.Member, err error) {

@@ -136,11 +136,24 @@ func TestAlternatingSessionlessWritersSettle(t *testing.T) {
 
 func TestClosedLoopEditorDoesNotCapturePlacement(t *testing.T) {
 	c := startCluster(t, placement.Config{})
-	for _, site := range []int{west, east, east} {
+	for _, site := range []int{west, east, east, east} {
 		c.openSession(site, true).startTyping(20*time.Second, 0)
 	}
 	c.RunFor(20 * time.Second)
 	require.Equal(t, []int{east, 1}, []int{c.owner, c.moveCount})
+}
+
+func TestThirdOfTheEditorsIsNotLeftWithALongWait(t *testing.T) {
+	for minority, expectedRegion := range map[int]int{east: middle, middle: west} {
+		t.Run(fmt.Sprint(minority), func(t *testing.T) {
+			c := startCluster(t, placement.Config{})
+			for _, site := range []int{west, west, minority} {
+				c.openSession(site, true).startTyping(20*time.Second, 200*time.Millisecond)
+			}
+			c.RunFor(20 * time.Second)
+			c.requireRegion(expectedRegion)
+		})
+	}
 }
 
 func TestMeasurementOverridesCoordinates(t *testing.T) {

@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// The score adds penaltySlope of the latency between penaltyStart and penaltyEnd. The upper
-	// limit bounds how much of the mean a very distant minority can cost.
-	penaltyStart = 130 * time.Millisecond
-	penaltyEnd   = 160 * time.Millisecond
-	penaltySlope = 0.6
+	// Users perceive a latency up to noticeableLatency as immediate. The score adds penaltySlope of any
+	// excess, and the square of the excess divided by penaltyScale.
+	noticeableLatency = 100 * time.Millisecond
+	penaltySlope      = 0.5
+	penaltyScale      = 50 * time.Millisecond
+	// The slowest outlierShare of the people add no more of that than the next, so that they do not slow a large team.
+	outlierShare = 0.3
 	// localRadius is the RTT within which all editors must be for only nearby sites to be scored.
 	localRadius         = 15 * time.Millisecond
 	localCandidateCount = 8
@@ -49,18 +51,48 @@ type candidate struct {
 
 // scoreSite combines the ack latencies of the entry sites into the average of their mean and their
 // root mean square. The first keeps a document with a majority, and the second breaks the tie between
-// equal regions. A bounded penalty prefers a site at which no editor waits more than about 150 ms.
+// equal regions. The longer the latencies, the more a penalty favours the editor who waits longest.
 func (p *Placer) scoreSite(entries []weightedSite, owner *overlay.Site) time.Duration {
-	var totalWeight, sum, squareSum, penaltySum float64
+	var totalWeight, sum, squareSum float64
+	latencies := make([]weightedLatency, 0, maxEntryCount)
 	for _, entry := range entries {
 		latency := float64(p.estimateLatency(entry.Site, owner))
+		latencies = append(latencies, weightedLatency{latency, entry.weight})
 		totalWeight += entry.weight
 		sum += entry.weight * latency
 		squareSum += entry.weight * latency * latency
-		penaltySum += entry.weight * max(0, min(latency, float64(penaltyEnd))-float64(penaltyStart))
 	}
 	mean, rootMeanSquare := sum/totalWeight, math.Sqrt(squareSum/totalWeight)
-	return time.Duration((mean+rootMeanSquare)/2 + penaltySlope*penaltySum/totalWeight)
+	return convertToLatency((mean+rootMeanSquare)/2 + computePenalty(latencies, totalWeight))
+}
+
+type weightedLatency struct {
+	latency, weight float64
+}
+
+// computePenalty returns the mean penalty of latencies, which it sorts.
+func computePenalty(latencies []weightedLatency, totalWeight float64) float64 {
+	slices.SortFunc(latencies, func(a, b weightedLatency) int { return cmp.Compare(a.latency, b.latency) })
+	var fasterWeight, excess, sum float64
+	for _, next := range latencies {
+		if fasterWeight < (1-outlierShare)*totalWeight {
+			excess = max(0, next.latency-float64(noticeableLatency))
+		}
+		fasterWeight += next.weight
+		sum += next.weight * excess * (penaltySlope + excess/float64(penaltyScale))
+	}
+	return sum / totalWeight
+}
+
+// convertToLatency returns the latency that has the given score if all editors see it. The penalty would
+// otherwise inflate the gains that are compared with the cost of a move and with its thresholds.
+func convertToLatency(score float64) time.Duration {
+	const slope, scale = 1 + penaltySlope, float64(penaltyScale)
+	excess := score - float64(noticeableLatency)
+	if excess <= 0 {
+		return time.Duration(score)
+	}
+	return noticeableLatency + time.Duration(scale/2*(math.Sqrt(slope*slope+4*excess/scale)-slope))
 }
 
 // estimateLatency returns the ack latency of entry's edits at owner. It omits a delay of entry's uplink,

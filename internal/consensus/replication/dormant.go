@@ -71,12 +71,25 @@ func (e *Engine) StartDormant(key string, groupID uint64) bool {
 	member := e.findOwnMember(record)
 	e.createState(key, &wire.ReplicaState{
 		ReplicaId: member.ReplicaId, StorageId: e.env.NewID(), Record: record,
-		Term: record.Epoch, Vote: record.OwnerId, Commit: 1, PublishedIndex: 1,
+		Term: getFoundingTerm(key, record), Vote: record.OwnerId, Commit: 1, PublishedIndex: 1,
 		CheckpointTerm: 1, CheckpointIndex: 1, TruncatedTerm: 1, TruncatedIndex: 1,
 		// After a restart this differs from the current boot, so the replica recovers first (I8).
 		RecoveredBootId: member.BootId,
 	})
+	// In a later boot the disk may be an old copy, from before the replica led that term.
+	if getFoundingTerm(key, record) > record.Epoch && member.ReplicaId == record.OwnerId && member.BootId == e.env.BootID {
+		e.Load(key).election.foundingTerm = getFoundingTerm(key, record)
+	}
 	return true
+}
+
+// getFoundingTerm returns the term in which each replica of a new group starts, with its vote cast for the
+// owner in record. For a new document that term has had no leader, so the owner saves the round of votes.
+func getFoundingTerm(key string, record *wire.Record) uint64 {
+	if location.IsShardKey(key) || record.Configuration.Generation > 0 {
+		return record.Epoch
+	}
+	return record.Epoch + 1
 }
 
 // isKeyOccupied reports whether a replica or a forwarding pointer of key forbids this node's replica

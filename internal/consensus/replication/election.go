@@ -37,6 +37,8 @@ type election struct {
 	earlyWaiterCount int
 	// awaitedOwnerTerm is the last term in which an attempt waited for the expected owner.
 	awaitedOwnerTerm uint64
+	// foundingTerm is a term that the replica may lead without votes, or 0. It is never stored.
+	foundingTerm uint64
 	// nextWakeAt paces the signals of a replica that cannot campaign.
 	nextWakeAt time.Duration
 }
@@ -138,6 +140,13 @@ func (e *election) isUnableToWin() bool {
 
 func (e *election) startCampaign() {
 	r := e.replica
+	if e.foundingTerm == r.Term() {
+		e.foundingTerm = 0
+		e.extendAttempt(attemptMargin)
+		r.core.LeadFoundingTerm()
+		r.finishStep()
+		return
+	}
 	// The last owner skips the pre-vote. Any later leader already has the next term or a higher
 	// one, so this cannot depose it. A voter that recovered later would find its vote in that term spent (I8).
 	isLastOwner := r.Record().OwnerId == r.ID() && r.Record().Epoch == r.Term()

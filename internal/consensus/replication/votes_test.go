@@ -27,10 +27,10 @@ func TestLeaderGrantsOnlyAPreVoteThatProvesALaterLeader(t *testing.T) {
 
 func TestStateTransferKeepsTheVoteOfItsTerm(t *testing.T) {
 	f := newFixture(t)
-	f.receiveMessage(raftpb.MsgVote, &wire.RaftMessage{From: 2, Term: 2, LogTerm: 1, Index: 1})
+	f.receiveMessage(raftpb.MsgVote, &wire.RaftMessage{From: 2, Term: 3, LogTerm: 1, Index: 1})
 	f.syncDisk()
 	require.NoError(t, f.engine.NewImport(f.key).Install(f.endpoints.findByID(2).peer, &wire.TransferHeader{
-		Record: f.Record(), SenderId: 2, ReplicaId: f.ID(), Term: 2, AppliedTerm: 2, AppliedIndex: 9, TruncatedTerm: 2, TruncatedIndex: 9,
+		Record: f.Record(), SenderId: 2, ReplicaId: f.ID(), Term: 3, AppliedTerm: 3, AppliedIndex: 9, TruncatedTerm: 3, TruncatedIndex: 9,
 	}))
 	installed := f.engine.FindState(f.key)
 	require.Equal(t, uint64(9), installed.Commit)

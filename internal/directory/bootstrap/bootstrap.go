@@ -116,7 +116,7 @@ func (i *Initializer) prepareShards(sites, unreachable []*overlay.Site) {
 		}
 		key := location.ShardKey(index)
 		first := sort.Search(len(sites), func(siteIndex int) bool { return sites[siteIndex].RingID() >= location.Position(key) })
-		chosen := i.Placer.ChooseShardNodes(key, slices.Concat(sites[first:], sites[:first]))
+		chosen := i.Placer.ChooseShardNodes(key, slices.Concat(sites[first:], sites[:first]), "")
 		shardKeys = append(shardKeys, key)
 		shardSizes = append(shardSizes, len(chosen))
 		nodes = append(nodes, chosen...)

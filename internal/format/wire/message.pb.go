@@ -65,6 +65,7 @@ type Message struct {
 	//	*Message_SiteStatus
 	//	*Message_Survey
 	//	*Message_SurveyResult
+	//	*Message_ShardSurvey
 	//	*Message_ContentChunk
 	//	*Message_WallTime
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -436,6 +437,15 @@ func (x *Message) GetSurveyResult() *SurveyResult {
 	return nil
 }
 
+func (x *Message) GetShardSurvey() *ShardSurvey {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ShardSurvey); ok {
+			return x.ShardSurvey
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetContentChunk() *ContentChunk {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ContentChunk); ok {
@@ -594,6 +604,10 @@ type Message_SurveyResult struct {
 	SurveyResult *SurveyResult `protobuf:"bytes,61,opt,name=survey_result,json=surveyResult,proto3,oneof"`
 }
 
+type Message_ShardSurvey struct {
+	ShardSurvey *ShardSurvey `protobuf:"bytes,62,opt,name=shard_survey,json=shardSurvey,proto3,oneof"`
+}
+
 type Message_ContentChunk struct {
 	ContentChunk *ContentChunk `protobuf:"bytes,42,opt,name=content_chunk,json=contentChunk,proto3,oneof"`
 }
@@ -669,6 +683,8 @@ func (*Message_SiteStatus) isMessage_Body() {}
 func (*Message_Survey) isMessage_Body() {}
 
 func (*Message_SurveyResult) isMessage_Body() {}
+
+func (*Message_ShardSurvey) isMessage_Body() {}
 
 func (*Message_ContentChunk) isMessage_Body() {}
 
@@ -1010,7 +1026,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc3\x11\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x85\x12\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1055,7 +1071,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\vsite_status\x18G \x01(\v2\x1a.bivane.wire.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x120\n" +
 	"\x06survey\x18< \x01(\v2\x16.bivane.wire.v1.SurveyH\x00R\x06survey\x12C\n" +
-	"\rsurvey_result\x18= \x01(\v2\x1c.bivane.wire.v1.SurveyResultH\x00R\fsurveyResult\x12C\n" +
+	"\rsurvey_result\x18= \x01(\v2\x1c.bivane.wire.v1.SurveyResultH\x00R\fsurveyResult\x12@\n" +
+	"\fshard_survey\x18> \x01(\v2\x1b.bivane.wire.v1.ShardSurveyH\x00R\vshardSurvey\x12C\n" +
 	"\rcontent_chunk\x18* \x01(\v2\x1c.bivane.wire.v1.ContentChunkH\x00R\fcontentChunk\x127\n" +
 	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTimeB\x06\n" +
 	"\x04body\"\x84\x02\n" +
@@ -1133,8 +1150,9 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*SiteStatus)(nil),        // 33: bivane.wire.v1.SiteStatus
 	(*Survey)(nil),            // 34: bivane.wire.v1.Survey
 	(*SurveyResult)(nil),      // 35: bivane.wire.v1.SurveyResult
-	(*ContentChunk)(nil),      // 36: bivane.wire.v1.ContentChunk
-	(*Node)(nil),              // 37: bivane.wire.v1.Node
+	(*ShardSurvey)(nil),       // 36: bivane.wire.v1.ShardSurvey
+	(*ContentChunk)(nil),      // 37: bivane.wire.v1.ContentChunk
+	(*Node)(nil),              // 38: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	7,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1171,16 +1189,17 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	33, // 31: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
 	34, // 32: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
 	35, // 33: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	36, // 34: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	2,  // 35: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 36: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	37, // 37: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 38: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	36, // 34: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
+	37, // 35: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	2,  // 36: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 37: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	38, // 38: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 39: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1232,6 +1251,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_SiteStatus)(nil),
 		(*Message_Survey)(nil),
 		(*Message_SurveyResult)(nil),
+		(*Message_ShardSurvey)(nil),
 		(*Message_ContentChunk)(nil),
 		(*Message_WallTime)(nil),
 	}

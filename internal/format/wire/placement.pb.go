@@ -627,11 +627,133 @@ func (x *SiteRTT) GetMicroseconds() uint32 {
 	return 0
 }
 
+// ShardSurvey asks which home shards the receiver holds. Another answers it.
+type ShardSurvey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*ShardReport         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSurvey) Reset() {
+	*x = ShardSurvey{}
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSurvey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSurvey) ProtoMessage() {}
+
+func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSurvey.ProtoReflect.Descriptor instead.
+func (*ShardSurvey) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ShardSurvey) GetShards() []*ShardReport {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// ShardReport lets a node estimate how long a registration in a home shard takes.
+type ShardReport struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Index              uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	OwnerSite          string                 `protobuf:"bytes,2,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
+	OwnerCoordinate    *Coordinate            `protobuf:"bytes,3,opt,name=owner_coordinate,json=ownerCoordinate,proto3" json:"owner_coordinate,omitempty"`
+	CommitMicroseconds uint32                 `protobuf:"varint,4,opt,name=commit_microseconds,json=commitMicroseconds,proto3" json:"commit_microseconds,omitempty"`
+	RecordCount        uint64                 `protobuf:"varint,5,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ShardReport) Reset() {
+	*x = ShardReport{}
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReport) ProtoMessage() {}
+
+func (x *ShardReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
+func (*ShardReport) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ShardReport) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardReport) GetOwnerSite() string {
+	if x != nil {
+		return x.OwnerSite
+	}
+	return ""
+}
+
+func (x *ShardReport) GetOwnerCoordinate() *Coordinate {
+	if x != nil {
+		return x.OwnerCoordinate
+	}
+	return nil
+}
+
+func (x *ShardReport) GetCommitMicroseconds() uint32 {
+	if x != nil {
+		return x.CommitMicroseconds
+	}
+	return 0
+}
+
+func (x *ShardReport) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 var File_bivane_wire_v1_placement_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebivane/wire/v1/placement.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x83\x03\n" +
+	"\x1ebivane/wire/v1/placement.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\x83\x03\n" +
 	"\x10PlacementHistory\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.MoveReasonR\x06reason\x12\x1f\n" +
 	"\vsource_site\x18\x02 \x01(\tR\n" +
@@ -679,7 +801,16 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\x11sync_microseconds\x18\x0f \x01(\rR\x10syncMicroseconds\"A\n" +
 	"\aSiteRTT\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\"\n" +
-	"\fmicroseconds\x18\x02 \x01(\rR\fmicroseconds*y\n" +
+	"\fmicroseconds\x18\x02 \x01(\rR\fmicroseconds\"B\n" +
+	"\vShardSurvey\x123\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.ShardReportR\x06shards\"\xdd\x01\n" +
+	"\vShardReport\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
+	"\n" +
+	"owner_site\x18\x02 \x01(\tR\townerSite\x12E\n" +
+	"\x10owner_coordinate\x18\x03 \x01(\v2\x1a.bivane.wire.v1.CoordinateR\x0fownerCoordinate\x12/\n" +
+	"\x13commit_microseconds\x18\x04 \x01(\rR\x12commitMicroseconds\x12!\n" +
+	"\frecord_count\x18\x05 \x01(\x04R\vrecordCount*y\n" +
 	"\n" +
 	"MoveReason\x12\x1b\n" +
 	"\x17MOVE_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -700,7 +831,7 @@ func file_bivane_wire_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_wire_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bivane_wire_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bivane_wire_v1_placement_proto_goTypes = []any{
 	(MoveReason)(0),          // 0: bivane.wire.v1.MoveReason
 	(*PlacementHistory)(nil), // 1: bivane.wire.v1.PlacementHistory
@@ -710,22 +841,27 @@ var file_bivane_wire_v1_placement_proto_goTypes = []any{
 	(*Survey)(nil),           // 5: bivane.wire.v1.Survey
 	(*SurveyResult)(nil),     // 6: bivane.wire.v1.SurveyResult
 	(*SiteRTT)(nil),          // 7: bivane.wire.v1.SiteRTT
-	(*Node)(nil),             // 8: bivane.wire.v1.Node
+	(*ShardSurvey)(nil),      // 8: bivane.wire.v1.ShardSurvey
+	(*ShardReport)(nil),      // 9: bivane.wire.v1.ShardReport
+	(*Node)(nil),             // 10: bivane.wire.v1.Node
+	(*Coordinate)(nil),       // 11: bivane.wire.v1.Coordinate
 }
 var file_bivane_wire_v1_placement_proto_depIdxs = []int32{
-	0, // 0: bivane.wire.v1.PlacementHistory.reason:type_name -> bivane.wire.v1.MoveReason
-	2, // 1: bivane.wire.v1.PlacementHistory.entries:type_name -> bivane.wire.v1.EntryHistory
-	4, // 2: bivane.wire.v1.EntryHistory.started:type_name -> bivane.wire.v1.Age
-	4, // 3: bivane.wire.v1.EntryHistory.typed:type_name -> bivane.wire.v1.Age
-	3, // 4: bivane.wire.v1.EntryHistory.people:type_name -> bivane.wire.v1.PersonHistory
-	4, // 5: bivane.wire.v1.PersonHistory.active:type_name -> bivane.wire.v1.Age
-	8, // 6: bivane.wire.v1.Survey.nodes:type_name -> bivane.wire.v1.Node
-	7, // 7: bivane.wire.v1.SurveyResult.sites:type_name -> bivane.wire.v1.SiteRTT
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: bivane.wire.v1.PlacementHistory.reason:type_name -> bivane.wire.v1.MoveReason
+	2,  // 1: bivane.wire.v1.PlacementHistory.entries:type_name -> bivane.wire.v1.EntryHistory
+	4,  // 2: bivane.wire.v1.EntryHistory.started:type_name -> bivane.wire.v1.Age
+	4,  // 3: bivane.wire.v1.EntryHistory.typed:type_name -> bivane.wire.v1.Age
+	3,  // 4: bivane.wire.v1.EntryHistory.people:type_name -> bivane.wire.v1.PersonHistory
+	4,  // 5: bivane.wire.v1.PersonHistory.active:type_name -> bivane.wire.v1.Age
+	10, // 6: bivane.wire.v1.Survey.nodes:type_name -> bivane.wire.v1.Node
+	7,  // 7: bivane.wire.v1.SurveyResult.sites:type_name -> bivane.wire.v1.SiteRTT
+	9,  // 8: bivane.wire.v1.ShardSurvey.shards:type_name -> bivane.wire.v1.ShardReport
+	11, // 9: bivane.wire.v1.ShardReport.owner_coordinate:type_name -> bivane.wire.v1.Coordinate
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_placement_proto_init() }
@@ -734,6 +870,7 @@ func file_bivane_wire_v1_placement_proto_init() {
 		return
 	}
 	file_bivane_wire_v1_location_proto_init()
+	file_bivane_wire_v1_overlay_proto_init()
 	file_bivane_wire_v1_placement_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -741,7 +878,7 @@ func file_bivane_wire_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_placement_proto_rawDesc), len(file_bivane_wire_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

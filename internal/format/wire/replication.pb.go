@@ -508,10 +508,12 @@ func (x *Removal) GetDiscardsCopy() bool {
 
 // Prepare asks a node to store dormant replicas durably (I6).
 type Prepare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []*KeyedRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []*KeyedRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// In place of groups: a dormant replica of the message's key whose group can never be registered. It gets no answer.
+	DiscardedGroupId uint64 `protobuf:"fixed64,2,opt,name=discarded_group_id,json=discardedGroupId,proto3" json:"discarded_group_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -549,6 +551,13 @@ func (x *Prepare) GetGroups() []*KeyedRecord {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *Prepare) GetDiscardedGroupId() uint64 {
+	if x != nil {
+		return x.DiscardedGroupId
+	}
+	return 0
 }
 
 // Start tells a node that the arbiter chose these groups.
@@ -1169,9 +1178,10 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"commitTerm\"^\n" +
 	"\aRemoval\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
-	"\rdiscards_copy\x18\x02 \x01(\bR\fdiscardsCopy\">\n" +
+	"\rdiscards_copy\x18\x02 \x01(\bR\fdiscardsCopy\"l\n" +
 	"\aPrepare\x123\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"<\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\x12,\n" +
+	"\x12discarded_group_id\x18\x02 \x01(\x06R\x10discardedGroupId\"<\n" +
 	"\x05Start\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"#\n" +
 	"\aOutcome\x12\x18\n" +

@@ -125,6 +125,7 @@ func (m *Prepare) CloneVT() *Prepare {
 		return (*Prepare)(nil)
 	}
 	r := new(Prepare)
+	r.DiscardedGroupId = m.DiscardedGroupId
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*KeyedRecord, len(rhs))
 		for k, v := range rhs {
@@ -671,6 +672,12 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiscardedGroupId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiscardedGroupId))
+		i--
+		dAtA[i] = 0x11
 	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
@@ -1348,6 +1355,9 @@ func (m *Prepare) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DiscardedGroupId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2344,6 +2354,16 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedGroupId", wireType)
+			}
+			m.DiscardedGroupId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiscardedGroupId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1352,7 +1352,9 @@ func (x *CompactionSource) GetFlags() uint32 {
 
 // Create creates the document if it does not exist.
 type Create struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The document ID is only a stem, which the entry node completes.
+	CompletesId   bool `protobuf:"varint,1,opt,name=completes_id,json=completesId,proto3" json:"completes_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1387,13 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
 	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Create) GetCompletesId() bool {
+	if x != nil {
+		return x.CompletesId
+	}
+	return false
 }
 
 // Delete erases the document for good.
@@ -1569,7 +1578,9 @@ type ShardCommand struct {
 	// Replaces older records.
 	Updates []*KeyedRecord `protobuf:"bytes,3,rep,name=updates,proto3" json:"updates,omitempty"`
 	// Lets create replace this record of a lost document, if it is still the registered one.
-	Replaced      *Record `protobuf:"bytes,15,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced *Record `protobuf:"bytes,15,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// If the key is registered, the owner answers create with its applied record, and logs nothing.
+	IsSpeculative bool `protobuf:"varint,14,opt,name=is_speculative,json=isSpeculative,proto3" json:"is_speculative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1641,13 @@ func (x *ShardCommand) GetReplaced() *Record {
 		return x.Replaced
 	}
 	return nil
+}
+
+func (x *ShardCommand) GetIsSpeculative() bool {
+	if x != nil {
+		return x.IsSpeculative
+	}
+	return false
 }
 
 // ShardRead is a linearizable read of one key's record.
@@ -2196,6 +2214,8 @@ type Response struct {
 	Subscribed bool `protobuf:"varint,8,opt,name=subscribed,proto3" json:"subscribed,omitempty"`
 	// This request created the document.
 	Created bool `protobuf:"varint,9,opt,name=created,proto3" json:"created,omitempty"`
+	// For Create with completes_id.
+	DocumentId string `protobuf:"bytes,90,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	// For Locate and Move.
 	Location *Location `protobuf:"bytes,10,opt,name=location,proto3" json:"location,omitempty"`
 	// For ShardCommand and ShardRead: the key's registered record, if any.
@@ -2312,6 +2332,13 @@ func (x *Response) GetCreated() bool {
 		return x.Created
 	}
 	return false
+}
+
+func (x *Response) GetDocumentId() string {
+	if x != nil {
+		return x.DocumentId
+	}
+	return ""
 }
 
 func (x *Response) GetLocation() *Location {
@@ -3145,8 +3172,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06source\x18\x14 \x01(\v2 .bivane.wire.v1.CompactionSourceR\x06source\"O\n" +
 	"\x10CompactionSource\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12\x14\n" +
-	"\x05flags\x18\x02 \x01(\rR\x05flags\"\b\n" +
-	"\x06Create\"\b\n" +
+	"\x05flags\x18\x02 \x01(\rR\x05flags\"+\n" +
+	"\x06Create\x12!\n" +
+	"\fcompletes_id\x18\x01 \x01(\bR\vcompletesId\"\b\n" +
 	"\x06Delete\"\b\n" +
 	"\x06Locate\"\x1a\n" +
 	"\x04Move\x12\x12\n" +
@@ -3154,12 +3182,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bRelocate\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x126\n" +
-	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xe1\x01\n" +
+	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\x88\x02\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
 	"\aupdates\x18\x03 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\aupdates\x122\n" +
-	"\breplaced\x18\x0f \x01(\v2\x16.bivane.wire.v1.RecordR\breplaced\"\x1d\n" +
+	"\breplaced\x18\x0f \x01(\v2\x16.bivane.wire.v1.RecordR\breplaced\x12%\n" +
+	"\x0eis_speculative\x18\x0e \x01(\bR\risSpeculative\"\x1d\n" +
 	"\tShardRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"J\n" +
 	"\x0eShardBatchRead\x128\n" +
@@ -3200,7 +3229,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xe7\x06\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\x88\a\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3213,7 +3242,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"subscribed\x18\b \x01(\bR\n" +
 	"subscribed\x12\x18\n" +
-	"\acreated\x18\t \x01(\bR\acreated\x124\n" +
+	"\acreated\x18\t \x01(\bR\acreated\x12\x1f\n" +
+	"\vdocument_id\x18Z \x01(\tR\n" +
+	"documentId\x124\n" +
 	"\blocation\x18\n" +
 	" \x01(\v2\x18.bivane.wire.v1.LocationR\blocation\x126\n" +
 	"\n" +

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"math"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -36,6 +37,15 @@ func (c *call) createDocument() *protocol.Error {
 	}
 	writeJSON(c.response, status, createBody{ID: c.target.DocumentID, Created: response.Created})
 	return nil
+}
+
+func (c *call) createWithGeneratedID() *protocol.Error {
+	response, failure := c.submitRequest(convert.NewGeneratedCreate())
+	if failure == nil {
+		c.response.Header().Set("Location", "/v1/docs/"+url.PathEscape(response.DocumentId))
+		writeJSON(c.response, http.StatusCreated, createBody{ID: response.DocumentId, Created: true})
+	}
+	return failure
 }
 
 func (c *call) deleteDocument() *protocol.Error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
@@ -81,6 +82,23 @@ func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, path str
 	h.serveCall(w, r, func(c *call) *protocol.Error { return c.dispatchRequest(path) })
 }
 
+// ServeCollection serves a request whose path is /v1/docs.
+func (h *Handler) ServeCollection(w http.ResponseWriter, r *http.Request) {
+	h.serveCall(w, r, func(c *call) (failure *protocol.Error) {
+		if r.Method != http.MethodPost {
+			return problem.RefuseMethod(w, r, http.MethodPost)
+		}
+		selected := endpoint{permission: auth.Write, serve: (*call).createWithGeneratedID, parameters: []string{"prefix"}}
+		query := parseQuery(r.URL.RawQuery, selected.parameters)
+		prefix, _ := query.getString("prefix")
+		c.target.DocumentID, failure = convert.DrawIDStem(prefix)
+		if failure = cmp.Or(query.failure, failure); failure != nil {
+			return failure
+		}
+		return c.serveEndpoint(selected)
+	})
+}
+
 func (h *Handler) serveCall(w http.ResponseWriter, r *http.Request, dispatch func(*call) *protocol.Error) {
 	limitBodyWait(w, r)
 	c := &call{Handler: h, response: w, request: r, controller: http.NewResponseController(w), isAbandoned: socket.WatchAbandonment(r)}
@@ -109,6 +127,10 @@ func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (fa
 	if c.target.DocumentID, failure = ParseDocumentID(escapedID); failure != nil {
 		return failure
 	}
+	return c.serveEndpoint(selected)
+}
+
+func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	grant, failure := c.config.Verifier.Authorize(auth.GetBearerToken(c.request), c.target.DocumentID, selected.permission)
 	if failure != nil {
 		return failure

@@ -62,6 +62,9 @@ func (c *connection) answerRequest(id uint32, response *wire.Response, finish fu
 		Created:  response.Created,
 		Location: convert.Location(response.Location),
 	}
+	if response.DocumentId != "" {
+		converted.DocumentId = &response.DocumentId
+	}
 	if page := response.Page; pagememo.IsLarge(page) {
 		go func() {
 			defer finish()
@@ -78,8 +81,13 @@ func validateRequest(request *protocol.Request) *protocol.Error {
 	return cmp.Or(protocol.ValidateDocumentID(request.DocumentId), checkOperationFields(request))
 }
 
-// convertRequest returns the fabric's form of request and the permission that it needs.
-func convertRequest(request *protocol.Request) (*wire.Request, auth.Permission, *protocol.Error) {
+// convertRequest returns the fabric's form of request and the permission that it needs. It extends the
+// prefix of a generated ID in request.DocumentId to a stem.
+func convertRequest(request *protocol.Request) (_ *wire.Request, _ auth.Permission, failure *protocol.Error) {
+	if request.GetCreate().GetGeneratesId() {
+		request.DocumentId, failure = convert.DrawIDStem(request.DocumentId)
+		return convert.NewGeneratedCreate(), auth.Write, cmp.Or(failure, checkOperationFields(request))
+	}
 	if failure := validateRequest(request); failure != nil {
 		return nil, "", failure
 	}

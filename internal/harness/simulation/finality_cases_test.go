@@ -38,9 +38,8 @@ func TestDelayedHomeShardReadGivesNoFinalAnswerToAnAttemptInFlight(t *testing.T)
 	// The home shard's response that the document does not exist arrives after the creation.
 	var response *wire.Response
 	s.submitWrite(router, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}, func(received *wire.Response) { response = received })
-	s.runFor(10 * time.Millisecond)
-	s.startWrite("A")
 	_, shardOwner, _ := s.runUntilStep(stepShardRead, "B", anySite)
+	s.startWrite("A")
 	shardLink := s.Block(func(from, to *world.Node) bool { return from == shardOwner && to == router })
 	s.runUntilStep(stepRegister, "A", anySite)
 	ownerLink := s.Block(func(from, to *world.Node) bool { return from == router && to == owner })

@@ -245,7 +245,7 @@ func TestMoveEndsWhenItsTargetDoesNotKnowThatItIsVoter(t *testing.T) {
 func TestDormantReplicaThatAQueryStartsRecovers(t *testing.T) {
 	s := newEmptyScript(t, newScriptConfig())
 	s.startWrite("A")
-	s.runUntilStep(stepVote, "A", anySite)
+	s.runUntilStep(stepAppend, "A", anySite)
 	s.runFor(time.Millisecond)
 	s.restartNodes(s.getNodes("ABC")...)
 	s.waitForConvergence()

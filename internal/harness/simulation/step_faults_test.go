@@ -24,7 +24,8 @@ func TestEveryFaultAtEveryStep(t *testing.T) {
 		start func(*script)
 		steps []string
 	}{
-		{"creation", func(s *script) { s.startWrite("A") }, []string{stepPrepare, stepRegister, stepVote, stepVoteResponse}},
+		// The first step is sent in the turn of the write, so the write must wait for the step's rule.
+		{"creation", func(s *script) { s.AfterFunc(0, func() { s.startWrite("A") }) }, []string{stepPrepare, stepRegister, stepAppend, stepAck}},
 		{"move", func(s *script) { s.writeAt("A"); s.startMove("A", "EDB") }, []string{
 			stepReserve, stepAddLearners, stepLastChunk, stepEnterJoint, stepLeaveJoint,
 			stepHandover, stepRemoveLearners, stepRemoval, stepPublish,

@@ -176,3 +176,17 @@ func (t *table) listShortlist() []*Site {
 	})
 	return t.selectLeading(candidates, shortlistCount, shortlistDomainCount, (*Site).IsLive)
 }
+
+// EstimateQuorumRTT returns how long owner, which is one of voters, waits for a majority of them. A nil
+// voter is an unknown site.
+func (o *Overlay) EstimateQuorumRTT(owner *Site, voters []*Site) time.Duration {
+	rtts := make([]time.Duration, len(voters))
+	for index, voter := range voters {
+		rtts[index] = unknownRTT
+		if voter != nil {
+			rtts[index] = o.EstimateRTT(owner, voter)
+		}
+	}
+	slices.Sort(rtts)
+	return rtts[len(rtts)/2]
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/directory/bootstrap"
+	"github.com/bivane/fabric/internal/directory/naming"
 	"github.com/bivane/fabric/internal/directory/upgrade"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -94,6 +95,7 @@ type Fabric struct {
 	migrator    *migration.Migrator
 	router      *routing.Router
 	sessions    *session.Manager
+	names       *naming.Generator
 	placer      *placement.Placer
 	spiller     *spill.Spiller
 	directory   *directory.Directory
@@ -131,6 +133,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
 	f.spiller = spill.New(env, f.overlay, handler)
 	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers)
+	f.names = &naming.Generator{Env: env, Overlay: f.overlay, Engine: f.engine, PrepareRoute: f.sessions.PrepareRoute}
 	f.upgrade = &upgrade.Barrier{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory, Recovery: f.recovery,
 	}

@@ -34,7 +34,7 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.engine.HandleRemoval(message.Key, body.Removal.Record)
 		from.Reply(message, wire.NewOutcome(nil))
 	case *wire.Message_Prepare:
-		w.directory.HandlePrepare(from, message)
+		w.directory.HandlePrepare(from, message, w.CheckCapacity())
 	case *wire.Message_Start:
 		w.directory.HandleStart(from, message)
 	case *wire.Message_QueryBatch:
@@ -72,6 +72,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 // HandleRouted implements overlay.Handler. These messages may also arrive directly.
 func (w wiring) HandleRouted(message *wire.Message, reply func(*wire.Message)) {
 	switch body := message.Body.(type) {
+	case *wire.Message_ShardSurvey:
+		reply(w.names.AnswerSurvey())
 	case *wire.Message_Lookup:
 		w.router.HandleLookup(message, reply)
 	case *wire.Message_Hint:

@@ -132,9 +132,10 @@ func TestRepairsArePacedByLoad(t *testing.T) {
 		}
 		return mean
 	}
-	require.InEpsilon(t, 700*time.Microsecond, measureMeanInterval(c.Nodes()[0]), 0.2)
-	c.overloadNodes(c.Nodes()[2])
-	require.Greater(t, measureMeanInterval(c.Nodes()[2]), 10*time.Millisecond)
+	owners := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool { return getFabric(node).Statistics().Replication.OwnedGroups < 50 })
+	require.InEpsilon(t, 700*time.Microsecond, measureMeanInterval(owners[0]), 0.2)
+	c.overloadNodes(owners[1])
+	require.Greater(t, measureMeanInterval(owners[1]), 10*time.Millisecond)
 }
 
 func TestDrainDoesNotShrinkHomeShardsWhileOtherNodesAreFull(t *testing.T) {

@@ -151,8 +151,8 @@ func (w wiring) DescribeBlockedRecovery(key string) *wire.Error {
 }
 
 // CreateDocument implements routing.Handler.
-func (w wiring) CreateDocument(key string, creator *wire.Request, done func(*wire.Record, bool, *wire.Error)) {
-	w.directory.CreateDocument(key, creator, done)
+func (w wiring) CreateDocument(creation routing.Creation, done func(*wire.Record, *wire.Error)) {
+	w.directory.CreateDocument(creation, done)
 }
 
 // ResolveLoss implements routing.Handler.
@@ -174,6 +174,12 @@ func (w wiring) CheckReady() *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
 		"node %q is in no cluster yet: it is joining, or `bivane init` has not run", w.env.Self.Name)
 }
+
+// CompleteID implements session.Handler.
+func (w wiring) CompleteID(stem string) string { return w.names.CompleteID(stem) }
+
+// HandleCreationFailure implements session.Handler.
+func (w wiring) HandleCreationFailure(documentID string) { w.names.HandleFailure(documentID) }
 
 // HandleEditorLoss implements session.Handler.
 func (w wiring) HandleEditorLoss(replica *replication.Replica, site string) {

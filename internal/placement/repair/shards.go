@@ -74,16 +74,15 @@ func (k *shardKeeper) reviewShard(replica *replication.Replica) {
 func (k *shardKeeper) moveToSuccessors(replica *replication.Replica, successors []*overlay.Site) bool {
 	r := k.repairer
 	members := replica.Configuration().Members
-	expected := r.Placer.ChooseShardNodes(replica.Key(), successors)
+	expected := r.Placer.ChooseShardNodes(replica.Key(), successors, r.Env.Self.Name)
 	isMisplaced := func(member *wire.Member) bool {
 		return !slices.ContainsFunc(expected, func(node *wire.Node) bool { return node.Name == member.Node.Name })
 	}
-	if len(expected) == len(members) && !slices.ContainsFunc(members, isMisplaced) {
+	if len(expected) == len(members) && !slices.ContainsFunc(members, isMisplaced) && expected[0].Name == r.Env.Self.Name {
 		return true
 	}
 	isHealthy := !slices.ContainsFunc(members, func(member *wire.Member) bool { return !r.Links.GetPeer(member.Node).IsAvailable() })
 	if isHealthy && len(expected) >= len(members) && r.Migrator.CanMove(replica) && r.activeCount < maxRepairCount {
-		selectOwner(expected, func(node *wire.Node) bool { return node.Name == r.Env.Self.Name })
 		r.moveTo(replica, migration.Plan{Voters: expected})
 	}
 	return false

@@ -78,7 +78,7 @@ func (t *route) handleAnswer(pending *pendingRequest, response *wire.Response, r
 	t.removeRequest(pending)
 	t.router.learnRecord(t.key, response.Record)
 	t.expireFailures()
-	response.RedirectCount, response.LookupHops, response.Created = pending.redirectCount, pending.lookupHops, pending.hasCreated
+	response.RedirectCount, response.LookupHops, response.Created = pending.redirectCount, pending.lookupHops, pending.hasCreated(t.record)
 	pending.finish(response, responder)
 }
 

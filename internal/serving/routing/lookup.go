@@ -33,6 +33,7 @@ type lookupState struct {
 	// searchCount is the number of searches since the last pause, which ends at searchResumesAt.
 	searchCount     int
 	searchResumesAt time.Duration
+	speculation     speculation
 }
 
 // startLookup asks the nearby hint holders and the home shard in parallel.
@@ -43,6 +44,9 @@ func (t *route) startLookup() {
 	t.router.statistics.Lookups++
 	if location.IsShardKey(t.key) {
 		t.askShardPosition()
+		return
+	}
+	if t.startSpeculation() {
 		return
 	}
 	// Hints save time, not packets.
@@ -201,21 +205,21 @@ func (t *route) isHomeShardMerelySlow() bool {
 
 // consultHomeShard gets the authoritative record. It creates the document if a request asks for that.
 func (t *route) consultHomeShard() {
+	if t.record == nil && t.awaitSpeculation() {
+		return
+	}
 	t.lookup.outstandingCount++
 	// Only a request that is older than the read may be told that the document does not exist.
 	requests := slices.Clone(t.requests)
 	creatorIndex := slices.IndexFunc(requests, (*pendingRequest).isCreating)
 	searchTimer := t.searchWhileWaiting()
-	done := func(record *wire.Record, isCreated bool, failure *wire.Error) {
+	done := func(record *wire.Record, failure *wire.Error) {
 		searchTimer.Stop()
 		t.lookup.outstandingCount--
 		if failure != nil && failure.Code != wire.ErrorCode_ERROR_CODE_OVERLOADED && !t.isClosed() {
 			t.searchWidely()
 		}
 		t.failures.cause = cmp.Or(failure, t.failures.cause)
-		if isCreated {
-			requests[creatorIndex].hasCreated = true
-		}
 		if record == nil && failure == nil {
 			t.failRequests(requests, wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_FOUND, "the document does not exist"))
 		}
@@ -225,8 +229,8 @@ func (t *route) consultHomeShard() {
 		t.router.learnRecord(t.key, record)
 	}
 	if creatorIndex >= 0 && t.record == nil {
-		t.router.handler.CreateDocument(t.key, requests[creatorIndex].request, done)
+		t.createDocument(requests[creatorIndex], false, done)
 	} else {
-		t.router.handler.ReadHomeShard(t.key, func(record *wire.Record, failure *wire.Error) { done(record, false, failure) })
+		t.router.handler.ReadHomeShard(t.key, done)
 	}
 }

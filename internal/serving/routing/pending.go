@@ -33,8 +33,9 @@ type pendingRequest struct {
 	attemptNumber uint32
 
 	redirectCount, lookupHops uint32
-	hasCreated                bool
-	effect                    effect
+	// createdGroupID is the last group that was prepared for the request.
+	createdGroupID uint64
+	effect         effect
 }
 
 func (p *pendingRequest) abandonAttempt() {

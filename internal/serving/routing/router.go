@@ -40,7 +40,7 @@ type Handler interface {
 	// ReadHomeShard reads the record of a document from its home shard, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 	// CreateDocument creates the document unless it exists, and returns its record.
-	CreateDocument(key string, creator *wire.Request, done func(record *wire.Record, isCreated bool, failure *wire.Error))
+	CreateDocument(creation Creation, done func(*wire.Record, *wire.Error))
 	// ResolveLoss returns known, which is not older than registered, a newer record, or the error of a lost
 	// document. It replaces a lost document if replacer is not nil.
 	ResolveLoss(key string, known, registered *wire.Record, replacer *wire.Request, done func(*wire.Record, *wire.Error))

@@ -29,6 +29,10 @@ type Handler interface {
 	CheckReady() *wire.Error
 	// ReadReplica implements cache.Sources.ReadReplica.
 	ReadReplica(key string, start cache.Position, endSeq uint64) (*wire.Page, *wire.Fragment)
+	// CompleteID returns the ID of a new document, which starts with stem.
+	CompleteID(stem string) string
+	// HandleCreationFailure reports that a document with such an ID could not be created.
+	HandleCreationFailure(documentID string)
 	// HandleEditorChange reports that the editors of an owned document have changed.
 	HandleEditorChange(replica *replication.Replica)
 	// HandleEditorLoss precedes the change by which a link failure, and not a close, removes the editors of site.
@@ -74,6 +78,10 @@ func (m *Manager) SessionCount() int { return m.sessionCount }
 
 // Submit implements service.Service.
 func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	if request.GetCreate().GetCompletesId() {
+		m.createWithGeneratedID(documentID, request, done)
+		return
+	}
 	key := location.DocumentKey(documentID)
 	respond := func(response *wire.Response, _ *link.Peer) {
 		response.Error = checkHistory(request.HistoryId, response)

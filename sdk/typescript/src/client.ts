@@ -160,6 +160,19 @@ export class Client extends Emitter<ClientEvents> {
     return (await this.runOperation(documentId, { create: {} }, options)).created;
   }
 
+  /**
+   * Creates a document whose generated ID starts with `prefix`, and returns that ID. It is faster than
+   * `create`. `getToken` is called with `prefix`. A retry may leave an empty document behind.
+   */
+  async createWithPrefix(prefix: string, options: RequestOptions = {}): Promise<string> {
+    validation.validateIdPrefix(prefix);
+    const request = { documentId: prefix, create: { generatesId: true } };
+    const response = await this.retryAttempts(prefix, options, (connection, { token }, signal) =>
+      sendRequest(connection, { ...request, token }, signal),
+    );
+    return response.documentId!;
+  }
+
   /** Returns the document's owner and replicas, confirmed by the owner. */
   async locate(documentId: string, options: RequestOptions = {}): Promise<protocol.Location> {
     return (await this.runOperation(documentId, { locate: {} }, options)).location!;
@@ -298,9 +311,18 @@ export class Client extends Emitter<ClientEvents> {
   private runRequest<T>(
     documentId: string,
     options: RequestOptions,
-    send: (connection: Connection, credentials: Credentials, signal: AbortSignal) => Promise<T>,
+    send: SendAttempt<T>,
   ): Promise<T> {
     validation.validateDocumentId(documentId);
+    return this.retryAttempts(documentId, options, send);
+  }
+
+  /** `runRequest` for a `documentId` that may be a prefix. */
+  private retryAttempts<T>(
+    documentId: string,
+    options: RequestOptions,
+    send: SendAttempt<T>,
+  ): Promise<T> {
     const { connector } = this.context;
     const attempt = async (signal: AbortSignal) => {
       connector.throwIfClosed();
@@ -316,6 +338,12 @@ export class Client extends Emitter<ClientEvents> {
     return retryRequest(options, attempt, () => connector.connection?.isTransferring ?? false);
   }
 }
+
+type SendAttempt<T> = (
+  connection: Connection,
+  credentials: Credentials,
+  signal: AbortSignal,
+) => Promise<T>;
 
 function getEndpoint({ hello, url }: Connection): Endpoint {
   return { site: hello.site, node: hello.node, url };

@@ -27,6 +27,17 @@ export function validateDocumentId(documentId: string): void {
   );
 }
 
+const GENERATED_ID_BYTES = 26;
+
+/** Throws "invalid_document_id" unless a generated document ID can start with `prefix`. */
+export function validateIdPrefix(prefix: string): void {
+  if (typeof prefix === "string" && isValidId(prefix + "A".repeat(GENERATED_ID_BYTES))) return;
+  throw new BivaneError(
+    "invalid_document_id",
+    `prefix must be up to ${MAX_ID_BYTES - GENERATED_ID_BYTES} bytes of UTF-8`,
+  );
+}
+
 /** Throws "invalid_client_id" unless `clientId` can name a client. */
 export function validateClientId(clientId: string): void {
   if (isValidId(clientId)) return;

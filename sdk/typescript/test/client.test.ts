@@ -122,6 +122,19 @@ test("a request does not wait for the retry hint of a node that the client has l
   expect(await client.create("document")).toBe(true);
 });
 
+test("creates a document with a generated ID", async () => {
+  const node = await MockNode.start("london");
+  node.answerMessage = ({ request }) => {
+    const suffix = request?.create?.generatesId ? "GENERATED" : "";
+    return [{ response: { ...EMPTY_RESPONSE, documentId: request?.documentId + suffix } }];
+  };
+  const client = createClient({ sites: [node.describeSite()] });
+  expect(await client.createWithPrefix("")).toBe("GENERATED");
+  expect(await client.createWithPrefix("team/")).toBe("team/GENERATED");
+  const oversized = client.createWithPrefix("x".repeat(231));
+  await expect(oversized).rejects.toHaveProperty("code", "invalid_document_id");
+});
+
 test("refuses a token or a site name that is too large to send", async () => {
   const oversized = "x".repeat(100_000);
   const session = createClient({ sites: [], getToken: () => oversized }).open("document");

@@ -181,16 +181,13 @@ func receiveResult(ctx context.Context, results <-chan error) error {
 // scheduleWorkload schedules the document's open, edits, moves and reads.
 func (d *document) scheduleWorkload() {
 	start := -d.generator.job.Scenario.Warmup.Duration
-	if d.plan.OpenTime == workload.BeforeWarmup {
+	switch {
+	case d.plan.Group.CreatedAt == scenario.Generated:
+		d.scheduleOnce(max(start, d.plan.OpenTime), d.createWithGeneratedID)
+	case d.plan.OpenTime == workload.BeforeWarmup:
 		d.withLock(func() { d.startTyping(start) })
-	} else {
-		d.scheduleOnce(d.plan.OpenTime, func(scheduled time.Duration) {
-			d.isOpen = true
-			d.addMembers()
-			d.openSessions(scheduled)
-			d.startTyping(scheduled)
-			d.handleArrival()
-		})
+	default:
+		d.scheduleOnce(d.plan.OpenTime, func(scheduled time.Duration) { d.openDocument(scheduled, scheduled) })
 	}
 	for _, member := range d.phase.Members {
 		if member.OpenTime > d.plan.OpenTime {

@@ -12,6 +12,36 @@ import (
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 )
 
+func (d *document) openDocument(requested, typingStart time.Duration) {
+	d.isOpen = true
+	d.addMembers()
+	d.openSessions(requested)
+	d.startTyping(typingStart)
+	d.handleArrival()
+}
+
+// createWithGeneratedID gives the document its ID, and then opens it. The latencies of those opens include the creation.
+func (d *document) createWithGeneratedID(scheduled time.Duration) {
+	g := d.generator
+	g.requests.startTask(func(ctx context.Context) {
+		documentID, err := g.connections.getSharedClient(d.plan.CreationSite).CreateWithPrefix(ctx, d.plan.ID+"/")
+		if err != nil {
+			d.reportFailure("the creation", explainError(ctx, err))
+			return
+		}
+		now := g.getTime()
+		if scheduled >= 0 {
+			d.updateGroup(func(group *result.Group) { group.Create.Record(result.ToMilliseconds(now - scheduled)) })
+		}
+		d.withLock(func() {
+			if d.plan.ID, d.doesExist = documentID, true; now < d.plan.CloseTime {
+				d.openDocument(scheduled, now)
+				d.openSessions(now) // These are the viewers whose time has come meanwhile.
+			}
+		})
+	})
+}
+
 // closeSessions ends each session once its edits are acknowledged.
 func (d *document) closeSessions(scheduled time.Duration) {
 	for _, member := range slices.Concat(d.members, d.background, d.leftBehind) {

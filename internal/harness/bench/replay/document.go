@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 	"github.com/bivane/fabric/internal/harness/bench/workload"
 	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -29,6 +31,7 @@ type document struct {
 	owner                     int
 	movedAt, handoverPath     time.Duration
 	phase                     *phase
+	creationDuration          time.Duration
 }
 
 // phase is a workload.Phase and how the document followed its users.
@@ -51,7 +54,7 @@ func (d *document) drawNode(site int) *world.Node {
 }
 
 func (d *document) loadContent(remainingBytes int, done func()) {
-	if d.plan.Group.CreatedAt == scenario.FirstEdit {
+	if d.plan.Group.CreatedAt == scenario.FirstEdit || d.plan.Group.CreatedAt == scenario.Generated {
 		done()
 		return
 	}
@@ -68,6 +71,35 @@ func (d *document) loadContent(remainingBytes int, done func()) {
 }
 
 func (d *document) scheduleWorkload() {
+	if d.plan.Group.CreatedAt == scenario.Generated {
+		d.run.scheduleAt(d.plan.OpenTime, d.createWithGeneratedID)
+	} else {
+		d.schedulePhases()
+	}
+}
+
+// createWithGeneratedID precedes the opens, whose latencies include it.
+func (d *document) createWithGeneratedID() {
+	r, request := d.run, &wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{CompletesId: true}}}
+	testbed.ConnectTo(d.drawNode(d.plan.CreationSite)).Submit(d.plan.ID+"/", request, func(response *wire.Response) {
+		if response.Error != nil {
+			r.measurements.ClientErrors++
+			r.AfterFunc(testbed.ReconnectDelay, d.createWithGeneratedID)
+			return
+		}
+		d.plan.ID, r.documents[location.DocumentKey(response.DocumentId)] = response.DocumentId, d
+		d.creationDuration = r.getTime() - max(d.plan.OpenTime, -r.plan.Scenario.Warmup.Duration)
+		if members := d.plan.Phases[0].Members; len(members) > 0 {
+			d.creationDuration += r.plan.GetUserRTT(members[0].User, d.plan.CreationSite)
+		}
+		if d.plan.OpenTime >= 0 {
+			d.group.Create.Record(result.ToMilliseconds(d.creationDuration))
+		}
+		d.schedulePhases()
+	})
+}
+
+func (d *document) schedulePhases() {
 	for index := range d.plan.Phases {
 		next := &d.plan.Phases[index]
 		d.run.scheduleAt(max(next.Start, d.plan.OpenTime), func() { d.startPhase(next) })

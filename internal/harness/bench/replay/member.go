@@ -51,6 +51,9 @@ func (m *member) openSession() {
 	r := m.document.run
 	m.Disconnect()
 	m.HasSession, m.Options.Editor, m.openedAt = true, m.plan.IsEditor, r.getTime()
+	if m.document.phase.Mode == "" {
+		m.openedAt -= m.document.creationDuration
+	}
 	m.Options.Subject, m.Options.IsBot = m.plan.Subject, m.plan.IsBot
 	m.Connect()
 	r.sessionCount++

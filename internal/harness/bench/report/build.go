@@ -77,7 +77,7 @@ func buildGroup(group *result.Group, duration time.Duration) Group {
 		OpenMs:           newDistribution(&group.Open), ReadMs: newDistribution(&group.Read), Moves: moves,
 		OpenFloorMs: newDistribution(&group.OpenFloor), OpenExcessMs: newDistribution(&group.OpenExcess),
 		UnaffectedAckMs: newDistribution(&group.UnaffectedAck), PresenceMs: newDistribution(&group.Presence),
-		SnapshotMs: newDistribution(&group.Snapshot), DeleteMs: newDistribution(&group.Delete),
+		SnapshotMs: newDistribution(&group.Snapshot), CreateMs: newDistribution(&group.Create), DeleteMs: newDistribution(&group.Delete),
 	}
 }
 

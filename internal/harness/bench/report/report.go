@@ -106,6 +106,7 @@ type Group struct {
 	UnaffectedAckMs  Distribution `json:"unaffected_ack_ms"`
 	PresenceMs       Distribution `json:"presence_ms"`
 	SnapshotMs       Distribution `json:"snapshot_ms"`
+	CreateMs         Distribution `json:"create_ms"`
 	DeleteMs         Distribution `json:"delete_ms"`
 	ReadMs           Distribution `json:"read_ms"`
 	Moves            Moves        `json:"moves"`

@@ -24,7 +24,8 @@ func (g Group) ListDistributions() []NamedDistribution {
 	return []NamedDistribution{
 		{"ack_ms", g.AckMs}, {"floor_ms", g.FloorMs}, {"excess_ms", g.ExcessMs}, {"overhead_ms", g.OverheadMs},
 		{"delivery_ms", g.DeliveryMs}, {"delivery_excess_ms", g.DeliveryExcessMs}, {"presence_ms", g.PresenceMs},
-		{"open_ms", g.OpenMs}, {"open_excess_ms", g.OpenExcessMs}, {"read_ms", g.ReadMs}, {"snapshot_ms", g.SnapshotMs}, {"delete_ms", g.DeleteMs},
+		{"open_ms", g.OpenMs}, {"open_excess_ms", g.OpenExcessMs}, {"read_ms", g.ReadMs}, {"snapshot_ms", g.SnapshotMs},
+		{"create_ms", g.CreateMs}, {"delete_ms", g.DeleteMs},
 		{"moves.follow_ms", g.Moves.FollowMs}, {"moves.ack_ms", g.Moves.AckMs},
 	}
 }

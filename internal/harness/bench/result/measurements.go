@@ -44,8 +44,8 @@ type Group struct {
 
 	Ack, Floor, Excess, Overhead, Delivery, DeliveryExcess, Open, Read, Follow, HandoverAck histogram.Histogram
 	// HandoverExcess is the part of HandoverAck above the user's RTT and floor.Model.GetHandoverPath.
-	HandoverExcess                                                   histogram.Histogram
-	OpenFloor, OpenExcess, Presence, Snapshot, Delete, UnaffectedAck histogram.Histogram
+	HandoverExcess                                                           histogram.Histogram
+	OpenFloor, OpenExcess, Presence, Snapshot, Create, Delete, UnaffectedAck histogram.Histogram
 	// MoveCounts counts moves by document ID.
 	MoveCounts map[string]int
 }
@@ -201,6 +201,7 @@ func (g *Group) Merge(other *Group) {
 	g.OpenExcess.Merge(&other.OpenExcess)
 	g.Presence.Merge(&other.Presence)
 	g.Snapshot.Merge(&other.Snapshot)
+	g.Create.Merge(&other.Create)
 	g.Delete.Merge(&other.Delete)
 	g.UnaffectedAck.Merge(&other.UnaffectedAck)
 	g.Read.Merge(&other.Read)

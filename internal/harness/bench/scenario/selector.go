@@ -21,6 +21,7 @@ const (
 	Busiest   Selector = "busiest"
 	Editors   Selector = "editors"
 	FirstEdit Selector = "first-edit"
+	Generated Selector = "generated"
 	// These stand for one site, and the region of another, which the seed draws for the whole run.
 	RandomSite   Selector = "random-site"
 	RandomRegion Selector = "random-region"
@@ -93,7 +94,7 @@ func (s *Scenario) ListSelectors() []Selector {
 	for _, fault := range s.Faults {
 		selectors = append(selectors, fault.Target, fault.Peers)
 	}
-	return slices.DeleteFunc(selectors, func(s Selector) bool { return s == Busiest || s == Editors || s == FirstEdit })
+	return slices.DeleteFunc(selectors, func(s Selector) bool { return s == Busiest || s == Editors || s == FirstEdit || s == Generated })
 }
 
 // ListNamedSites returns the names in the scenario's site:NAME selectors.

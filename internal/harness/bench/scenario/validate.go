@@ -146,7 +146,8 @@ func (v *validator) checkGroup(group Group) {
 	}
 	checkBounds(v, "spread_km", group.SpreadKm, 0, maxDistanceKm)
 	v.requireCondition(group.Turn.Duration == 0 || group.Turn.Duration >= time.Millisecond, "turn", "is %v, expected 0s or at least 1ms", group.Turn)
-	v.checkSelector("created_at", group.CreatedAt, Editors, FirstEdit)
+	v.checkSelector("created_at", group.CreatedAt, Editors, FirstEdit, Generated)
+	v.requireCondition(group.CreatedAt != Generated || !group.Idle, "created_at", "is %q, but an idle group has no editor to create it", Generated)
 	v.checkDuration("open_over", group.OpenOver)
 	checkRange(v, "tabs", group.Tabs, 1, maxTabCount)
 	checkBounds(v, "idle_tabs", group.IdleTabs, 0, maxSessionCount)

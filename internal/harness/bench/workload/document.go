@@ -116,7 +116,7 @@ func (p *Plan) buildDocument(group *groupPlan, index int, period lifetime, centr
 		Phases:         []Phase{p.drawFirstPhase(group, period.slot, centre, random)},
 		CloseTime:      period.end,
 		IsSuccessor:    period.generation > 0,
-		IsNew:          period.isNew || group.CreatedAt == scenario.FirstEdit,
+		IsNew:          period.isNew || group.CreatedAt == scenario.FirstEdit || group.CreatedAt == scenario.Generated,
 		IsDeleted:      period.isDeleted,
 	}
 	document.scheduleOpens(group.openRanks[period.slot], period.start)
@@ -128,7 +128,7 @@ func (p *Plan) buildDocument(group *groupPlan, index int, period lifetime, centr
 			document.Phases = append(document.Phases, p.drawNextPhase(document, move, random))
 		}
 	}
-	if group.CreatedAt != scenario.Editors && group.CreatedAt != scenario.FirstEdit {
+	if group.CreatedAt != scenario.Editors && group.CreatedAt != scenario.FirstEdit && group.CreatedAt != scenario.Generated {
 		document.CreationSite = p.DrawSite(random, group.CreatedAt)
 	} else if members := document.Phases[0].Members; len(members) > 0 {
 		document.CreationSite = members[0].Site

@@ -161,8 +161,13 @@ func (s *Service) findDocument(documentID string, create bool) (found *document,
 }
 
 func (s *Service) executeRequest(documentID string, request *wire.Request) *wire.Response {
+	var generatedID string
+	if request.GetCreate().GetCompletesId() {
+		generatedID = documentID + "AAAA"
+		documentID = generatedID
+	}
 	document, created, failure := s.findDocument(documentID, request.CreatesDocument())
-	response := &wire.Response{Created: created, Error: failure}
+	response := &wire.Response{Created: created, Error: failure, DocumentId: generatedID}
 	if failure != nil {
 		return response
 	}

@@ -469,6 +469,8 @@ export interface Read {
 
 /** Create creates the document if it does not exist. */
 export interface Create {
+  /** Request.document_id is a prefix, which may be empty. Each such request creates a document with a new ID. */
+  generatesId?: boolean | undefined;
 }
 
 /** Locate returns the document's location, confirmed by its owner. */
@@ -511,6 +513,8 @@ export interface Response {
     | undefined;
   /** For CompactYjsDocument. */
   snapshotBytes: number;
+  /** For Create with generates_id. */
+  documentId?: string | undefined;
 }
 
 /** Location says where a document is. */
@@ -3003,11 +3007,14 @@ export const Read: MessageFns<Read> = {
 };
 
 function createBaseCreate(): Create {
-  return {};
+  return { generatesId: undefined };
 }
 
 export const Create: MessageFns<Create> = {
-  encode(_: Create, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+  encode(message: Create, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.generatesId !== undefined) {
+      writer.uint32(8).bool(message.generatesId);
+    }
     return writer;
   },
 
@@ -3024,6 +3031,14 @@ export const Create: MessageFns<Create> = {
       while (reader.pos < end) {
         const tag = reader.uint32();
         switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.generatesId = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -3222,7 +3237,15 @@ export const Delete: MessageFns<Delete> = {
 };
 
 function createBaseResponse(): Response {
-  return { error: undefined, route: undefined, page: undefined, created: false, location: undefined, snapshotBytes: 0 };
+  return {
+    error: undefined,
+    route: undefined,
+    page: undefined,
+    created: false,
+    location: undefined,
+    snapshotBytes: 0,
+    documentId: undefined,
+  };
 }
 
 export const Response: MessageFns<Response> = {
@@ -3244,6 +3267,9 @@ export const Response: MessageFns<Response> = {
     }
     if (message.snapshotBytes !== 0) {
       writer.uint32(48).uint64(message.snapshotBytes);
+    }
+    if (message.documentId !== undefined) {
+      writer.uint32(122).string(message.documentId);
     }
     return writer;
   },
@@ -3307,6 +3333,14 @@ export const Response: MessageFns<Response> = {
             }
 
             message.snapshotBytes = longToNumber(reader.uint64());
+            continue;
+          }
+          case 15: {
+            if (tag !== 122) {
+              break;
+            }
+
+            message.documentId = reader.string();
             continue;
           }
         }
