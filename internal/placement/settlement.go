@@ -48,8 +48,9 @@ func (t *tracker) restrictCandidates(entries []weightedSite, candidates []candid
 		t.gainSince = 0
 		return candidates, false
 	}
-	if t.countReversals() > 1 && !t.isFailover && !p.overlay.LocalSite().HasImpairedNode() {
-		// The delay follows the document, so it probably comes from the document's own load.
+	// A delay that no site has published may be one flap of a link, or may come from the document's own load.
+	hasTraveller := p.env.Clock.Now() < t.arrivalDeadline+reconnectPeriod
+	if !t.isFailover && !hasTraveller && !p.overlay.LocalSite().HasImpairedNode() {
 		return candidates, true
 	}
 	urgent := slices.DeleteFunc(slices.Clone(candidates), func(listed candidate) bool {
