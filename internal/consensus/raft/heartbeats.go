@@ -33,8 +33,13 @@ func (l *Leader) SendHeartbeat(recipient *Progress) {
 }
 
 func (l *Leader) handleHeartbeatResponse(sender *Progress, readCount uint64) {
-	sender.flow.MsgAppFlowPaused = false
+	isForRead := readCount > sender.confirmedReadCount
 	sender.confirmedReadCount = max(sender.confirmedReadCount, readCount)
+	if isForRead && (sender.flow.MsgAppFlowPaused || sender.Phase() == PhasePipelining) {
+		// This answer needs no sync, so it overtakes those to the appends in flight and says nothing about them.
+		return
+	}
+	sender.flow.MsgAppFlowPaused = false
 	if sender.flow.Match < l.core.log.last.Index || sender.Phase() == PhaseProbing {
 		l.sendAppend(sender, true)
 	}

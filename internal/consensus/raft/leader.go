@@ -53,6 +53,9 @@ func (c *Core) ResumeTerm(readCount uint64) {
 		core: c, isMoving: location.IsMoving(c.getConfiguration()), firstIndex: last.Index, sentReadCount: readCount, takenReadCount: readCount,
 	}
 	leader.progressList = leader.matchMembers(c.getConfiguration().Members, newProbingFlow(last.Index+1))
+	for index := range leader.progressList {
+		leader.progressList[index].confirmedReadCount = readCount
+	}
 	leader.FindProgress(c.state.ReplicaId).flow.MaybeUpdate(last.Index)
 	c.role, c.leader, c.leaderID = RoleLeader, leader, c.state.ReplicaId
 }
