@@ -71,6 +71,7 @@ func (a *applier) applyEntries() {
 func (a *applier) applyConfiguration(entry *wire.Entry) {
 	r, e := a.replica, a.replica.engine
 	record, previous := disk.Decode[wire.Record](entry.Data), r.Configuration()
+	e.members.shareMembers(record.Configuration, e.encodeBuffer[:])
 	a.setRecord(record)
 	e.countMembers(record.Configuration, 1)
 	e.countMembers(previous, -1)

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -56,13 +54,9 @@ func (e *Engine) readState(key string) *wire.ReplicaState {
 	return state
 }
 
-// cacheState takes a state that has just been decoded. Sharing its nodes saves about half of its memory.
+// cacheState takes a state that has just been decoded.
 func (e *Engine) cacheState(key string, state *wire.ReplicaState) {
-	for _, member := range state.Record.Configuration.Members {
-		if peer := e.links.FindPeer(member.Node.Name); peer != nil && proto.Equal(peer.Node(), member.Node) {
-			member.Node = peer.Node()
-		}
-	}
+	e.members.shareMembers(state.Record.Configuration, e.encodeBuffer[:])
 	e.states.addState(key, state)
 }
 
@@ -83,6 +77,7 @@ func (e *Engine) readForwardingPointer(key string) *wire.Record {
 
 // createState stores the metadata of a new replica.
 func (e *Engine) createState(key string, state *wire.ReplicaState) {
+	e.members.shareMembers(state.Record.Configuration, e.encodeBuffer[:])
 	e.writeState(key, state)
 	e.countReplica(state, 1)
 }

@@ -106,6 +106,7 @@ type Engine struct {
 	orphans      *orphanCollector
 	isStopping   bool
 	statistics   Statistics
+	members      memberTable
 	// maxReadCount is the highest raft.Leader.ReadCount of the leaderships that have ended.
 	maxReadCount uint64
 	encodeBuffer [16 << 10]byte
@@ -114,7 +115,8 @@ type Engine struct {
 // NewEngine reads the replica metadata of the store. It loads no replica.
 func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Engine {
 	engine := &Engine{
-		env: env, links: links, handler: handler,
+		members: memberTable{},
+		env:     env, links: links, handler: handler,
 		replicas: map[string]*Replica{}, sharedCounts: link.WatchCounts{}, spareQueues: map[*link.Peer]*spareQueue{},
 	}
 	engine.responses.disk = env.Disk

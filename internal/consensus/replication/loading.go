@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
@@ -40,31 +42,36 @@ func (e *Engine) unloadIdleReplicas() {
 	if e.unloadCursor == 0 {
 		e.unloadCursor = len(e.loaded)
 	}
+	// Idle replicas are a cache, so they give their memory to new ones.
+	isMemoryShort, pause := e.env.Admission.GetFreeBytes(admission.Background) < 0, unloadPause
+	if isMemoryShort {
+		pause = host.NextTurnDelay
+	}
 	for budget := maxIdleChecksPerTurn; budget > 0; budget-- {
 		e.unloadCursor = min(e.unloadCursor, len(e.loaded))
 		if e.unloadCursor == 0 {
 			break
 		}
 		e.unloadCursor--
-		if replica := e.loaded[e.unloadCursor]; replica.isIdle() {
+		if replica := e.loaded[e.unloadCursor]; replica.isIdle(isMemoryShort) {
 			replica.closeIdle()
 			budget -= idleChecksPerUnload
 		}
 	}
 	if e.unloadCursor > 0 {
-		e.unloadTimer.Reset(unloadPause)
+		e.unloadTimer.Reset(pause)
 	} else if len(e.loaded) > 0 {
 		e.unloadTimer.Reset(unloadInterval)
 	}
 }
 
-func (r *Replica) isIdle() bool {
+func (r *Replica) isIdle(isMemoryShort bool) bool {
 	idleDuration := r.engine.getTime() - r.lastUsedAt
 	switch {
 	case r.pinCount > 0 || idleDuration < minimumIdleTimeout || r.election.phase != electionIdle:
 		return false
 	case r.leadership != nil:
-		return !r.isMonitored && !HasOwnerDuties(r.state) && (!r.hasServed || idleDuration >= ownerIdleTimeout)
+		return !r.isMonitored && !HasOwnerDuties(r.state) && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout)
 	default:
 		return r.core.LeaderID() == 0 || !r.core.IsVoter() || r.Configuration().Deleted || idleDuration >= followerIdleTimeout
 	}

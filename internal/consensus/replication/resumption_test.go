@@ -31,3 +31,16 @@ func TestAnswerFromBeforeTheCloseConfirmsNoReadOfAResumedTerm(t *testing.T) {
 	answerNewRead()
 	require.Equal(t, 2, replyCount)
 }
+
+func TestAnswerToAReadCausesNoSecondCopyOfAnAppend(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.Propose([]byte("edit"))
+	f.ReplyWhenConfirmed(func(*wire.Response) {}, func() *wire.Response { return &wire.Response{} })
+	f.endTurn()
+	answerHeartbeat := func() []*wire.RaftMessage {
+		f.receiveMessage(raftpb.MsgHeartbeatResp, &wire.RaftMessage{From: 2, Term: f.Term(), Index: f.core.Leader().ReadCount()})
+		return f.endTurn()
+	}
+	require.Empty(t, answerHeartbeat())
+	require.Len(t, answerHeartbeat(), 1, "the answer to a retransmission")
+}

@@ -75,3 +75,14 @@ func TestReplacedOwnerThatResumesItsTermGivesNoOldAnswer(t *testing.T) {
 	partition.Heal()
 	require.Equal(t, []string{"a", "b"}, c.readEdits(0, 0))
 }
+
+func TestIdleDocumentClosesEarlyWhileMemoryIsShort(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	owner, key := c.listRankedReplicas()[0], location.DocumentKey(documentID)
+	c.RunFor(8 * time.Second)
+	require.NotNil(t, getFabric(owner).Engine().Find(key))
+	owner.Environment().Admission.SetMemory(100<<20, 80<<20)
+	c.RunFor(3 * time.Second)
+	require.Nil(t, getFabric(owner).Engine().Find(key))
+}
