@@ -26,3 +26,18 @@ and a rollback, and 30,000 random walks. A resumption in a later boot gives an o
 The first runs of the model held trivially, because the new step was never enabled. The ablation showed that by holding too.
 
 The close still sends a heartbeat and a signal. Without them, followers stay in memory for 5 minutes and are stored with an uncommitted tail.
+
+## Results
+
+In the simulator, the open and first edit of a closed document now take less than 1.1 times as long as those of an open one.
+
+CPU time fell far less than the round trips. `tools/jetstream-bench --cold-opens --documents 60000` gives the time of all three nodes for one open and edit. These are single runs on a busy machine.
+
+| build | µs |
+|---|---|
+| 4039bb0 | 333 |
+| With resumed terms, and with the site cache and admission that were added meanwhile | 336 |
+| No append for the answer to a read's heartbeat, and members shared between replicas | 296 |
+
+The profile is flat. Point reads and scans of the store are 37%, of which the three replicas' metadata are half, and allocation is 14%.
+Sharing the members also cut the memory of three nodes with 100,000 open documents from 4,369 to 3,855 MB, at an unchanged 36,000 edits/s.
