@@ -52,6 +52,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [presence.md](presence.md): keeping cursors correct across moves, failovers and disconnections.
 - [conditional-append.md](conditional-append.md): keeping nearby editors from starving a distant one.
 - [large-snapshots.md](large-snapshots.md): writing a large snapshot in parts.
+- [creation.md](creation.md): the round trips of a creation, and generated IDs.
 - [large-writes.md](large-writes.md): keeping large edits and snapshots from delaying other documents.
 - [site-cache.md](site-cache.md): sending a popular document to each site once.
 

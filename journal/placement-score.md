@@ -100,3 +100,34 @@ take one, because only edits that gain pay for a move.
 A new owner that knew nothing saw one region's HTTP writers, concluded that the others had left, and moved the document
 again within 4 s. The history now carries up to six entry sites. A new owner also waits 1.5 s, because the nearest
 subscribers reach it first.
+
+## Replacing the fitted term
+
+The term between 130 and 160 ms helped only the one quantile that it was fitted to. This static model puts 3,000 two-location
+documents at their best sites, and gives the ack p99 / p99.9 of all edits when those documents have 4%, 8% or 30% of them.
+
+| score | mean | 4% | 8% | 30% | measured map: mean | 8% |
+|---|---|---|---|---|---|---|
+| blend | 78.1 | 115 / 212 | 154 / 238 | 202 / 279 | 86.7 | 163 / 229 |
+| blend and the fitted term | 78.8 | 116 / 213 | 143 / 238 | 204 / 279 | 87.1 | 157 / 233 |
+| minimax | 90.6 | 125 / 177 | 153 / 186 | 174 / 208 | 97.2 | 158 / 193 |
+| cubic mean | 84.5 | 114 / 185 | 144 / 200 | 177 / 216 | 91.8 | 155 / 198 |
+| blend and twice the excess above 100 ms | 82.8 | 110 / 198 | 138 / 212 | 193 / 233 | 89.8 | 154 / 213 |
+| blend, half that excess and its square / 50 ms | 83.1 | 116 / 184 | 144 / 200 | 177 / 216 | 90.7 | 155 / 199 |
+| **blend and its square / 100 ms** | 81.5 | 119 / 191 | 146 / 204 | 179 / 217 | 89.5 | 156 / 204 |
+
+None of about 50 rules reached both 140 and 200 at 8%. The sixth row came nearest, but its mean excess in `distant-teams.toml` was 12.4, 12.5 and
+13.5 ms, against a bound of 13. The chosen rule has 8.7 and 10.1 ms with the first and third of those seeds, and 10.3 on the measured map.
+
+A replay of 1,500 such documents on 303 sites, in which p90 and p99 are about the peak's p99.2 and p99.92:
+
+| score | mean | p90 | p99 |
+|---|---|---|---|
+| fitted term | 77.2 | 156 | 275 |
+| sixth row (c7c9ead) | 82.6 | 152 | 200 |
+| chosen | 80.4 | 153 | 199 |
+
+Any convex penalty lets one distant editor pull a document away from a large team. Limiting it to a multiple of the mean could not
+both move a 2:1 document and keep a 3:1 one. The slowest 30% of the people therefore count only with the excess of the next.
+
+The entry site as a second replica was not built. It needs a new rule of consensus.

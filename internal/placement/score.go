@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// Users perceive a latency up to noticeableLatency as immediate. The score adds penaltySlope of any
-	// excess, and the square of the excess divided by penaltyScale.
+	// Users perceive a latency up to noticeableLatency as immediate. The score adds the square of any
+	// excess, divided by noticeableLatency.
 	noticeableLatency = 100 * time.Millisecond
-	penaltySlope      = 0.5
-	penaltyScale      = 50 * time.Millisecond
 	// The slowest outlierShare of the people add no more of that than the next, so that they do not slow a large team.
 	outlierShare = 0.3
 	// localRadius is the RTT within which all editors must be for only nearby sites to be scored.
@@ -79,7 +77,7 @@ func computePenalty(latencies []weightedLatency, totalWeight float64) float64 {
 			excess = max(0, next.latency-float64(noticeableLatency))
 		}
 		fasterWeight += next.weight
-		sum += next.weight * excess * (penaltySlope + excess/float64(penaltyScale))
+		sum += next.weight * excess * excess / float64(noticeableLatency)
 	}
 	return sum / totalWeight
 }
@@ -87,12 +85,11 @@ func computePenalty(latencies []weightedLatency, totalWeight float64) float64 {
 // convertToLatency returns the latency that has the given score if all editors see it. The penalty would
 // otherwise inflate the gains that are compared with the cost of a move and with its thresholds.
 func convertToLatency(score float64) time.Duration {
-	const slope, scale = 1 + penaltySlope, float64(penaltyScale)
-	excess := score - float64(noticeableLatency)
-	if excess <= 0 {
+	const limit = float64(noticeableLatency)
+	if score <= limit {
 		return time.Duration(score)
 	}
-	return noticeableLatency + time.Duration(scale/2*(math.Sqrt(slope*slope+4*excess/scale)-slope))
+	return time.Duration(limit / 2 * (1 + math.Sqrt(4*score/limit-3)))
 }
 
 // estimateLatency returns the ack latency of entry's edits at owner. It omits a delay of entry's uplink,
