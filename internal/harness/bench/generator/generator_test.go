@@ -239,7 +239,7 @@ func TestHandoffLeavesSessionsBehind(t *testing.T) {
 }
 
 func TestGeneratedDocumentsAreCreatedAndEdited(t *testing.T) {
-	measured := runGenerator(t, "[[documents]]\nname = 'new'\ncount = 3\nedits_per_second = 1000\ncreated_at = 'generated'\nopen_over = '100ms'", nil)
+	measured := runGenerator(t, "[[documents]]\nname = 'new'\ncount = 3\nedits_per_second = 1000\nreads_per_second = 100\ncreated_at = 'generated'\nopen_over = '100ms'", nil)
 	require.Empty(t, measured.Violations)
 	require.EqualValues(t, 3, measured.Groups[1].Create.Count())
 	require.NotZero(t, measured.Groups[1].Acknowledged)

@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/harness/bench/workload"
 )
 
 func (d *document) openDocument(requested, typingStart time.Duration) {
@@ -33,12 +34,18 @@ func (d *document) createWithGeneratedID(scheduled time.Duration) {
 		if scheduled >= 0 {
 			d.updateGroup(func(group *result.Group) { group.Create.Record(result.ToMilliseconds(now - scheduled)) })
 		}
-		d.withLock(func() {
-			if d.plan.ID, d.doesExist = documentID, true; now < d.plan.CloseTime {
-				d.openDocument(scheduled, now)
-				d.openSessions(now) // These are the viewers whose time has come meanwhile.
-			}
-		})
+		d.withLock(func() { d.plan.ID, d.doesExist = documentID, true })
+	})
+	// Only the scheduler's own goroutine may schedule the edits.
+	d.scheduleLocked(scheduled, func(now time.Duration) time.Duration {
+		if !d.doesExist {
+			return max(now, g.getTime()) + time.Millisecond
+		}
+		if now < d.plan.CloseTime {
+			d.openDocument(scheduled, now)
+			d.openSessions(now) // These are the viewers whose time has come meanwhile.
+		}
+		return workload.Never
 	})
 }
 

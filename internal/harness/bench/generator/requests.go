@@ -226,6 +226,9 @@ func (d *document) startRead(scheduled time.Duration) time.Duration {
 	if scheduled >= d.plan.CloseTime {
 		return workload.Never
 	}
+	if d.plan.Group.CreatedAt == scenario.Generated && !d.doesExist {
+		return workload.DrawNextArrival(d.random, scheduled, d.plan.ReadsPerSecond)
+	}
 	g, site := d.generator, d.phase.Centre
 	if selector := d.plan.Group.ReadFrom; selector != scenario.Editors {
 		site = g.world.DrawSite(d.random, selector)
