@@ -75,13 +75,11 @@ func (e *eraser) runPass(ctx context.Context, batch []*erasure) error {
 	}
 	for _, current := range batch {
 		current.isFinished = !current.needsCompaction.Load()
-		// The excision of a damaged block cancels the compactions that overlap it.
-		for !current.isFinished && current.isFlushed {
-			if err := e.db.Compact(ctx, current.Start, current.End, false); err == nil {
-				current.isFinished = true
-			} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		if !current.isFinished && current.isFlushed {
+			if err := compactRange(ctx, e.db, current.KeyRange); err != nil {
 				return err
 			}
+			current.isFinished, current.isCompacted = true, true
 		}
 	}
 	return nil

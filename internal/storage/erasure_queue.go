@@ -28,7 +28,7 @@ type erasure struct {
 	// needsCompaction is set if the range cannot be erased in place. A compaction needs isFlushed.
 	needsCompaction atomic.Bool
 	// isFlushed is set if Pebble has the deletion.
-	isFlushed, isFinished bool
+	isFlushed, isFinished, isCompacted bool
 }
 
 func requireCompaction(erasures []*erasure, bounds disk.KeyRange) {
@@ -110,6 +110,10 @@ func (s *Store) serveEraser() {
 		close(barrier)
 	case batch := <-s.eraser.results:
 		for _, current := range batch {
+			if current.isFinished && !current.isCompacted {
+				s.Set(makePurgeKey(), encodeRange(current.KeyRange))
+				s.scheduleFlush(maxDeletionFlushDelay)
+			}
 			if current.isFinished {
 				s.Delete(current.recordKey)
 			} else {
@@ -137,8 +141,5 @@ func (s *Store) startErasures() {
 		s.log.replaceSegment(s.segment, s.active.encodeRecords(), func() { s.eraser.batches <- batch })
 		return
 	}
-	if s.flushAt.IsZero() || time.Until(s.flushAt) > flushDelay {
-		s.flushAt = time.Now().Add(flushDelay)
-		time.AfterFunc(flushDelay, s.requestCommit)
-	}
+	s.scheduleFlush(flushDelay)
 }

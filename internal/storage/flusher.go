@@ -19,6 +19,7 @@ var flushedSegmentKey = []byte("\x00a")
 type flusher struct {
 	tables     tableDirectory
 	quarantine *quarantine
+	reclaimer  *reclaimer
 }
 
 // flushMemtable durably adds the indexed table to Pebble, and deletes source, the segment with the same writes.
@@ -26,6 +27,7 @@ func (f *flusher) flushMemtable(table *memtable, source segment) error {
 	if err := f.tables.writeTable(newTableName, func(writer *sstable.Writer) error { return writeMemtable(writer, table) }); err != nil {
 		return err
 	}
+	f.reclaimer.countGarbage(table.deleted)
 	if err := f.quarantine.ingestTable(newTableName); err != nil {
 		return err
 	}

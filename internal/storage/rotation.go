@@ -25,22 +25,24 @@ const (
 func (s *Store) startSegment(number uint64) {
 	s.segment, s.active = segment{number, rand.Uint32()}, newMemtable()
 	s.memtables = slices.Insert(s.memtables, 0, s.active)
-	s.flushAt = time.Time{}
+	s.flushAt, s.isActiveLarge = time.Time{}, false
+}
+
+// scheduleFlush flushes the active memtable within delay, or when earlier flushes have ended.
+func (s *Store) scheduleFlush(delay time.Duration) {
+	if s.flushAt.IsZero() || time.Until(s.flushAt) > delay {
+		s.flushAt = time.Now().Add(delay)
+		time.AfterFunc(delay, s.requestCommit)
+	}
 }
 
 func (s *Store) isRotationDue() bool {
-	switch byteCount := s.active.countBytes(); {
-	case byteCount >= s.memtableLimit:
-		return true
-	case len(s.flushes) > 0:
-		return false
-	case !s.flushAt.IsZero():
-	case byteCount < smallMemtableBytes:
-		return false
-	default:
-		s.flushAt = time.Now().Add(maxMemtableAge)
+	byteCount := s.active.countBytes()
+	if byteCount >= smallMemtableBytes && !s.isActiveLarge {
+		s.isActiveLarge = true
+		s.scheduleFlush(maxMemtableAge)
 	}
-	return time.Until(s.flushAt) <= 0
+	return byteCount >= s.memtableLimit || len(s.flushes) == 0 && !s.flushAt.IsZero() && time.Until(s.flushAt) <= 0
 }
 
 // rotateSegment seals the active memtable. Its flush starts when the log calls onSealed.

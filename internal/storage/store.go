@@ -59,8 +59,9 @@ type Store struct {
 	// active is the first of memtables, and segment is its part of the log.
 	active  *memtable
 	segment segment
-	// flushAt is the time to flush the active memtable, or zero while it is small.
+	// flushAt is the time to flush the active memtable, or zero while nothing requires that.
 	flushAt       time.Time
+	isActiveLarge bool
 	memtableLimit int
 	// uncommitted holds the records since the last Commit.
 	uncommitted []byte
@@ -125,7 +126,7 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 		return err
 	}
 	s.quarantine = newQuarantine(s.db, tables, logger)
-	s.flusher = &flusher{tables, s.quarantine}
+	s.flusher = &flusher{tables, s.quarantine, &reclaimer{quarantine: s.quarantine}}
 	if err = s.flusher.recoverSegments(found); err == nil {
 		err = errors.Join(s.quarantine.readRecords(), s.resumeErasures())
 	}
@@ -144,7 +145,7 @@ func (s *Store) startGoroutines(backgroundDamage <-chan *blockError) {
 	s.draining, s.stopGoroutines = ctx.Done(), cancel
 	s.eraser.db, s.eraser.quarantine, s.scrubber = s.db, s.quarantine, &scrubber{quarantine: s.quarantine}
 	serveQuarantine := func(ctx context.Context) error { return s.quarantine.serveRequests(ctx, backgroundDamage) }
-	for _, run := range []func(context.Context) error{s.eraser.runPasses, s.scrubber.runPasses, serveQuarantine} {
+	for _, run := range []func(context.Context) error{s.eraser.runPasses, s.scrubber.runPasses, s.flusher.reclaimer.runPasses, serveQuarantine} {
 		s.goroutines.Go(func() {
 			if err := run(ctx); ctx.Err() == nil {
 				s.fail.check(err)
@@ -183,6 +184,7 @@ func (s *Store) Delete(key []byte) { s.addWrite(kindDelete, key, nil) }
 func (s *Store) DeleteRange(start, end []byte) {
 	if string(start) < string(end) {
 		s.addWrite(kindDeleteRange, start, end)
+		s.scheduleFlush(maxDeletionFlushDelay)
 	}
 }
 

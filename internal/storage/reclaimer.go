@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/bivane/fabric/internal/format/disk"
+)
+
+const (
+	// maxDeletionFlushDelay is how long a range deletion stays in the memtable, where it frees nothing.
+	maxDeletionFlushDelay = time.Minute
+	reclaimInterval       = 15 * time.Second
+	// The store is compacted when its garbage exceeds minGarbageBytes and 1/garbageDivisor of its tables.
+	// That writes at most two bytes for each one that it frees.
+	minGarbageBytes = 24 << 20
+	garbageDivisor  = 3
+	// maxSampledRanges of a memtable's range deletions are measured.
+	maxSampledRanges = 512
+	// reclaimSliceTables are compacted at a time, so that the compactions which flushes need can run in between.
+	reclaimSliceTables = 4
+	// purgeDelay is how long the keys of a range that was erased in place may stay in blocks and indexes.
+	purgeDelay = 12 * time.Hour
+)
+
+// Each range that awaits its purge has a record here. Its key continues with the deadline in Unix seconds.
+var purgeKeys = disk.KeyRange{Start: []byte("\x00p"), End: []byte("\x00q")}
+
+// makePurgeKey gives all ranges of one period the same deadline, so that no table is rewritten twice for them.
+func makePurgeKey() []byte {
+	deadline := time.Now().Truncate(purgeDelay).Add(purgeDelay)
+	return append(binary.BigEndian.AppendUint64(slices.Clone(purgeKeys.Start), uint64(deadline.Unix())), rand.Text()...)
+}
+
+// reclaimer compacts deleted data away. Pebble does so only under the pressure of new writes.
+type reclaimer struct {
+	quarantine *quarantine
+	// garbageBytes estimates what the range deletions since the last pass have covered. Pebble's own
+	// estimate survives a restart, but omits level 0.
+	garbageBytes atomic.Uint64
+}
+
+// countGarbage precedes the flush of deleted.
+func (r *reclaimer) countGarbage(deleted rangeSet) {
+	step := 1 + deleted.Len()/maxSampledRanges
+	for index := 0; index < deleted.Len(); index += step {
+		bounds, _ := deleted.GetAt(index)
+		// An estimate includes one block of each table even for an empty range. The flush reports any damage.
+		withEdges, _ := r.quarantine.db.EstimateDiskUsage(bounds.Start, bounds.End)
+		edges, _ := r.quarantine.db.EstimateDiskUsage(bounds.Start, bounds.Start)
+		r.garbageBytes.Add(uint64(step) * (withEdges - min(edges, withEdges)))
+	}
+}
+
+func (r *reclaimer) runPasses(ctx context.Context) (err error) {
+	for err == nil && sleepFor(ctx, reclaimInterval) {
+		err = r.quarantine.retryOperation(func() error { return errors.Join(r.reclaimSpace(ctx), r.purgeRanges(ctx)) })
+	}
+	return err
+}
+
+func (r *reclaimer) reclaimSpace(ctx context.Context) error {
+	db, countedBytes := r.quarantine.db, r.garbageBytes.Load()
+	metrics := db.Metrics()
+	garbageBytes := max(countedBytes, metrics.Table.Garbage.RangeDeletionsBytesEstimate) + metrics.Table.Garbage.PointDeletionsBytesEstimate
+	if garbageBytes < max(minGarbageBytes, uint64(metrics.Total().TablesSize)/garbageDivisor) {
+		return nil
+	}
+	levels, _ := db.SSTables() // Only its options can make it fail.
+	ends := [][]byte{{0}}
+	for tables := range slices.Chunk(levels[len(levels)-1], reclaimSliceTables) {
+		ends = append(ends, disk.NewPointRange(tables[len(tables)-1].Largest.UserKey).End)
+	}
+	ends = append(ends, []byte{0xff})
+	for index, end := range ends[1:] {
+		if err := compactRange(ctx, db, disk.KeyRange{Start: ends[index], End: end}); err != nil {
+			return err
+		}
+	}
+	r.garbageBytes.Add(-countedBytes)
+	return nil
+}
+
+func (r *reclaimer) purgeRanges(ctx context.Context) error {
+	db, now := r.quarantine.db, time.Now()
+	makeBound := func(at time.Time) []byte {
+		return binary.BigEndian.AppendUint64(slices.Clone(purgeKeys.Start), uint64(at.Unix()+1))
+	}
+	// A deadline beyond purgeDelay was written with a wrong clock.
+	for _, due := range []disk.KeyRange{{Start: purgeKeys.Start, End: makeBound(now)}, {Start: makeBound(now.Add(purgeDelay)), End: purgeKeys.End}} {
+		keys, ranges, err := readRangeRecords(db, due)
+		for index := 0; index < len(ranges) && err == nil; index++ {
+			if err = compactRange(ctx, db, ranges[index]); err == nil {
+				err = db.Delete(keys[index], pebble.NoSync)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func compactRange(ctx context.Context, db *pebble.DB, bounds disk.KeyRange) error {
+	// The excision of a damaged block cancels the compactions that overlap it.
+	for string(bounds.Start) < string(bounds.End) {
+		if err := db.Compact(ctx, bounds.Start, bounds.End, false); !errors.Is(err, pebble.ErrCancelledCompaction) {
+			return err
+		}
+	}
+	return nil
+}
