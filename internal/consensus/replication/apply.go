@@ -55,6 +55,9 @@ func (a *applier) applyEntries() {
 	for r.core.HasCommittedEntries() && !r.isDamaged {
 		entry := r.core.TakeCommitted()
 		r.engine.handler.HandleApply(r, entry)
+		if !isCommand(entry) {
+			r.noteControlEntry(entry.Index)
+		}
 		if entry.IsConfiguration {
 			a.applyConfiguration(entry)
 		} else if isCommand(entry) {
@@ -62,6 +65,7 @@ func (a *applier) applyEntries() {
 			r.StateMachine().Apply(entry)
 		}
 	}
+	r.dropControlEntries()
 	if a.uncheckpointedBytes >= checkpointBytes {
 		a.writeCheckpoint()
 	}

@@ -69,7 +69,7 @@ func (e *Export) SkipEntries(lastIndex uint64) {
 // ReadChunk returns the next maxBytes of pairs, and their size. Both count omitted content. The last chunk has a header.
 func (e *Export) ReadChunk(maxBytes int) (chunk *wire.Chunk, sizeBytes int) {
 	r := e.replica
-	chunk = &wire.Chunk{HistoryId: r.historyID, TruncatedIndex: r.log.Truncated().Index, IsLive: !e.hasBacklog}
+	chunk = &wire.Chunk{HistoryId: r.historyID, TruncatedIndex: getFirstIndex(r.state) - 1, SparseIndex: r.log.Truncated().Index, IsLive: !e.hasBacklog}
 	output := &chunkWriter{export: e, chunk: chunk, freeBytes: maxBytes}
 	e.SkipEntries(chunk.TruncatedIndex)
 	if remainder := e.remainder; remainder != nil {
@@ -91,6 +91,7 @@ func (e *Export) ReadChunk(maxBytes int) (chunk *wire.Chunk, sizeBytes int) {
 			Record: r.state.Record, ReplicaId: e.replicaID, SenderId: r.ID(), Term: r.state.Term,
 			AppliedTerm: r.log.Applied().Term, AppliedIndex: r.log.Applied().Index,
 			TruncatedTerm: r.log.Truncated().Term, TruncatedIndex: r.log.Truncated().Index,
+			FirstIndex: r.state.FirstIndex, ControlIndexes: slices.Clone(r.state.ControlIndexes),
 		}
 	}
 	return chunk, maxBytes - output.freeBytes

@@ -36,6 +36,10 @@ func (f fixture) changeStateRandomly(random *rand.Rand) {
 		f.Values().Set(name, data)
 	case choice < 12:
 		f.Values().Delete(name)
+	case choice == 13 && len(f.exports) == 0:
+		for range 1 + random.IntN(6) {
+			f.commitCommand(nil)
+		}
 	case choice < 13:
 		f.TruncateLog(random.Uint64N(f.log.Applied().Index + 1))
 	}

@@ -29,7 +29,10 @@ type Import struct {
 	earlierDamageCount int
 	// The import has the entries of historyID in (truncatedIndex, lastIndex], once hasPairs is set.
 	historyID, truncatedIndex, lastIndex uint64
-	hasPairs                             bool
+	// Up to sparseIndex, only commands are required. controlIndexes lists the other entries that it is known to have.
+	sparseIndex    uint64
+	controlIndexes []uint64
+	hasPairs       bool
 	// fragments holds the start of a value that continues in the next chunk.
 	fragments []byte
 }
@@ -40,6 +43,7 @@ func (e *Engine) NewImport(key string) *Import {
 	if retained := e.takeCopy(key); retained != nil {
 		started.id, started.hasPairs = storageID(retained.StorageId), true
 		started.historyID, started.truncatedIndex, started.lastIndex = retained.HistoryId, retained.TruncatedIndex, retained.LastIndex
+		started.sparseIndex, started.controlIndexes = retained.SparseIndex, retained.ControlIndexes
 	}
 	e.env.Disk.Set(disk.TableIncomplete.NumericKey(uint64(started.id)), []byte(key))
 	return started
@@ -58,6 +62,7 @@ func (i *Import) WriteChunk(chunk *wire.Chunk) error {
 		i.getLogStore().deleteEntries(0, chunk.TruncatedIndex+1)
 		i.truncatedIndex, i.lastIndex = chunk.TruncatedIndex, max(i.lastIndex, chunk.TruncatedIndex)
 	}
+	i.sparseIndex = chunk.SparseIndex
 	for _, pair := range chunk.Pairs {
 		if pair.Offset == 0 {
 			i.fragments = nil // The sender may have skipped the rest of an entry.
@@ -88,7 +93,7 @@ func (i *Import) WriteChunk(chunk *wire.Chunk) error {
 func (i *Import) startTransfer(firstChunk *wire.Chunk) {
 	store := i.engine.env.Disk
 	i.fragments = nil
-	if i.hasPairs && firstChunk.HistoryId == i.historyID && firstChunk.TruncatedIndex >= i.truncatedIndex {
+	if i.hasPairs && firstChunk.HistoryId == i.historyID && firstChunk.TruncatedIndex >= i.truncatedIndex && firstChunk.SparseIndex >= i.sparseIndex {
 		store.DeleteRange(i.id.makeKey(valueSection), i.id.makeKey(valueSection+1))
 		return
 	}
@@ -103,10 +108,11 @@ func (i *Import) writePair(pair *wire.KeyValue, value []byte) error {
 		switch index := binary.BigEndian.Uint64(pair.Key[1:]); {
 		case index <= i.lastIndex:
 			return nil
-		case index > i.lastIndex+1:
+		case index > max(i.lastIndex, i.sparseIndex)+1:
 			return fmt.Errorf("entry %d follows entry %d", index, i.lastIndex)
+		default:
+			i.lastIndex = index
 		}
-		i.lastIndex++
 	}
 	if store, key := i.engine.env.Disk, i.id.makeKey(pair.Key...); pair.IsDeleted {
 		store.Delete(key)
@@ -197,8 +203,9 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
 		Term: header.Term, Vote: header.ReplicaId, Commit: header.AppliedIndex,
 		CheckpointTerm: header.AppliedTerm, CheckpointIndex: header.AppliedIndex,
 		TruncatedTerm: header.TruncatedTerm, TruncatedIndex: header.TruncatedIndex,
-		RecoveredBootId: engine.env.BootID,
+		FirstIndex: header.FirstIndex, ControlIndexes: slices.Clone(header.ControlIndexes), RecoveredBootId: engine.env.BootID,
 	}
+	i.getLogStore().deleteEach(slices.DeleteFunc(i.controlIndexes, func(index uint64) bool { return index > header.TruncatedIndex }))
 	if replica != nil {
 		state.MinimumTerm, state.MinimumIndex = replica.state.MinimumTerm, replica.state.MinimumIndex
 		if replica.state.Term == state.Term && replica.state.Vote != 0 {

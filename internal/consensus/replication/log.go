@@ -10,9 +10,9 @@ import (
 	"github.com/bivane/fabric/internal/host"
 )
 
-// AppliedRange returns the indexes of the first and the last applied entry in the log.
+// AppliedRange returns the indexes of the first and the last applied entry in the log. Only its commands are sure to be stored.
 func (r *Replica) AppliedRange() (first, last uint64) {
-	return r.log.Truncated().Index + 1, r.log.Applied().Index
+	return getFirstIndex(r.state), r.log.Applied().Index
 }
 
 // ScanCommands visits the applied commands from index start on until visit returns false.
@@ -35,18 +35,6 @@ func (r *Replica) ScanUnappliedCommands(maxCount int, visit func(*wire.Entry)) {
 // LimitReplay writes a checkpoint if a load would apply entryCount entries again.
 func (r *Replica) LimitReplay(entryCount uint64) {
 	if r.log.Applied().Index-r.state.CheckpointIndex >= entryCount {
-		r.applier.writeCheckpoint()
-	}
-}
-
-// TruncateLog removes the applied entries up to index. Some may stay until a transfer has ended.
-func (r *Replica) TruncateLog(index uint64) {
-	for _, export := range r.exports {
-		index = export.limitTruncation(index)
-	}
-	if previous := r.log.Truncated().Index; index > previous && r.log.TruncatePrefix(index) {
-		r.getLogStore().deleteEntries(previous+1, index+1)
-		r.announceTruncation()
 		r.applier.writeCheckpoint()
 	}
 }

@@ -22,9 +22,12 @@ func (e *Engine) retainOrRelease(key string, state *wire.ReplicaState, replica *
 		e.releaseStorage(key, id)
 		return
 	}
-	retained := &wire.RetainedCopy{StorageId: state.StorageId, HistoryId: historyID, TruncatedIndex: state.TruncatedIndex, LastIndex: state.Commit}
+	retained := &wire.RetainedCopy{
+		StorageId: state.StorageId, HistoryId: historyID, TruncatedIndex: getFirstIndex(state) - 1, LastIndex: state.Commit,
+		SparseIndex: state.TruncatedIndex, ControlIndexes: state.ControlIndexes,
+	}
 	if replica != nil {
-		retained.TruncatedIndex, retained.LastIndex = replica.log.Truncated().Index, replica.log.Applied().Index
+		retained.LastIndex = replica.log.Applied().Index
 	}
 	e.DiscardCopy(key)
 	// The next replica will have the same storage ID.

@@ -48,9 +48,13 @@ type ReplicaState struct {
 	// Configuration index of the last record with this owner that the home shard acknowledged.
 	PublishedIndex uint64 `protobuf:"varint,15,opt,name=published_index,json=publishedIndex,proto3" json:"published_index,omitempty"`
 	// Set when an owner closes the group.
-	ClosedTerm    *ClosedTerm `protobuf:"bytes,20,opt,name=closed_term,json=closedTerm,proto3" json:"closed_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClosedTerm *ClosedTerm `protobuf:"bytes,20,opt,name=closed_term,json=closedTerm,proto3" json:"closed_term,omitempty"`
+	// If not 0, the commands from this index up to truncated_index are still stored, for the state machine only.
+	FirstIndex uint64 `protobuf:"varint,21,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The applied entries after truncated_index that are no commands. It omits those of disk format 2.
+	ControlIndexes []uint64 `protobuf:"varint,22,rep,packed,name=control_indexes,json=controlIndexes,proto3" json:"control_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -191,6 +195,20 @@ func (x *ReplicaState) GetPublishedIndex() uint64 {
 func (x *ReplicaState) GetClosedTerm() *ClosedTerm {
 	if x != nil {
 		return x.ClosedTerm
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetControlIndexes() []uint64 {
+	if x != nil {
+		return x.ControlIndexes
 	}
 	return nil
 }
@@ -1126,6 +1144,9 @@ type RetainedCopy struct {
 	HistoryId      uint64                 `protobuf:"fixed64,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	TruncatedIndex uint64                 `protobuf:"varint,3,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	LastIndex      uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Up to this index the copy has only commands. control_indexes lists the other entries after it.
+	SparseIndex    uint64   `protobuf:"varint,5,opt,name=sparse_index,json=sparseIndex,proto3" json:"sparse_index,omitempty"`
+	ControlIndexes []uint64 `protobuf:"varint,6,rep,packed,name=control_indexes,json=controlIndexes,proto3" json:"control_indexes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1188,11 +1209,25 @@ func (x *RetainedCopy) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *RetainedCopy) GetSparseIndex() uint64 {
+	if x != nil {
+		return x.SparseIndex
+	}
+	return 0
+}
+
+func (x *RetainedCopy) GetControlIndexes() []uint64 {
+	if x != nil {
+		return x.ControlIndexes
+	}
+	return nil
+}
+
 var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xd5\x04\n" +
+	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\x9f\x05\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -1213,7 +1248,10 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\fminimum_term\x18\x0e \x01(\x04R\vminimumTerm\x12'\n" +
 	"\x0fpublished_index\x18\x0f \x01(\x04R\x0epublishedIndex\x12;\n" +
 	"\vclosed_term\x18\x14 \x01(\v2\x1a.bivane.disk.v1.ClosedTermR\n" +
-	"closedTerm\"Z\n" +
+	"closedTerm\x12\x1f\n" +
+	"\vfirst_index\x18\x15 \x01(\x04R\n" +
+	"firstIndex\x12'\n" +
+	"\x0fcontrol_indexes\x18\x16 \x03(\x04R\x0econtrolIndexes\"Z\n" +
 	"\n" +
 	"ClosedTerm\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x12\n" +
@@ -1292,7 +1330,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\asubject\x18\x04 \x01(\tR\asubject\x12!\n" +
 	"\fis_expirable\x18\x05 \x01(\bR\visExpirable\"D\n" +
 	"\rInitialShards\x123\n" +
-	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shards\"\x94\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shards\"\xe0\x01\n" +
 	"\fRetainedCopy\x12\x1d\n" +
 	"\n" +
 	"storage_id\x18\x01 \x01(\x06R\tstorageId\x12\x1d\n" +
@@ -1300,7 +1338,9 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"history_id\x18\x02 \x01(\x06R\thistoryId\x12'\n" +
 	"\x0ftruncated_index\x18\x03 \x01(\x04R\x0etruncatedIndex\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndexB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12!\n" +
+	"\fsparse_index\x18\x05 \x01(\x04R\vsparseIndex\x12'\n" +
+	"\x0fcontrol_indexes\x18\x06 \x03(\x04R\x0econtrolIndexesB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_disk_v1_disk_proto_rawDescOnce sync.Once

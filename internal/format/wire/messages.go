@@ -44,6 +44,6 @@ func (p *Page) CopyHeader(edits []*Edit) *Page {
 func (c *Chunk) CopyWithPairs(pairs []*KeyValue) *Chunk {
 	return &Chunk{
 		TransferId: c.TransferId, Number: c.Number, Priority: c.Priority, Pairs: pairs, Header: c.Header,
-		HistoryId: c.HistoryId, TruncatedIndex: c.TruncatedIndex, IsLive: c.IsLive, Relay: c.Relay, Source: c.Source,
+		HistoryId: c.HistoryId, TruncatedIndex: c.TruncatedIndex, SparseIndex: c.SparseIndex, IsLive: c.IsLive, Relay: c.Relay, Source: c.Source,
 	}
 }

@@ -450,10 +450,13 @@ type TransferHeader struct {
 	TruncatedIndex uint64  `protobuf:"varint,5,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	TruncatedTerm  uint64  `protobuf:"varint,6,opt,name=truncated_term,json=truncatedTerm,proto3" json:"truncated_term,omitempty"`
 	// The sender leads term. It may need this replica for its first commit, so record may be older.
-	SenderId      uint64 `protobuf:"varint,7,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
-	Term          uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SenderId uint64 `protobuf:"varint,7,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	Term     uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	// As in ReplicaState.
+	FirstIndex     uint64   `protobuf:"varint,9,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	ControlIndexes []uint64 `protobuf:"varint,10,rep,packed,name=control_indexes,json=controlIndexes,proto3" json:"control_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransferHeader) Reset() {
@@ -542,6 +545,20 @@ func (x *TransferHeader) GetTerm() uint64 {
 	return 0
 }
 
+func (x *TransferHeader) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *TransferHeader) GetControlIndexes() []uint64 {
+	if x != nil {
+		return x.ControlIndexes
+	}
+	return nil
+}
+
 // Chunk is one part of a state transfer. A ChunkAck answers it.
 type Chunk struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -559,7 +576,9 @@ type Chunk struct {
 	// The chunk holds only what the group has committed during the transfer, which no rate limit delays.
 	IsLive bool `protobuf:"varint,8,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	// The chunk has only transfer_id, needs no answer, and says that the transfer continues.
-	IsKeepalive bool   `protobuf:"varint,9,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
+	IsKeepalive bool `protobuf:"varint,9,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
+	// Up to this index, the sender's log has only its commands.
+	SparseIndex uint64 `protobuf:"varint,15,opt,name=sparse_index,json=sparseIndex,proto3" json:"sparse_index,omitempty"`
 	Relay       *Relay `protobuf:"bytes,10,opt,name=relay,proto3" json:"relay,omitempty"`
 	// The owner, if another node has relayed the chunk.
 	Source        *Node `protobuf:"bytes,11,opt,name=source,proto3" json:"source,omitempty"`
@@ -658,6 +677,13 @@ func (x *Chunk) GetIsKeepalive() bool {
 		return x.IsKeepalive
 	}
 	return false
+}
+
+func (x *Chunk) GetSparseIndex() uint64 {
+	if x != nil {
+		return x.SparseIndex
+	}
+	return 0
 }
 
 func (x *Chunk) GetRelay() *Relay {
@@ -775,7 +801,7 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"data_bytes\x18\x06 \x01(\rR\tdataBytes\"g\n" +
 	"\x05Relay\x124\n" +
 	"\tfollowers\x18\x01 \x03(\v2\x16.bivane.wire.v1.MemberR\tfollowers\x12(\n" +
-	"\x10last_omitted_seq\x18\x02 \x01(\x04R\x0elastOmittedSeq\"\xa8\x02\n" +
+	"\x10last_omitted_seq\x18\x02 \x01(\x04R\x0elastOmittedSeq\"\xf2\x02\n" +
 	"\x0eTransferHeader\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -785,7 +811,11 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x0ftruncated_index\x18\x05 \x01(\x04R\x0etruncatedIndex\x12%\n" +
 	"\x0etruncated_term\x18\x06 \x01(\x04R\rtruncatedTerm\x12\x1b\n" +
 	"\tsender_id\x18\a \x01(\x04R\bsenderId\x12\x12\n" +
-	"\x04term\x18\b \x01(\x04R\x04term\"\xbd\x03\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\x12\x1f\n" +
+	"\vfirst_index\x18\t \x01(\x04R\n" +
+	"firstIndex\x12'\n" +
+	"\x0fcontrol_indexes\x18\n" +
+	" \x03(\x04R\x0econtrolIndexes\"\xe0\x03\n" +
 	"\x05Chunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x16\n" +
@@ -797,7 +827,8 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"history_id\x18\x06 \x01(\x06R\thistoryId\x12'\n" +
 	"\x0ftruncated_index\x18\a \x01(\x04R\x0etruncatedIndex\x12\x17\n" +
 	"\ais_live\x18\b \x01(\bR\x06isLive\x12!\n" +
-	"\fis_keepalive\x18\t \x01(\bR\visKeepalive\x12+\n" +
+	"\fis_keepalive\x18\t \x01(\bR\visKeepalive\x12!\n" +
+	"\fsparse_index\x18\x0f \x01(\x04R\vsparseIndex\x12+\n" +
 	"\x05relay\x18\n" +
 	" \x01(\v2\x15.bivane.wire.v1.RelayR\x05relay\x12,\n" +
 	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\"d\n" +

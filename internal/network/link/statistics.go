@@ -10,7 +10,7 @@ type Statistics struct {
 	// keepalives, probes, piggybacks, overlay messages and the cluster state.
 	MaintenanceBytes          uint64
 	DialCount, SuspicionCount uint64
-	// Each connected or suspected peer is in one of these counts.
+	// Each connected or suspected peer is in one of these counts, unless the cluster has removed it.
 	HealthyLinks, BusyLinks, OverdueLinks, SuspectedLinks, DiskStalledLinks int
 	// UplinkBytesPerSecond is the present limit for large messages to other sites.
 	UplinkBytesPerSecond int
@@ -24,7 +24,7 @@ func (m *Manager) Statistics() Statistics {
 	statistics.ConnectionCount = len(m.connections)
 	for _, p := range m.peers {
 		switch {
-		case p.IsSelf():
+		case p.IsSelf() || p.IsSuspected() && m.admission(p.node) != nil:
 		case p.IsSuspected():
 			statistics.SuspectedLinks++
 		case p.monitor.IsDiskStalled():

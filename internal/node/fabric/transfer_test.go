@@ -161,3 +161,31 @@ func TestDeletionDiscardsAnInterruptedImport(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	require.Zero(t, countImports())
 }
+
+func TestStateOfANewReplicaDoesNotGrowWithMoves(t *testing.T) {
+	c, edits := startTransferCluster(t, 0, 1, 5)
+	measureMove := func(siteIndex int) int {
+		earlierBytes := c.countSentBytes()
+		c.moveDocument(siteIndex)
+		c.RunFor(time.Second)
+		return (c.countSentBytes() - earlierBytes) / learnerCount
+	}
+	for index := range 30 {
+		if index%10 == 9 {
+			edits = append(edits, "later")
+			c.appendEdits(0, uint64(len(edits)), "later")
+		}
+		require.Less(t, max(measureMove(targetSiteIndex), measureMove(0)), 3<<10)
+	}
+	c.requireEdits(edits)
+
+	var sizes []int
+	for seq := uint64(len(edits) + 1); seq < 60; seq++ {
+		require.Nil(t, c.submitAppend(0, &wire.Append{ClientId: "other", FirstClientSeq: seq - uint64(len(edits)), Edits: [][]byte{{1}}}).Error)
+		c.startSnapshots(0, &wire.Snapshot{Seq: seq})()
+		sizes = append(sizes, max(measureMove(targetSiteIndex), measureMove(0)))
+	}
+	// Only the client's window grows, by under 16 bytes for each edit.
+	require.Less(t, sizes[50]-sizes[20], 30*16)
+	require.Equal(t, uint64(1), c.appendEdits(0, 1, edits[0])[0].FirstSeq)
+}

@@ -1,0 +1,78 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// The log is also the state machine's storage, so it has two starts. Raft's is the truncated position,
+// after which no entry is missing. The state machine's may be earlier, and only commands remain between the two.
+//
+// The other entries are control entries: a move adds four configurations, and each election an empty entry.
+const (
+	// Above maxControlCount, all but the last keptControlCount are dropped.
+	keptControlCount, maxControlCount = 2, 4
+	// A leader keeps up to maxRetainedCount for a member that lacks them, which would otherwise need a transfer.
+	maxRetainedCount = 32
+)
+
+// getFirstIndex returns the index from which the commands of the replica with state are stored.
+func getFirstIndex(state *wire.ReplicaState) uint64 {
+	return cmp.Or(state.FirstIndex, state.TruncatedIndex+1)
+}
+
+// TruncateLog removes the applied entries up to index. Some may stay until a transfer has ended.
+func (r *Replica) TruncateLog(index uint64) {
+	for _, export := range r.exports {
+		index = export.limitTruncation(index)
+	}
+	state, firstIndex := r.state, getFirstIndex(r.state)
+	if index < firstIndex || index > r.log.Truncated().Index && !r.log.TruncatePrefix(index) {
+		return
+	}
+	r.getLogStore().deleteEntries(firstIndex, index+1)
+	r.announceTruncation()
+	state.FirstIndex = index + 1
+	state.ControlIndexes = slices.DeleteFunc(state.ControlIndexes, func(controlIndex uint64) bool { return controlIndex <= index })
+	r.applier.writeCheckpoint()
+}
+
+// noteControlEntry records that the entry at index is applied and no command. A load may apply it again.
+func (r *Replica) noteControlEntry(index uint64) {
+	if noted := r.state.ControlIndexes; len(noted) == 0 || index > noted[len(noted)-1] {
+		r.state.ControlIndexes = append(noted, index)
+	}
+}
+
+// dropControlEntries deletes the old control entries, except while a new member may need them.
+func (r *Replica) dropControlEntries() {
+	state := r.state
+	if len(state.ControlIndexes) <= maxControlCount || len(r.exports) > 0 || location.IsMoving(r.Configuration()) {
+		return
+	}
+	firstIndex, dropped := getFirstIndex(state), state.ControlIndexes[:len(state.ControlIndexes)-keptControlCount]
+	lastIndex := dropped[len(dropped)-1]
+	isBehind := func(member *wire.Member) bool {
+		progress := r.findProgress(member.ReplicaId)
+		return progress != nil && progress.MatchIndex() < lastIndex
+	}
+	if len(state.ControlIndexes) <= maxRetainedCount && slices.ContainsFunc(r.Configuration().Members, isBehind) {
+		return
+	}
+	if lastIndex > r.log.Applied().Index || !r.log.TruncatePrefix(lastIndex) {
+		return
+	}
+	r.getLogStore().deleteEach(dropped)
+	state.FirstIndex, state.ControlIndexes = firstIndex, slices.Delete(state.ControlIndexes, 0, len(dropped))
+	r.applier.writeCheckpoint()
+}
+
+// deleteEach avoids range deletions, each of which slows the store's reads.
+func (s logStore) deleteEach(indexes []uint64) {
+	for _, index := range indexes {
+		s.store.Delete(s.id.makeEntryKey(index))
+	}
+}
