@@ -36,6 +36,7 @@ type Log interface {
 	AppliedRange() (first, last uint64)
 	ScanCommands(start uint64, visit func(*wire.Entry) bool)
 	TruncateLog(index uint64)
+	NoteControlEntry(index uint64)
 	TryRead(operation func()) bool
 }
 
@@ -108,6 +109,9 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	}
 	if command.FenceCounts != nil {
 		s.state.FenceCounts = command.FenceCounts.CloneVT()
+		if len(command.Edits)+len(command.SnapshotPart) == 0 && command.Snapshot == nil && command.Restore == nil {
+			s.log.NoteControlEntry(entry.Index)
+		}
 	}
 	if command.OwnerSite != "" {
 		s.recordEpochStart(entry.Term, command.OwnerSite)

@@ -203,7 +203,9 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 	var peers []*link.Peer
 	isRecovering, mayBeRemoved := r.engine.IsRecovering(state), mayHaveMissedRemoval(state)
 	for _, member := range state.Record.Configuration.Members {
-		if peer := r.links.GetPeer(member.Node); !peer.IsSelf() && (r.current.includesReplica(key, peer) || mayBeRemoved) {
+		// Repair finds the members on a removed node by itself, and wakes their groups only as fast as it replaces them.
+		peer := r.links.GetPeer(member.Node)
+		if !peer.IsSelf() && (mayBeRemoved || r.current.includesReplica(key, peer) && !r.membership.IsLost(member.Node)) {
 			peers = append(peers, peer)
 		}
 	}

@@ -56,7 +56,7 @@ func (a *applier) applyEntries() {
 		entry := r.core.TakeCommitted()
 		r.engine.handler.HandleApply(r, entry)
 		if !isCommand(entry) {
-			r.noteControlEntry(entry.Index)
+			r.NoteControlEntry(entry.Index)
 		}
 		if entry.IsConfiguration {
 			a.applyConfiguration(entry)

@@ -12,6 +12,7 @@ import (
 // after which no entry is missing. The state machine's may be earlier, and only commands remain between the two.
 //
 // The other entries are control entries: a move adds four configurations, and each election an empty entry.
+// A state machine may declare commands to be control entries too.
 const (
 	// Above maxControlCount, all but the last keptControlCount are dropped.
 	keptControlCount, maxControlCount = 2, 4
@@ -40,8 +41,8 @@ func (r *Replica) TruncateLog(index uint64) {
 	r.applier.writeCheckpoint()
 }
 
-// noteControlEntry records that the entry at index is applied and no command. A load may apply it again.
-func (r *Replica) noteControlEntry(index uint64) {
+// NoteControlEntry records that nothing will read the entry at index once it is applied. A load may apply it again.
+func (r *Replica) NoteControlEntry(index uint64) {
 	if noted := r.state.ControlIndexes; len(noted) == 0 || index > noted[len(noted)-1] {
 		r.state.ControlIndexes = append(noted, index)
 	}

@@ -78,7 +78,7 @@ func listDocumentIDs(shardIndex, count int) (ids []string) {
 }
 
 func TestUnregisteredRepairsLeaveSlotsForOtherHomeShards(t *testing.T) {
-	const waitingCount = 130 // A node has 128 repair slots.
+	const waitingCount = 514 // A node has 512 repair slots.
 	shardIndex := location.HomeShardIndex(location.DocumentKey(scriptDocumentID))
 	s := newScript(t, func(config *clusterConfig) {
 		// The next shard's position is past the sites of the first, so its replicas are in the region.

@@ -127,15 +127,16 @@ func (c *cluster) measureRepairIntervals(node *world.Node, intervalCount int) (i
 func TestRepairsArePacedByLoad(t *testing.T) {
 	c := newCluster(t)
 	measureMeanInterval := func(node *world.Node) (mean time.Duration) {
-		for _, interval := range c.measureRepairIntervals(node, 20)[4:] {
-			mean += interval / 16
+		for _, interval := range c.measureRepairIntervals(node, 52)[20:] {
+			mean += interval / 32
 		}
 		return mean
 	}
-	owners := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool { return getFabric(node).Statistics().Replication.OwnedGroups < 50 })
-	require.InEpsilon(t, 700*time.Microsecond, measureMeanInterval(owners[0]), 0.2)
+	owners := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool { return getFabric(node).Statistics().Replication.OwnedGroups < 55 })
+	idleInterval := measureMeanInterval(owners[0])
+	require.InEpsilon(t, 350*time.Microsecond, idleInterval, 0.2)
 	c.overloadNodes(owners[1])
-	require.Greater(t, measureMeanInterval(owners[1]), 10*time.Millisecond)
+	require.Greater(t, measureMeanInterval(owners[1]), 14*idleInterval)
 }
 
 func TestDrainDoesNotShrinkHomeShardsWhileOtherNodesAreFull(t *testing.T) {

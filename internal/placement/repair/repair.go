@@ -27,10 +27,19 @@ import (
 
 const (
 	reviewInterval = time.Second
-	// maxRepairCount bounds the repairs that a node drives at a time. Admission bounds their bytes.
+	// maxRepairCount bounds the groups that a sweep has woken for a repair which has not started.
 	maxRepairCount = 128
-	// repairCost is the CPU time that one replacement costs its owner.
-	repairCost = 700 * time.Microsecond
+	// maxActiveCount bounds the repairs that a node drives at a time, each of which takes about six round trips.
+	maxActiveCount = 512
+	// maxQueuedCount closed groups, which take about 40 MB, wait for a repair at most.
+	maxQueuedCount = 8192
+	// Repairs that start together share their frames and syncs in each of those round trips.
+	startBatchSize = 16
+	// reviewBatchSize loaded replicas take reviewCost to review.
+	reviewBatchSize = 512
+	reviewCost      = 500 * time.Microsecond
+	// repairCost is the CPU time that one replacement of a batch costs its owner's event loop.
+	repairCost = 350 * time.Microsecond
 	// departureCost is the same for a node that gives a replica up. It may own the group, and then also hands it over.
 	departureCost = 2 * time.Millisecond
 )
@@ -61,6 +70,8 @@ type Repairer struct {
 	activeCount int
 	// isStarting is set while the first of queue waits for the admission controller.
 	isStarting bool
+	// isReviewing is set while reviewOwned has batches left.
+	isReviewing bool
 	// completedCount is the number of repairs that have succeeded.
 	completedCount uint64
 	closed         closedSweep
@@ -142,8 +153,19 @@ func (r *Repairer) HandleUnload(key string, state *wire.ReplicaState) {
 func (r *Repairer) isDraining() bool { return r.Overlay.LocalNode().Draining }
 
 func (r *Repairer) reviewOwned() {
-	for _, replica := range r.Engine.ListLoaded() {
+	if r.isReviewing {
+		r.reviewTimer.RunWithin(reviewInterval)
+	} else {
+		r.reviewReplicas(r.Engine.ListLoaded())
+	}
+}
+
+func (r *Repairer) reviewReplicas(replicas []*replication.Replica) {
+	for _, replica := range replicas[:min(len(replicas), reviewBatchSize)] {
 		r.HandleOwnerChange(replica)
+	}
+	if r.isReviewing = len(replicas) > reviewBatchSize; r.isReviewing {
+		r.Env.Admission.Defer(admission.Repair, reviewCost, func() { r.reviewReplicas(replicas[reviewBatchSize:]) })
 	}
 }
 
@@ -159,6 +181,9 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	case !r.Migrator.CanMove(replica):
 		// A move that is refused or obsolete ends without a change of the group.
 		r.reviewTimer.RunWithin(reviewInterval)
+	case len(r.queue) >= maxQueuedCount && !replica.IsOpen():
+		// A queued group stays in memory, and other nodes can wake closed ones faster than this one repairs them.
+		r.closed.sweep.RequestPass(sweepRetryDelay)
 	default:
 		r.isQueued[replica] = true
 		replica.Pin()
@@ -167,22 +192,26 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	}
 }
 
-// startQueued starts the next repair at the pace that the node's load allows.
+// startQueued starts the next batch of repairs at the pace that the node's load allows.
 func (r *Repairer) startQueued() {
-	if r.isStarting || len(r.queue) == 0 || r.activeCount >= maxRepairCount {
+	count := min(len(r.queue), startBatchSize)
+	if r.isStarting || count == 0 || r.activeCount+count > maxActiveCount {
 		return
 	}
 	r.isStarting = true
-	r.Env.Admission.Defer(admission.Repair, repairCost, func() {
-		replica := r.queue[0]
-		r.queue[0], r.queue, r.isStarting = nil, r.queue[1:], false
-		delete(r.isQueued, replica)
-		replica.Unpin()
-		if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
-			r.startRepair(replica)
-		} else {
-			r.HandleOwnerChange(replica)
+	r.Env.Admission.Defer(admission.Repair, time.Duration(count)*repairCost, func() {
+		for range count {
+			replica := r.queue[0]
+			r.queue[0], r.queue = nil, r.queue[1:]
+			delete(r.isQueued, replica)
+			replica.Unpin()
+			if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
+				r.startRepair(replica)
+			} else {
+				r.HandleOwnerChange(replica)
+			}
 		}
+		r.isStarting = false
 		r.startQueued()
 	})
 }
