@@ -16,8 +16,8 @@ import (
 const (
 	// Above maxControlCount, all but the last keptControlCount are dropped.
 	keptControlCount, maxControlCount = 2, 4
-	// A leader keeps up to maxRetainedCount for a member that lacks them, which would otherwise need a transfer.
-	maxRetainedCount = 32
+	// A leader keeps those of a whole move for a member that may lack them, which would otherwise need a transfer.
+	moveControlCount = 5
 )
 
 // getFirstIndex returns the index from which the commands of the replica with state are stored.
@@ -54,15 +54,17 @@ func (r *Replica) dropControlEntries() {
 	if len(state.ControlIndexes) <= maxControlCount || len(r.exports) > 0 || location.IsMoving(r.Configuration()) {
 		return
 	}
-	firstIndex, dropped := getFirstIndex(state), state.ControlIndexes[:len(state.ControlIndexes)-keptControlCount]
-	lastIndex := dropped[len(dropped)-1]
-	isBehind := func(member *wire.Member) bool {
+	dropped := state.ControlIndexes[:len(state.ControlIndexes)-keptControlCount]
+	if slices.ContainsFunc(r.Configuration().Members, func(member *wire.Member) bool {
 		progress := r.findProgress(member.ReplicaId)
-		return progress != nil && progress.MatchIndex() < lastIndex
+		return progress != nil && progress.MatchIndex() < dropped[len(dropped)-1]
+	}) {
+		dropped = dropped[:len(state.ControlIndexes)-moveControlCount]
 	}
-	if len(state.ControlIndexes) <= maxRetainedCount && slices.ContainsFunc(r.Configuration().Members, isBehind) {
+	if len(dropped) == 0 {
 		return
 	}
+	firstIndex, lastIndex := getFirstIndex(state), dropped[len(dropped)-1]
 	if lastIndex > r.log.Applied().Index || !r.log.TruncatePrefix(lastIndex) {
 		return
 	}

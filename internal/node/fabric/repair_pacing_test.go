@@ -126,6 +126,7 @@ func (c *cluster) measureRepairIntervals(node *world.Node, intervalCount int) (i
 
 func TestRepairsArePacedByLoad(t *testing.T) {
 	c := newCluster(t)
+	c.RunFor(time.Minute) // The moves of home shards after a start would count too.
 	measureMeanInterval := func(node *world.Node) (mean time.Duration) {
 		for _, interval := range c.measureRepairIntervals(node, 52)[20:] {
 			mean += interval / 32
