@@ -96,7 +96,10 @@ func (n *Node) writeConfig() error {
 		"log_format": "text", "emulation_file": c.getEmulationFile(n.Site),
 	}
 	if c.config.Placement != "" {
-		values["placement"], values["central_site"] = c.config.Placement, c.config.Map.Sites[c.config.FindCentralSite(n.SiteIndex)].Name
+		values["placement"] = c.config.Placement
+	}
+	if c.config.FindCentralSite != nil {
+		values["central_site"] = c.config.Map.Sites[c.config.FindCentralSite(n.SiteIndex)].Name
 	}
 	if c.config.HasClientTLS {
 		values["tls_cert_file"], values["tls_key_file"] = values["cert_file"], values["key_file"]
