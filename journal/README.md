@@ -39,6 +39,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [recovery-time.md](recovery-time.md): the round trips and the CPU time of a recovery under those rules.
 - [upgrade-barrier.md](upgrade-barrier.md): how those rules cover the moves that the first release did not register.
 - [transfers.md](transfers.md): transfers that resume, and the pace of repairs, moves and backups.
+- [one-copy-moves.md](one-copy-moves.md): sending a document once for an open and the move that follows.
 - [move-order.md](move-order.md): the order of the steps of a move.
 
 ## Serving, documents and the directory
@@ -54,6 +55,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [large-snapshots.md](large-snapshots.md): writing a large snapshot in parts.
 - [creation.md](creation.md): the round trips of a creation, and generated IDs.
 - [large-writes.md](large-writes.md): keeping large edits and snapshots from delaying other documents.
+- [distant-opens.md](distant-opens.md): taking the lookup out of the time of an open.
 - [site-cache.md](site-cache.md): sending a popular document to each site once.
 
 ## Placement

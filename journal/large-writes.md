@@ -39,3 +39,9 @@ interrupt one copy of 64 MB. The cache allocates the buffer of a large snapshot 
 A large edit uses the `LargeEdit` record that Yjs changes above 4 MiB already had. The size of the parts is not stored, because only
 one power of two fits their number and their total. A client's window holds the hash of a large edit's digest, but format 2 and a
 restore hold that of its bytes, so a retry may match either.
+
+## Frames
+
+A snapshot or a large edit that entered at another node reached its owner in one frame of up to 128 MiB. The link now sends such a payload
+in fragments of 64 KiB before its request. Only the first edit of an append is divided, so a frame can still have about 4 MiB. An edit above
+512 KiB is no longer pushed. Subscribed sites read it in chunks, which costs them one round trip. Neither change was timed.

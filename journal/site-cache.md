@@ -57,5 +57,3 @@ The cache without them had the third row above, and 8 ms beside the million edit
 ## Left open
 
 - While a document grows by more than 12 KiB in each round trip, a read at a site that does not subscribe takes up to three round trips.
-- A move could take its state from the target's cache. The cache has the content, but neither the log's entries nor the client windows.
-- A push of a large edit is still one frame of up to 16 MiB, and a snapshot still reaches its owner in one frame.

@@ -15,8 +15,9 @@ import (
 // A Yjs change is one edit whatever its size, because it may be a single value, and because an editor must
 // not see half of it. One above the ordinary limit is staged like a snapshot, so that other edits can pass it.
 
-// maxPushedBytes is the size above which subscribers read an edit, which waits for capacity on their links.
-const maxPushedBytes = 16 << 20
+// maxPushedBytes is the size above which subscribers read an edit, which costs a round trip. A push is one
+// frame for each site, and waits for no capacity.
+const maxPushedBytes = 512 << 10
 
 func isLargeEdit(data []byte) bool { return len(data) > partBytes }
 

@@ -114,6 +114,8 @@ type move struct {
 	// isProposed is set once the first configuration is in the log, and isDecided once the move can
 	// no longer be abandoned.
 	isProposed, isDecided bool
+	// useOffer ends the wait for the reservation if the target has sent an offer, and reports whether it has.
+	useOffer func() bool
 	// hasRelayed is set once the move has started its one transfer through the target.
 	hasRelayed bool
 }
@@ -174,7 +176,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		}
 	}
 	proposeLearners := func(voters []*wire.Member, err error) {
-		if m.moves[replica] != started {
+		if m.moves[replica] != started || started.isProposed {
 			return
 		}
 		if err != nil || !replica.CanReconfigure() || started.isObsolete() || m.hasUnavailableLearner(replica, voters) {
@@ -192,9 +194,14 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 			m.env.Admission.Defer(admission.Move, sourceCost, func() { proposeLearners(voters, nil) })
 		}
 	}
-	if voters := m.takeOffer(replica.Key(), plan.Voters, request); voters != nil {
-		handleReservation(voters, nil)
-	} else {
+	started.useOffer = func() bool {
+		voters := m.takeOffer(replica.Key(), plan.Voters, request)
+		if voters != nil {
+			handleReservation(voters, nil)
+		}
+		return voters != nil
+	}
+	if !started.useOffer() {
 		m.Reserve(replica.Key(), plan.Voters, request, handleReservation)
 	}
 }

@@ -12,7 +12,6 @@ import (
 // move on open saves the reservation's round trip, and the followers connect to the owner early.
 const (
 	maxOfferCount = 1024
-	maxOfferBytes = 120 << 10
 	offerLifetime = 2 * time.Second
 	// maxOfferBacklog is the number of waiting admissions that an offer may overtake.
 	maxOfferBacklog = 5
@@ -25,7 +24,7 @@ type offer struct {
 	expiresAt time.Duration
 }
 
-// SendOffer tells owner that this node and followerCount others admit key if it is small. Under
+// SendOffer tells owner that this node and followerCount others admit key. Under
 // load it sends nothing, and a move waits in the admission queue instead.
 func (m *Migrator) SendOffer(key string, owner *link.Peer, followerCount int) {
 	if replica := m.engine.Find(key); replica != nil && location.IsMoving(replica.Configuration()) {
@@ -35,7 +34,7 @@ func (m *Migrator) SendOffer(key string, owner *link.Peer, followerCount int) {
 	if m.handler.CheckCapacity() != nil || m.ingress.requestCount > maxOfferBacklog {
 		return
 	}
-	m.ingress.enqueueRequest(&throttleRequest{sizeBytes: maxOfferBytes, cost: ownerCost, done: func(error) {}})
+	m.ingress.enqueueRequest(&throttleRequest{sizeBytes: chunkBytes, cost: ownerCost, done: func(error) {}})
 	members := []*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}
 	for _, node := range m.handler.ChooseFollowers(key, followerCount, nil) {
 		follower := m.links.GetPeer(node)
@@ -52,11 +51,15 @@ func (m *Migrator) SendOffer(key string, owner *link.Peer, followerCount int) {
 // HandleOffer stores a Reservation that answers no call.
 func (m *Migrator) HandleOffer(from *link.Peer, message *wire.Message) {
 	m.offers.Add(offerID{message.Key, from.Node().Name}, offer{message.GetReservation().Members, m.env.Clock.Now() + offerLifetime})
+	// An early read may have started the move already.
+	if own := m.moves[m.engine.Find(message.Key)]; own != nil && own.useOffer != nil {
+		own.useOffer()
+	}
 }
 
 // takeOffer returns the members that make request to nodes unnecessary, or nil.
 func (m *Migrator) takeOffer(key string, nodes []*wire.Node, request *wire.Reserve) []*wire.Member {
-	if len(nodes) != 1 || request.SizeBytes > maxOfferBytes {
+	if len(nodes) != 1 {
 		return nil
 	}
 	id := offerID{key, nodes[0].Name}

@@ -502,9 +502,10 @@ func (x *KeyedRecord) GetRecord() *Record {
 type Lookup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On a miss, the receiver asks its ring neighbours for the home shard's record.
-	SearchNeighbours bool `protobuf:"varint,1,opt,name=search_neighbours,json=searchNeighbours,proto3" json:"search_neighbours,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	SearchNeighbours    bool `protobuf:"varint,1,opt,name=search_neighbours,json=searchNeighbours,proto3" json:"search_neighbours,omitempty"`
+	NeedsAdjacentShards bool `protobuf:"varint,2,opt,name=needs_adjacent_shards,json=needsAdjacentShards,proto3" json:"needs_adjacent_shards,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Lookup) Reset() {
@@ -544,6 +545,13 @@ func (x *Lookup) GetSearchNeighbours() bool {
 	return false
 }
 
+func (x *Lookup) GetNeedsAdjacentShards() bool {
+	if x != nil {
+		return x.NeedsAdjacentShards
+	}
+	return false
+}
+
 // LookupResult answers a Lookup. Every field is a hint.
 type LookupResult struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -551,8 +559,10 @@ type LookupResult struct {
 	ShardRecord *Record                `protobuf:"bytes,2,opt,name=shard_record,json=shardRecord,proto3" json:"shard_record,omitempty"`
 	// The sender holds a replica of the key's home shard.
 	FromHomeShard bool `protobuf:"varint,3,opt,name=from_home_shard,json=fromHomeShard,proto3" json:"from_home_shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If requested: the records of home shards next to that one on the ring.
+	AdjacentShards []*KeyedRecord `protobuf:"bytes,4,rep,name=adjacent_shards,json=adjacentShards,proto3" json:"adjacent_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupResult) Reset() {
@@ -604,6 +614,13 @@ func (x *LookupResult) GetFromHomeShard() bool {
 		return x.FromHomeShard
 	}
 	return false
+}
+
+func (x *LookupResult) GetAdjacentShards() []*KeyedRecord {
+	if x != nil {
+		return x.AdjacentShards
+	}
+	return nil
 }
 
 // Hint pushes a record for the message's key into the receiver's route cache.
@@ -701,13 +718,15 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"O\n" +
 	"\vKeyedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\"5\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\"i\n" +
 	"\x06Lookup\x12+\n" +
-	"\x11search_neighbours\x18\x01 \x01(\bR\x10searchNeighbours\"\xa1\x01\n" +
+	"\x11search_neighbours\x18\x01 \x01(\bR\x10searchNeighbours\x122\n" +
+	"\x15needs_adjacent_shards\x18\x02 \x01(\bR\x13needsAdjacentShards\"\xe7\x01\n" +
 	"\fLookupResult\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x129\n" +
 	"\fshard_record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\vshardRecord\x12&\n" +
-	"\x0ffrom_home_shard\x18\x03 \x01(\bR\rfromHomeShard\"Q\n" +
+	"\x0ffrom_home_shard\x18\x03 \x01(\bR\rfromHomeShard\x12D\n" +
+	"\x0fadjacent_shards\x18\x04 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x0eadjacentShards\"Q\n" +
 	"\x04Hint\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x19\n" +
 	"\bis_route\x18\x02 \x01(\bR\aisRoute*`\n" +
@@ -754,12 +773,13 @@ var file_bivane_wire_v1_location_proto_depIdxs = []int32{
 	4,  // 6: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
 	4,  // 7: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
 	4,  // 8: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
-	4,  // 9: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 9: bivane.wire.v1.LookupResult.adjacent_shards:type_name -> bivane.wire.v1.KeyedRecord
+	4,  // 10: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_location_proto_init() }

@@ -159,6 +159,7 @@ func (m *Lookup) CloneVT() *Lookup {
 	}
 	r := new(Lookup)
 	r.SearchNeighbours = m.SearchNeighbours
+	r.NeedsAdjacentShards = m.NeedsAdjacentShards
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -178,6 +179,13 @@ func (m *LookupResult) CloneVT() *LookupResult {
 	r.Record = m.Record.CloneVT()
 	r.ShardRecord = m.ShardRecord.CloneVT()
 	r.FromHomeShard = m.FromHomeShard
+	if rhs := m.AdjacentShards; rhs != nil {
+		tmpContainer := make([]*KeyedRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AdjacentShards = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -606,6 +614,16 @@ func (m *Lookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsAdjacentShards {
+		i--
+		if m.NeedsAdjacentShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.SearchNeighbours {
 		i--
 		if m.SearchNeighbours {
@@ -648,6 +666,18 @@ func (m *LookupResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AdjacentShards) > 0 {
+		for iNdEx := len(m.AdjacentShards) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AdjacentShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.FromHomeShard {
 		i--
@@ -896,6 +926,9 @@ func (m *Lookup) SizeVT() (n int) {
 	if m.SearchNeighbours {
 		n += 2
 	}
+	if m.NeedsAdjacentShards {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -916,6 +949,12 @@ func (m *LookupResult) SizeVT() (n int) {
 	}
 	if m.FromHomeShard {
 		n += 2
+	}
+	if len(m.AdjacentShards) > 0 {
+		for _, e := range m.AdjacentShards {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1929,6 +1968,26 @@ func (m *Lookup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SearchNeighbours = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAdjacentShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsAdjacentShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2072,6 +2131,40 @@ func (m *LookupResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromHomeShard = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdjacentShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdjacentShards = append(m.AdjacentShards, &KeyedRecord{})
+			if err := m.AdjacentShards[len(m.AdjacentShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,8 @@ type Message struct {
 	// Set by the link on a call, and echoed in reply_to.
 	CallId  uint64 `protobuf:"varint,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	ReplyTo uint64 `protobuf:"varint,3,opt,name=reply_to,json=replyTo,proto3" json:"reply_to,omitempty"`
+	// Set by the link on a PayloadFragment and on the request that follows the last one: 1 plus the class of their queue.
+	PayloadQueue uint32 `protobuf:"varint,44,opt,name=payload_queue,json=payloadQueue,proto3" json:"payload_queue,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Raft
@@ -67,6 +69,8 @@ type Message struct {
 	//	*Message_SurveyResult
 	//	*Message_ShardSurvey
 	//	*Message_ContentChunk
+	//	*Message_PayloadFragment
+	//	*Message_EarlyRead
 	//	*Message_WallTime
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -120,6 +124,13 @@ func (x *Message) GetCallId() uint64 {
 func (x *Message) GetReplyTo() uint64 {
 	if x != nil {
 		return x.ReplyTo
+	}
+	return 0
+}
+
+func (x *Message) GetPayloadQueue() uint32 {
+	if x != nil {
+		return x.PayloadQueue
 	}
 	return 0
 }
@@ -455,6 +466,24 @@ func (x *Message) GetContentChunk() *ContentChunk {
 	return nil
 }
 
+func (x *Message) GetPayloadFragment() *PayloadFragment {
+	if x != nil {
+		if x, ok := x.Body.(*Message_PayloadFragment); ok {
+			return x.PayloadFragment
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetEarlyRead() *EarlyRead {
+	if x != nil {
+		if x, ok := x.Body.(*Message_EarlyRead); ok {
+			return x.EarlyRead
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetWallTime() *WallTime {
 	if x != nil {
 		if x, ok := x.Body.(*Message_WallTime); ok {
@@ -612,6 +641,14 @@ type Message_ContentChunk struct {
 	ContentChunk *ContentChunk `protobuf:"bytes,42,opt,name=content_chunk,json=contentChunk,proto3,oneof"`
 }
 
+type Message_PayloadFragment struct {
+	PayloadFragment *PayloadFragment `protobuf:"bytes,43,opt,name=payload_fragment,json=payloadFragment,proto3,oneof"`
+}
+
+type Message_EarlyRead struct {
+	EarlyRead *EarlyRead `protobuf:"bytes,45,opt,name=early_read,json=earlyRead,proto3,oneof"`
+}
+
 type Message_WallTime struct {
 	WallTime *WallTime `protobuf:"bytes,90,opt,name=wall_time,json=wallTime,proto3,oneof"`
 }
@@ -687,6 +724,10 @@ func (*Message_SurveyResult) isMessage_Body() {}
 func (*Message_ShardSurvey) isMessage_Body() {}
 
 func (*Message_ContentChunk) isMessage_Body() {}
+
+func (*Message_PayloadFragment) isMessage_Body() {}
+
+func (*Message_EarlyRead) isMessage_Body() {}
 
 func (*Message_WallTime) isMessage_Body() {}
 
@@ -1022,15 +1063,77 @@ func (x *ReachabilityCheck) GetSuspicion() *Suspicion {
 	return nil
 }
 
+// PayloadFragment is a range of the large snapshot or edit of a request.
+type PayloadFragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	TotalBytes    uint32                 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayloadFragment) Reset() {
+	*x = PayloadFragment{}
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayloadFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayloadFragment) ProtoMessage() {}
+
+func (x *PayloadFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayloadFragment.ProtoReflect.Descriptor instead.
+func (*PayloadFragment) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PayloadFragment) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PayloadFragment) GetTotalBytes() uint32 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *PayloadFragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x85\x12\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xb4\x13\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
-	"\breply_to\x18\x03 \x01(\x04R\areplyTo\x121\n" +
+	"\breply_to\x18\x03 \x01(\x04R\areplyTo\x12#\n" +
+	"\rpayload_queue\x18, \x01(\rR\fpayloadQueue\x121\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1b.bivane.wire.v1.RaftMessageH\x00R\x04raft\x123\n" +
 	"\arequest\x18\x05 \x01(\v2\x17.bivane.wire.v1.RequestH\x00R\arequest\x126\n" +
 	"\bresponse\x18\x06 \x01(\v2\x18.bivane.wire.v1.ResponseH\x00R\bresponse\x126\n" +
@@ -1073,7 +1176,10 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\x06survey\x18< \x01(\v2\x16.bivane.wire.v1.SurveyH\x00R\x06survey\x12C\n" +
 	"\rsurvey_result\x18= \x01(\v2\x1c.bivane.wire.v1.SurveyResultH\x00R\fsurveyResult\x12@\n" +
 	"\fshard_survey\x18> \x01(\v2\x1b.bivane.wire.v1.ShardSurveyH\x00R\vshardSurvey\x12C\n" +
-	"\rcontent_chunk\x18* \x01(\v2\x1c.bivane.wire.v1.ContentChunkH\x00R\fcontentChunk\x127\n" +
+	"\rcontent_chunk\x18* \x01(\v2\x1c.bivane.wire.v1.ContentChunkH\x00R\fcontentChunk\x12L\n" +
+	"\x10payload_fragment\x18+ \x01(\v2\x1f.bivane.wire.v1.PayloadFragmentH\x00R\x0fpayloadFragment\x12:\n" +
+	"\n" +
+	"early_read\x18- \x01(\v2\x19.bivane.wire.v1.EarlyReadH\x00R\tearlyRead\x127\n" +
 	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTimeB\x06\n" +
 	"\x04body\"\x84\x02\n" +
 	"\x06Routed\x12\x1a\n" +
@@ -1098,7 +1204,12 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\"L\n" +
 	"\x11ReachabilityCheck\x127\n" +
-	"\tsuspicion\x18\x01 \x01(\v2\x19.bivane.wire.v1.SuspicionR\tsuspicionB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\tsuspicion\x18\x01 \x01(\v2\x19.bivane.wire.v1.SuspicionR\tsuspicion\"^\n" +
+	"\x0fPayloadFragment\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x1f\n" +
+	"\vtotal_bytes\x18\x02 \x01(\rR\n" +
+	"totalBytes\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04dataB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_message_proto_rawDescOnce sync.Once
@@ -1112,7 +1223,7 @@ func file_bivane_wire_v1_message_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_message_proto_rawDescData
 }
 
-var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Message)(nil),           // 0: bivane.wire.v1.Message
 	(*Routed)(nil),            // 1: bivane.wire.v1.Routed
@@ -1121,85 +1232,89 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Initialize)(nil),        // 4: bivane.wire.v1.Initialize
 	(*Suspicion)(nil),         // 5: bivane.wire.v1.Suspicion
 	(*ReachabilityCheck)(nil), // 6: bivane.wire.v1.ReachabilityCheck
-	(*RaftMessage)(nil),       // 7: bivane.wire.v1.RaftMessage
-	(*Request)(nil),           // 8: bivane.wire.v1.Request
-	(*Response)(nil),          // 9: bivane.wire.v1.Response
-	(*Delivery)(nil),          // 10: bivane.wire.v1.Delivery
-	(*Interest)(nil),          // 11: bivane.wire.v1.Interest
-	(*PresenceUpdate)(nil),    // 12: bivane.wire.v1.PresenceUpdate
-	(*Revive)(nil),            // 13: bivane.wire.v1.Revive
-	(*Signal)(nil),            // 14: bivane.wire.v1.Signal
-	(*Lookup)(nil),            // 15: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),      // 16: bivane.wire.v1.LookupResult
-	(*Hint)(nil),              // 17: bivane.wire.v1.Hint
-	(*OverlayMessage)(nil),    // 18: bivane.wire.v1.OverlayMessage
-	(*Outcome)(nil),           // 19: bivane.wire.v1.Outcome
-	(*Removal)(nil),           // 20: bivane.wire.v1.Removal
-	(*Prepare)(nil),           // 21: bivane.wire.v1.Prepare
-	(*Start)(nil),             // 22: bivane.wire.v1.Start
-	(*QueryBatch)(nil),        // 23: bivane.wire.v1.QueryBatch
-	(*ReportBatch)(nil),       // 24: bivane.wire.v1.ReportBatch
-	(*ComparisonRequest)(nil), // 25: bivane.wire.v1.ComparisonRequest
-	(*StopToken)(nil),         // 26: bivane.wire.v1.StopToken
-	(*UnreachablePeers)(nil),  // 27: bivane.wire.v1.UnreachablePeers
-	(*Reserve)(nil),           // 28: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 29: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 30: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),          // 31: bivane.wire.v1.ChunkAck
-	(*OperatorRequest)(nil),   // 32: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 33: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 34: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 35: bivane.wire.v1.SurveyResult
-	(*ShardSurvey)(nil),       // 36: bivane.wire.v1.ShardSurvey
-	(*ContentChunk)(nil),      // 37: bivane.wire.v1.ContentChunk
-	(*Node)(nil),              // 38: bivane.wire.v1.Node
+	(*PayloadFragment)(nil),   // 7: bivane.wire.v1.PayloadFragment
+	(*RaftMessage)(nil),       // 8: bivane.wire.v1.RaftMessage
+	(*Request)(nil),           // 9: bivane.wire.v1.Request
+	(*Response)(nil),          // 10: bivane.wire.v1.Response
+	(*Delivery)(nil),          // 11: bivane.wire.v1.Delivery
+	(*Interest)(nil),          // 12: bivane.wire.v1.Interest
+	(*PresenceUpdate)(nil),    // 13: bivane.wire.v1.PresenceUpdate
+	(*Revive)(nil),            // 14: bivane.wire.v1.Revive
+	(*Signal)(nil),            // 15: bivane.wire.v1.Signal
+	(*Lookup)(nil),            // 16: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),      // 17: bivane.wire.v1.LookupResult
+	(*Hint)(nil),              // 18: bivane.wire.v1.Hint
+	(*OverlayMessage)(nil),    // 19: bivane.wire.v1.OverlayMessage
+	(*Outcome)(nil),           // 20: bivane.wire.v1.Outcome
+	(*Removal)(nil),           // 21: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 22: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 23: bivane.wire.v1.Start
+	(*QueryBatch)(nil),        // 24: bivane.wire.v1.QueryBatch
+	(*ReportBatch)(nil),       // 25: bivane.wire.v1.ReportBatch
+	(*ComparisonRequest)(nil), // 26: bivane.wire.v1.ComparisonRequest
+	(*StopToken)(nil),         // 27: bivane.wire.v1.StopToken
+	(*UnreachablePeers)(nil),  // 28: bivane.wire.v1.UnreachablePeers
+	(*Reserve)(nil),           // 29: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 30: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 31: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),          // 32: bivane.wire.v1.ChunkAck
+	(*OperatorRequest)(nil),   // 33: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 34: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 35: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 36: bivane.wire.v1.SurveyResult
+	(*ShardSurvey)(nil),       // 37: bivane.wire.v1.ShardSurvey
+	(*ContentChunk)(nil),      // 38: bivane.wire.v1.ContentChunk
+	(*EarlyRead)(nil),         // 39: bivane.wire.v1.EarlyRead
+	(*Node)(nil),              // 40: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
-	7,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
-	8,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
-	9,  // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
-	10, // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
-	11, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
-	12, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
-	13, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
-	14, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
-	15, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
-	16, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
-	17, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
+	8,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
+	9,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
+	10, // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
+	11, // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
+	12, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
+	13, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
+	14, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
+	15, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
+	16, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
+	17, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
+	18, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
 	1,  // 11: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
-	18, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
-	19, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
-	20, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
-	21, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
-	22, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
-	23, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
-	24, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	25, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
-	26, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
-	27, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
-	28, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	29, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	30, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	31, // 25: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
+	19, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
+	20, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
+	21, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
+	22, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
+	23, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
+	24, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
+	25, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
+	26, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
+	27, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
+	28, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
+	29, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	30, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	31, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	32, // 25: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
 	3,  // 26: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
 	4,  // 27: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
 	5,  // 28: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
 	6,  // 29: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	32, // 30: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	33, // 31: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	34, // 32: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	35, // 33: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	36, // 34: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
-	37, // 35: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	2,  // 36: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 37: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	38, // 38: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 39: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	33, // 30: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	34, // 31: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	35, // 32: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	36, // 33: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	37, // 34: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
+	38, // 35: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	7,  // 36: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
+	39, // 37: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
+	2,  // 38: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 39: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	40, // 40: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 41: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1253,6 +1368,8 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_SurveyResult)(nil),
 		(*Message_ShardSurvey)(nil),
 		(*Message_ContentChunk)(nil),
+		(*Message_PayloadFragment)(nil),
+		(*Message_EarlyRead)(nil),
 		(*Message_WallTime)(nil),
 	}
 	type x struct{}
@@ -1261,7 +1378,7 @@ func file_bivane_wire_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_message_proto_rawDesc), len(file_bivane_wire_v1_message_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

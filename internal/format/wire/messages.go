@@ -15,7 +15,7 @@ func NewResponseMessage(response *Response) *Message {
 
 // NewLookupMessage returns the call that asks a node for its record of key.
 func NewLookupMessage(key string, searchNeighbours bool) *Message {
-	return &Message{Key: key, Body: &Message_Lookup{Lookup: &Lookup{SearchNeighbours: searchNeighbours}}}
+	return &Message{Key: key, Body: &Message_Lookup{Lookup: &Lookup{SearchNeighbours: searchNeighbours, NeedsAdjacentShards: searchNeighbours}}}
 }
 
 // NewLocateRequest returns the request for a group's confirmed location.

@@ -273,6 +273,8 @@ type Request struct {
 	ElapsedMs uint32 `protobuf:"varint,29,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// The client has set fence_count and repeats the request itself, so the gateway must not change the count.
 	IsFencedByClient bool `protobuf:"varint,32,opt,name=is_fenced_by_client,json=isFencedByClient,proto3" json:"is_fenced_by_client,omitempty"`
+	// If not 0, the request has also been sent in an EarlyRead, and the owner serves only one copy.
+	EarlyId uint64 `protobuf:"fixed64,45,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -419,6 +421,13 @@ func (x *Request) GetIsFencedByClient() bool {
 		return x.IsFencedByClient
 	}
 	return false
+}
+
+func (x *Request) GetEarlyId() uint64 {
+	if x != nil {
+		return x.EarlyId
+	}
+	return 0
 }
 
 func (x *Request) GetOperation() isRequest_Operation {
@@ -627,6 +636,75 @@ func (*Request_Restore) isRequest_Operation() {}
 
 func (*Request_Relocate) isRequest_Operation() {}
 
+// EarlyRead takes a read to the owner through a voter of the home shard, while its router looks the owner up.
+type EarlyRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	OriginBootId  uint64                 `protobuf:"fixed64,2,opt,name=origin_boot_id,json=originBootId,proto3" json:"origin_boot_id,omitempty"`
+	Request       *Request               `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	IsForOwner    bool                   `protobuf:"varint,4,opt,name=is_for_owner,json=isForOwner,proto3" json:"is_for_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlyRead) Reset() {
+	*x = EarlyRead{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyRead) ProtoMessage() {}
+
+func (x *EarlyRead) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyRead.ProtoReflect.Descriptor instead.
+func (*EarlyRead) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EarlyRead) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *EarlyRead) GetOriginBootId() uint64 {
+	if x != nil {
+		return x.OriginBootId
+	}
+	return 0
+}
+
+func (x *EarlyRead) GetRequest() *Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *EarlyRead) GetIsForOwner() bool {
+	if x != nil {
+		return x.IsForOwner
+	}
+	return false
+}
+
 // Append adds consecutive edits of one client. It creates the document if needed.
 type Append struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -663,7 +741,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +753,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +766,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{1}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Append) GetClientId() string {
@@ -807,7 +885,7 @@ type CompactedSize struct {
 
 func (x *CompactedSize) Reset() {
 	*x = CompactedSize{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +897,7 @@ func (x *CompactedSize) String() string {
 func (*CompactedSize) ProtoMessage() {}
 
 func (x *CompactedSize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +910,7 @@ func (x *CompactedSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactedSize.ProtoReflect.Descriptor instead.
 func (*CompactedSize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CompactedSize) GetSeq() uint64 {
@@ -878,7 +956,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +968,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +981,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -995,7 +1073,7 @@ type CachedContent struct {
 
 func (x *CachedContent) Reset() {
 	*x = CachedContent{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1085,7 @@ func (x *CachedContent) String() string {
 func (*CachedContent) ProtoMessage() {}
 
 func (x *CachedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1098,7 @@ func (x *CachedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
 func (*CachedContent) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CachedContent) GetHistoryId() uint64 {
@@ -1076,7 +1154,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1166,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1179,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fragment) GetOffset() uint64 {
@@ -1141,7 +1219,7 @@ type ContentChunk struct {
 
 func (x *ContentChunk) Reset() {
 	*x = ContentChunk{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1231,7 @@ func (x *ContentChunk) String() string {
 func (*ContentChunk) ProtoMessage() {}
 
 func (x *ContentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1244,7 @@ func (x *ContentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
 func (*ContentChunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContentChunk) GetTransferId() uint64 {
@@ -1240,7 +1318,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1330,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1343,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -1308,7 +1386,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1398,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1411,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -1361,7 +1439,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1451,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1464,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -1405,7 +1483,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1495,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1508,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -1442,7 +1520,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1532,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1545,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -1480,7 +1558,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1570,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1583,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetSite() string {
@@ -1526,7 +1604,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1616,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1629,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -1587,7 +1665,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1677,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1690,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -1660,7 +1738,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1750,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1763,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -1707,7 +1785,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1797,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1810,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -1754,7 +1832,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1844,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1857,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -1813,7 +1891,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1903,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1916,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -1859,7 +1937,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1949,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1962,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -1915,7 +1993,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2005,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2018,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -1972,7 +2050,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2062,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2075,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -2059,7 +2137,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2149,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2162,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -2137,7 +2215,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2227,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2240,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -2231,6 +2309,8 @@ type Response struct {
 	Fragment *Fragment `protobuf:"bytes,62,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	// For Read, between nodes: if not 0, ContentChunks with this stream_id follow.
 	StreamId uint64 `protobuf:"varint,63,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// Set in the answer to an EarlyRead, which is no reply to a call.
+	EarlyId uint64 `protobuf:"fixed64,64,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
 	// For ShardList.
 	Listing *ShardListing `protobuf:"bytes,50,opt,name=listing,proto3" json:"listing,omitempty"`
 	// For Backup.
@@ -2243,7 +2323,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2335,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2348,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Response) GetError() *Error {
@@ -2397,6 +2477,13 @@ func (x *Response) GetStreamId() uint64 {
 	return 0
 }
 
+func (x *Response) GetEarlyId() uint64 {
+	if x != nil {
+		return x.EarlyId
+	}
+	return 0
+}
+
 func (x *Response) GetListing() *ShardListing {
 	if x != nil {
 		return x.Listing
@@ -2441,7 +2528,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2540,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2553,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -2525,7 +2612,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2624,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2637,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -2613,7 +2700,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2712,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2725,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -2728,7 +2815,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2827,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2840,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -2812,7 +2899,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2911,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2924,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2911,7 +2998,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3010,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3023,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -3004,7 +3091,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3103,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3116,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -3064,7 +3151,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xca\t\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xe5\t\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -3086,7 +3173,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x15has_abandoned_attempt\x18\x13 \x01(\bR\x13hasAbandonedAttempt\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x1d \x01(\rR\telapsedMs\x12-\n" +
-	"\x13is_fenced_by_client\x18  \x01(\bR\x10isFencedByClient\x120\n" +
+	"\x13is_fenced_by_client\x18  \x01(\bR\x10isFencedByClient\x12\x19\n" +
+	"\bearly_id\x18- \x01(\x06R\aearlyId\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +
@@ -3103,7 +3191,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"shard_list\x182 \x01(\v2\x19.bivane.wire.v1.ShardListH\x00R\tshardList\x123\n" +
 	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestore\x126\n" +
 	"\brelocate\x185 \x01(\v2\x18.bivane.wire.v1.RelocateH\x00R\brelocateB\v\n" +
-	"\toperation\"\xc2\x04\n" +
+	"\toperation\"\x9e\x01\n" +
+	"\tEarlyRead\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12$\n" +
+	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
+	"\arequest\x18\x03 \x01(\v2\x17.bivane.wire.v1.RequestR\arequest\x12 \n" +
+	"\fis_for_owner\x18\x04 \x01(\bR\n" +
+	"isForOwner\"\xc2\x04\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -3229,7 +3323,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\x88\a\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xa3\a\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3257,7 +3351,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\fsnapshot_seq\x18< \x01(\x04R\vsnapshotSeq\x12,\n" +
 	"\x12is_snapshot_opaque\x18= \x01(\bR\x10isSnapshotOpaque\x124\n" +
 	"\bfragment\x18> \x01(\v2\x18.bivane.wire.v1.FragmentR\bfragment\x12\x1b\n" +
-	"\tstream_id\x18? \x01(\x04R\bstreamId\x126\n" +
+	"\tstream_id\x18? \x01(\x04R\bstreamId\x12\x19\n" +
+	"\bearly_id\x18@ \x01(\x06R\aearlyId\x126\n" +
 	"\alisting\x182 \x01(\v2\x1c.bivane.wire.v1.ShardListingR\alisting\x127\n" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\x12\x1f\n" +
@@ -3371,102 +3466,104 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),          // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),             // 1: bivane.wire.v1.ErrorCode
 	(Tier)(0),                  // 2: bivane.wire.v1.Tier
 	(*Request)(nil),            // 3: bivane.wire.v1.Request
-	(*Append)(nil),             // 4: bivane.wire.v1.Append
-	(*CompactedSize)(nil),      // 5: bivane.wire.v1.CompactedSize
-	(*Read)(nil),               // 6: bivane.wire.v1.Read
-	(*CachedContent)(nil),      // 7: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),           // 8: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),       // 9: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),           // 10: bivane.wire.v1.Snapshot
-	(*CompactionSource)(nil),   // 11: bivane.wire.v1.CompactionSource
-	(*Create)(nil),             // 12: bivane.wire.v1.Create
-	(*Delete)(nil),             // 13: bivane.wire.v1.Delete
-	(*Locate)(nil),             // 14: bivane.wire.v1.Locate
-	(*Move)(nil),               // 15: bivane.wire.v1.Move
-	(*Relocate)(nil),           // 16: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),       // 17: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),          // 18: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),     // 19: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil), // 20: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),          // 21: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),       // 22: bivane.wire.v1.ShardListing
-	(*Backup)(nil),             // 23: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),      // 24: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),       // 25: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),            // 26: bivane.wire.v1.Restore
-	(*Response)(nil),           // 27: bivane.wire.v1.Response
-	(*Ack)(nil),                // 28: bivane.wire.v1.Ack
-	(*Edit)(nil),               // 29: bivane.wire.v1.Edit
-	(*Page)(nil),               // 30: bivane.wire.v1.Page
-	(*Location)(nil),           // 31: bivane.wire.v1.Location
-	(*Error)(nil),              // 32: bivane.wire.v1.Error
-	(*Interest)(nil),           // 33: bivane.wire.v1.Interest
-	(*Delivery)(nil),           // 34: bivane.wire.v1.Delivery
-	(*Node)(nil),               // 35: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),        // 36: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),             // 37: bivane.wire.v1.Record
+	(*EarlyRead)(nil),          // 4: bivane.wire.v1.EarlyRead
+	(*Append)(nil),             // 5: bivane.wire.v1.Append
+	(*CompactedSize)(nil),      // 6: bivane.wire.v1.CompactedSize
+	(*Read)(nil),               // 7: bivane.wire.v1.Read
+	(*CachedContent)(nil),      // 8: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),           // 9: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),       // 10: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),           // 11: bivane.wire.v1.Snapshot
+	(*CompactionSource)(nil),   // 12: bivane.wire.v1.CompactionSource
+	(*Create)(nil),             // 13: bivane.wire.v1.Create
+	(*Delete)(nil),             // 14: bivane.wire.v1.Delete
+	(*Locate)(nil),             // 15: bivane.wire.v1.Locate
+	(*Move)(nil),               // 16: bivane.wire.v1.Move
+	(*Relocate)(nil),           // 17: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),       // 18: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),          // 19: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),     // 20: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil), // 21: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),          // 22: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),       // 23: bivane.wire.v1.ShardListing
+	(*Backup)(nil),             // 24: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),      // 25: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),       // 26: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),            // 27: bivane.wire.v1.Restore
+	(*Response)(nil),           // 28: bivane.wire.v1.Response
+	(*Ack)(nil),                // 29: bivane.wire.v1.Ack
+	(*Edit)(nil),               // 30: bivane.wire.v1.Edit
+	(*Page)(nil),               // 31: bivane.wire.v1.Page
+	(*Location)(nil),           // 32: bivane.wire.v1.Location
+	(*Error)(nil),              // 33: bivane.wire.v1.Error
+	(*Interest)(nil),           // 34: bivane.wire.v1.Interest
+	(*Delivery)(nil),           // 35: bivane.wire.v1.Delivery
+	(*Node)(nil),               // 36: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),        // 37: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),             // 38: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
-	4,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
-	6,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	10, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	12, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	13, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	14, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	15, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	17, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	18, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	19, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	21, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	26, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	16, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	5,  // 13: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	33, // 14: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	7,  // 15: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	23, // 16: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	30, // 17: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	8,  // 18: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	32, // 19: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	11, // 20: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	35, // 21: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	36, // 22: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	36, // 23: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	36, // 24: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	37, // 25: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	20, // 26: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	36, // 27: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	24, // 28: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	10, // 29: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	29, // 30: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	25, // 31: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	32, // 32: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	37, // 33: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	28, // 34: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	30, // 35: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	31, // 36: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	37, // 37: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	8,  // 38: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	22, // 39: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	24, // 40: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	10, // 41: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	29, // 42: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	37, // 43: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 44: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 45: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 46: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	30, // 47: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	32, // 48: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
+	7,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
+	11, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	13, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	14, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	15, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	16, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	18, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	19, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	20, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	22, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	27, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	17, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	3,  // 13: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
+	6,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	34, // 15: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	8,  // 16: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	24, // 17: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	31, // 18: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	9,  // 19: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	33, // 20: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	12, // 21: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	36, // 22: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	37, // 23: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	37, // 24: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	37, // 25: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	38, // 26: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	21, // 27: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	37, // 28: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	25, // 29: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	11, // 30: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	30, // 31: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	26, // 32: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	33, // 33: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	38, // 34: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	29, // 35: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	31, // 36: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	32, // 37: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	38, // 38: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	9,  // 39: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	23, // 40: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	25, // 41: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	11, // 42: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	30, // 43: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	38, // 44: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 45: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 46: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 47: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	31, // 48: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	33, // 49: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -3490,16 +3587,16 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_Restore)(nil),
 		(*Request_Relocate)(nil),
 	}
-	file_bivane_wire_v1_request_proto_msgTypes[1].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[20].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[4].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,7 @@ type Peer struct {
 	prober      prober
 	monitor     *reachability.Monitor
 	queues      [admission.ClassCount]SendQueue
+	payloads    [admission.ClassCount]*incomingPayload
 }
 
 func newPeer(m *Manager, node *wire.Node) *Peer {
@@ -113,6 +114,11 @@ func (p *Peer) Unwatch() {
 
 func (p *Peer) deliverMessage(message *wire.Message) {
 	p.manager.env.Admission.NoteStep()
+	if message.PayloadQueue != 0 {
+		if message = p.receivePayload(message); message == nil {
+			return
+		}
+	}
 	if message.ReplyTo != 0 {
 		if call := p.calls.byID[message.ReplyTo]; call != nil {
 			call.finish(message, nil)

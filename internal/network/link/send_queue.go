@@ -139,13 +139,22 @@ func (q *SendQueue) enqueueMessage(message *wire.Message) *connection {
 }
 
 func (q *SendQueue) pushMessage(message *wire.Message, sizeBytes int) *connection {
+	if sizeBytes > maxAttachedBytes {
+		message = q.pushPayload(message)
+		sizeBytes = message.SizeVT()
+	}
+	c := q.appendMessage(message, sizeBytes)
+	q.peer.manager.uplink.addQueue(q)
+	q.peer.manager.uplink.sendMessages()
+	return c
+}
+
+func (q *SendQueue) appendMessage(message *wire.Message, sizeBytes int) *connection {
 	m, c := q.peer.manager, q.peer.bulk.ensureConnection()
 	q.messages = append(q.messages, queuedMessage{message, sizeBytes, c, c.joinStream(message, q.class)})
 	q.queuedBytes += sizeBytes
 	c.queuedCount++
 	m.env.Admission.Reserve(q.class, sizeBytes)
-	m.uplink.addQueue(q)
-	m.uplink.sendMessages()
 	return c
 }
 

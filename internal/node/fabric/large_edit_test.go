@@ -55,3 +55,22 @@ func TestRetryMatchesALargeEditThatIsStoredWhole(t *testing.T) {
 	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: &wire.Restore{RestoreId: 1, PartCount: 1, Part: part}}}).Error)
 	require.EqualValues(t, 1, c.appendEdits(0, 1, string(data))[0].FirstSeq)
 }
+
+func TestLargeWritesThroughAnotherSiteMakeNoLargeFrame(t *testing.T) {
+	c, snapshot := newCluster(t), makeLargeSnapshot(1, 1)
+	edit := string(snapshot.Data[1:][:service.MaxEditBytes])
+	c.appendEdits(0, 1, "a")
+	viewer, fragmentCount := c.openSession(6, service.OpenOptions{}), 0
+	c.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
+		require.Less(t, frame.SizeVT(), 1<<20)
+		if len(frame.Messages) > 0 && frame.Messages[0].GetPayloadFragment() != nil && to.Self.Site != from.Self.Site {
+			fragmentCount++
+			return fragmentCount != 5
+		}
+		return true
+	}
+	c.appendEdits(farSiteIndex, 2, edit)
+	require.True(t, c.RunUntil(time.Second, func() bool { return slices.Equal([]string{"a", edit}, viewer.contents) }))
+	c.startSnapshots(farSiteIndex, snapshot)()
+	c.checkSnapshotAndEdits(snapshot, edit)
+}

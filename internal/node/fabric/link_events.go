@@ -15,6 +15,10 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.engine.HandleRaftMessage(from, message.Key, body.Raft)
 	case *wire.Message_Request:
 		w.router.HandleRequest(from, message)
+	case *wire.Message_EarlyRead:
+		w.router.HandleEarlyRead(message.Key, body.EarlyRead)
+	case *wire.Message_Response:
+		w.router.HandleEarlyResponse(from, message.Key, body.Response)
 	case *wire.Message_Delivery:
 		w.sessions.HandleDelivery(from, message.Key, body.Delivery)
 	case *wire.Message_Interest:

@@ -2,6 +2,7 @@ package fabric_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -43,4 +44,13 @@ func TestLookupSearchesWhileAStaleHomeShardHasNoQuorum(t *testing.T) {
 	response := c.submitRead(entrySite, 0)
 	require.True(t, isConsulting)
 	require.Nil(t, response.Error)
+}
+
+func TestRoutedLookupAlsoFindsTheAdjacentHomeShards(t *testing.T) {
+	c, routedCount := newCluster(t), 0
+	for number := range 600 {
+		request := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}
+		routedCount += min(1, int(c.Submit(c.getSiteNodes(farSiteIndex)[0], strconv.Itoa(number), request).LookupHops))
+	}
+	require.LessOrEqual(t, routedCount, location.ShardCount/16)
 }

@@ -35,7 +35,17 @@ type arrival struct {
 	hasForwarded bool
 	// isInDoubt is set once a forward has ended without a result, and so may have taken effect.
 	isInDoubt bool
+	outcome   outcome
 }
+
+// outcome says how an arrival has been answered.
+type outcome uint8
+
+const (
+	outcomePending outcome = iota
+	outcomeSucceeded
+	outcomeFailed
+)
 
 // ClassifyRequest returns the class in which each node admits and schedules request.
 func ClassifyRequest(request *wire.Request) admission.Class {
@@ -69,6 +79,9 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	arrived := &arrival{
 		router: r, from: from, fromBootID: from.BootID(), message: message, request: request, forwardCount: request.ForwardCount,
 		receivedAt: receivedAt, deadline: receivedAt + GetTimeout(sizeBytes),
+	}
+	if arrived.joinEarlierCopy() {
+		return
 	}
 	if from.IsSelf() {
 		// The request was admitted where it entered this node.
@@ -109,6 +122,14 @@ func (a *arrival) dispatchRequest() {
 
 func (a *arrival) replyToSender(response *wire.Response) {
 	a.releaseBytes()
+	if a.outcome = outcomeFailed; response.Error == nil {
+		a.outcome = outcomeSucceeded
+	}
+	if a.isEarly() && response.Error == nil {
+		response.EarlyId = a.request.EarlyId
+		a.from.Send(&wire.Message{Key: a.message.Key, Body: &wire.Message_Response{Response: response}})
+		return
+	}
 	a.from.Reply(a.message, wire.NewResponseMessage(response))
 }
 

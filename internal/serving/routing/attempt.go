@@ -17,6 +17,7 @@ func (t *route) sendRequest(pending *pendingRequest) {
 	}
 	target, request := t.target, stampRequest(pending.request, t.record, pending.effect == effectPending)
 	request.SetElapsed(now - pending.receivedAt)
+	request.EarlyId = pending.earlyID
 	t.reportOwner()
 	t.watchDial()
 	if request.GetRead().GetSubscribe().GetEditorCount() > 0 {

@@ -71,7 +71,7 @@ func (a *arrival) sendRedirect(record *wire.Record, isCutOff bool) {
 
 // mayForward applies I5: along a strictly newer record, or once for each version from a replica.
 func (a *arrival) mayForward(replica *replication.Replica, record *wire.Record) bool {
-	if record == nil || a.hasForwarded || a.forwardCount >= MaxForwardCount {
+	if record == nil || a.isEarly() || a.hasForwarded || a.forwardCount >= MaxForwardCount {
 		return false
 	}
 	owner := a.router.links.GetPeer(location.Owner(record))

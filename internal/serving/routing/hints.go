@@ -18,6 +18,9 @@ func (r *Router) HandleLookup(message *wire.Message, reply func(*wire.Message)) 
 	if !location.IsShardKey(key) {
 		result.Record = location.Newest(r.handler.FindRegistered(key), r.findRecord(key))
 	}
+	if message.GetLookup().NeedsAdjacentShards {
+		result.AdjacentShards = r.listAdjacentShards(key)
+	}
 	if message.GetLookup().SearchNeighbours && !result.FromHomeShard {
 		r.searchNeighbours(key, result, reply)
 	} else {
@@ -39,15 +42,17 @@ func (r *Router) searchNeighbours(key string, result *wire.LookupResult, reply f
 			return
 		}
 		result.Record = location.Newest(result.Record, found.GetRecord())
-		result.FromHomeShard = found.GetFromHomeShard()
+		result.FromHomeShard, result.AdjacentShards = found.GetFromHomeShard(), found.GetAdjacentShards()
 		result.ShardRecord = r.findRecord(shardKey)
 		if remainingCount == 0 || result.FromHomeShard {
 			remainingCount = 0
 			reply(&wire.Message{Body: &wire.Message_LookupResult{LookupResult: result}})
 		}
 	}
+	lookup := wire.NewLookupMessage(key, false)
+	lookup.GetLookup().NeedsAdjacentShards = true
 	for _, peer := range peers {
-		peer.Call(wire.NewLookupMessage(key, false), neighbourTimeout, handleReply)
+		peer.Call(lookup, neighbourTimeout, handleReply)
 	}
 	handleReply(nil, nil)
 }

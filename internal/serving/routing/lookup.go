@@ -28,6 +28,7 @@ const (
 type lookupState struct {
 	// outstandingCount is the number of unanswered calls of the running round.
 	outstandingCount int
+	hasSentEarlyRead bool
 	// homeFailureCount is the number of rounds in which the home shard gave no answer.
 	homeFailureCount int
 	// searchCount is the number of searches since the last pause, which ends at searchResumesAt.
@@ -82,7 +83,7 @@ func (r *Router) getLookupTimeout() time.Duration { return lookupTimeout + 8*r.l
 // handleLookupResult learns from result, which may be nil, and reports whether requests still wait.
 func (t *route) handleLookupResult(result *wire.LookupResult) bool {
 	t.lookup.outstandingCount--
-	t.router.learnRecord(location.HomeShardKey(t.key), result.GetShardRecord())
+	t.router.learnShardRecords(t.key, result)
 	t.router.learnRecord(t.key, result.GetRecord())
 	return !t.isClosed()
 }
@@ -106,6 +107,7 @@ func (t *route) askHomeShard() bool {
 		return false
 	}
 	slices.SortStableFunc(peers, func(a, b *link.Peer) int { return cmp.Compare(t.router.estimateCall(a), t.router.estimateCall(b)) })
+	t.sendEarlyRead(peers)
 	t.askPeer(peers[t.lookup.homeFailureCount%len(peers)], t.handleHomeResult)
 	return true
 }

@@ -22,6 +22,9 @@ const (
 )
 
 type pendingRequest struct {
+	// earlyID is not 0 if the request has also been sent as an early read.
+	earlyID uint64
+
 	request   *wire.Request
 	done      func(*wire.Response, *link.Peer)
 	sizeBytes int

@@ -68,6 +68,8 @@ type Router struct {
 	cache        *cache
 	local        *localAppends
 	shardRecords *shardRecords
+	// earlyReads holds the first copy of each recent early read.
+	earlyReads map[uint64]*arrival
 	// routes holds the keys with unanswered requests.
 	routes map[string]*route
 	// admitted holds the arrivals that have bytes of the memory budget. sweepTimer runs while there are any.
@@ -85,7 +87,8 @@ type Router struct {
 func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine, handler Handler) *Router {
 	r := &Router{
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
-		routes: map[string]*route{}, blockingVoters: map[string]bool{},
+		earlyReads: map[uint64]*arrival{},
+		routes:     map[string]*route{}, blockingVoters: map[string]bool{},
 	}
 	r.admitted, r.sweepTimer = map[*arrival]struct{}{}, env.Clock.NewTimer(r.releaseExpiredArrivals)
 	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)

@@ -13,6 +13,7 @@ import (
 const (
 	shardRecordPrefix    = "shard-record/"
 	prefetchInterval     = 50 * time.Millisecond
+	adjacentShardCount   = 16
 	prefetchCost         = time.Millisecond
 	shardRecordSyncDelay = 500 * time.Millisecond
 )
@@ -73,6 +74,27 @@ func (s *shardRecords) fetchNext() {
 		// After a failure, the next new record of a replica asks again.
 		record := reply.GetLookupResult().GetShardRecord()
 		s.isCovered[index] = record != nil
-		router.learnRecord(shardKey, record)
+		router.learnShardRecords(shardKey, reply.GetLookupResult())
 	})
+}
+
+// listAdjacentShards returns the records of this node's replicas of the shards around the home shard of key.
+// Adjacent shards have mostly the same voters, and the same node of each site routes them.
+func (r *Router) listAdjacentShards(key string) (records []*wire.KeyedRecord) {
+	firstIndex := location.HomeShardIndex(key) / adjacentShardCount * adjacentShardCount
+	for offset := range adjacentShardCount {
+		shardKey := location.ShardKey(firstIndex + offset)
+		if state := r.engine.FindState(shardKey); state != nil {
+			records = append(records, &wire.KeyedRecord{Key: shardKey, Record: state.Record})
+		}
+	}
+	return records
+}
+
+// learnShardRecords takes the result of a lookup of key, which may be nil.
+func (r *Router) learnShardRecords(key string, result *wire.LookupResult) {
+	r.learnRecord(location.HomeShardKey(key), result.GetShardRecord())
+	for _, adjacent := range result.GetAdjacentShards() {
+		r.learnRecord(adjacent.Key, adjacent.Record)
+	}
 }

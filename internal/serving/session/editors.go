@@ -2,9 +2,12 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
 )
+
+const collectionDelay = 100 * time.Millisecond
 
 // editorSet describes the sessions below a feed that may write. See wire.Interest. Its slices are immutable.
 type editorSet struct {
@@ -32,6 +35,24 @@ func addPeople(people []uint32, added ...uint32) []uint32 {
 		}
 	}
 	return people
+}
+
+// countEditor adds or subtracts one editor's session. With many sessions, the people are collected later and
+// once, because a pass for each open would take quadratic time.
+func (f *feed) countEditor(delta int) {
+	if len(f.sessions) <= wire.MaxReportedPeople {
+		f.collectEditors()
+		return
+	}
+	f.editors.sessionCount += uint32(delta)
+	if !f.collectionTimer.IsPending() {
+		f.collectionTimer = f.manager.env.Clock.AfterFunc(collectionDelay, func() {
+			if !f.isClosed() {
+				f.collectEditors()
+				f.reportInterest()
+			}
+		})
+	}
 }
 
 // collectEditors recomputes f.editors after a change to a session or a subscriber.
@@ -73,7 +94,7 @@ func (s *session) SetClientName(name string) {
 
 func (s *session) reportEditorChange() {
 	if s.options.Editor && s.phase != phaseClosed {
-		s.feed.collectEditors()
+		s.feed.countEditor(0)
 		s.feed.reportInterest()
 	}
 }

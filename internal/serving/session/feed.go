@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -21,6 +22,8 @@ type feed struct {
 	subscribers []*subscriber
 	sessions    []*session
 	editors     editorSet
+	// collectionTimer is pending while the people in editors are out of date.
+	collectionTimer *host.Timer
 	// below caches the result of findLocalFeed.
 	below *feed
 	// replica is set on an owner feed, which needs no attachment.

@@ -60,7 +60,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 	gatewayFeed.sessions = append(gatewayFeed.sessions, opened)
 	if options.Editor {
 		opened.personID = wire.ComputePersonID(options.Subject, options.ClientID)
-		gatewayFeed.collectEditors()
+		gatewayFeed.countEditor(1)
 	}
 	m.sessionCount++
 	opened.catchUp()
@@ -211,7 +211,7 @@ func (s *session) Close() {
 	s.feed.manager.sessionCount--
 	s.feed.sessions = slices.DeleteFunc(s.feed.sessions, func(other *session) bool { return other == s })
 	if s.options.Editor {
-		s.feed.collectEditors()
+		s.feed.countEditor(-1)
 	}
 	s.feed.reportInterest()
 }

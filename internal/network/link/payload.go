@@ -1,0 +1,104 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+// A request's snapshot or edit may have 128 MiB. In one frame it would occupy the event loop while it is
+// encoded, and the uplink until it has left. So such a payload precedes its request in fragments.
+const (
+	maxAttachedBytes = 512 << 10
+	fragmentBytes    = 64 << 10
+	// payloadLifetime is how long an incomplete payload waits for its next fragment.
+	payloadLifetime = time.Minute
+)
+
+// pushPayload queues the fragments of a large payload of message, and returns what must follow them.
+func (q *SendQueue) pushPayload(message *wire.Message) *wire.Message {
+	data, offset := message.GetRequest().GetPayload(), 0
+	if len(data) <= maxAttachedBytes {
+		return message
+	}
+	for piece := range slices.Chunk(data, fragmentBytes) {
+		fragment := &wire.Message{PayloadQueue: uint32(q.class) + 1, Body: &wire.Message_PayloadFragment{
+			PayloadFragment: &wire.PayloadFragment{Offset: uint32(offset), TotalBytes: uint32(len(data)), Data: piece},
+		}}
+		q.appendMessage(fragment, fragment.SizeVT())
+		offset += len(piece)
+	}
+	detached := replacePayload(message, nil)
+	detached.PayloadQueue = uint32(q.class) + 1
+	return detached
+}
+
+func replacePayload(message *wire.Message, payload []byte) *wire.Message {
+	replaced := wire.NewRequestMessage(message.Key, message.GetRequest().CopyWithPayload(payload))
+	replaced.CallId = message.CallId
+	return replaced
+}
+
+// incomingPayload joins the fragments from one queue of a peer.
+type incomingPayload struct {
+	totalBytes, receivedBytes int
+	// buffer is nil until it is allocated. pieces are the fragments that it still lacks.
+	buffer []byte
+	pieces [][]byte
+	expiry *host.Timer
+}
+
+// receivePayload takes a fragment or its request. It returns the request once that is complete. One whose
+// fragments were lost is dropped, because the link has reported that loss to its sender.
+func (p *Peer) receivePayload(message *wire.Message) *wire.Message {
+	class, fragment := admission.Class(message.PayloadQueue-1), message.GetPayloadFragment()
+	if fragment != nil && fragment.Offset == 0 {
+		p.startPayload(class, int(fragment.TotalBytes))
+	}
+	payload := p.payloads[class]
+	switch {
+	case payload == nil:
+	case fragment == nil && payload.receivedBytes == payload.totalBytes:
+		p.dropPayload(class)
+		payload.copyPieces(len(payload.pieces))
+		return replacePayload(message, payload.buffer)
+	case fragment == nil || int(fragment.Offset) != payload.receivedBytes:
+		p.dropPayload(class)
+	default:
+		payload.expiry.Reset(payloadLifetime)
+		payload.pieces, payload.receivedBytes = append(payload.pieces, fragment.Data), payload.receivedBytes+len(fragment.Data)
+		if payload.buffer != nil {
+			// Copying more than one catches up with those that arrived before the buffer.
+			payload.copyPieces(min(len(payload.pieces), maxAttachedBytes/fragmentBytes))
+		}
+	}
+	return nil
+}
+
+func (p *Peer) startPayload(class admission.Class, totalBytes int) {
+	p.dropPayload(class)
+	env := p.manager.env
+	payload := &incomingPayload{totalBytes: totalBytes, expiry: env.Clock.AfterFunc(payloadLifetime, func() { p.dropPayload(class) })}
+	p.payloads[class] = payload
+	env.Admission.Reserve(class, totalBytes)
+	env.Allocate(totalBytes, func(buffer []byte) { payload.buffer = buffer })
+}
+
+func (p *Peer) dropPayload(class admission.Class) {
+	if payload := p.payloads[class]; payload != nil {
+		payload.expiry.Stop()
+		p.manager.env.Admission.Release(class, payload.totalBytes)
+		p.payloads[class] = nil
+	}
+}
+
+func (i *incomingPayload) copyPieces(pieceCount int) {
+	i.buffer = slices.Grow(i.buffer, i.totalBytes-len(i.buffer))
+	for _, piece := range i.pieces[:pieceCount] {
+		i.buffer = append(i.buffer, piece...)
+	}
+	i.pieces = slices.Delete(i.pieces, 0, pieceCount)
+}
