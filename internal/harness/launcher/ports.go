@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 )
 
 // A node's ports are consecutive.
@@ -23,6 +25,7 @@ const (
 	firstEphemeralPort    = 16384
 	firstUnprivilegedPort = 1024
 	portBlockSize         = 16
+	maxReservationDelay   = 5 * time.Millisecond
 )
 
 // PortRange is a reservation of consecutive loopback ports.
@@ -36,8 +39,12 @@ type PortRange struct {
 func ReservePorts(count int) (*PortRange, error) {
 	ports := &PortRange{}
 	for ports.First = firstEphemeralPort - portBlockSize; ports.First >= firstUnprivilegedPort; ports.First -= portBlockSize {
+		hasBlocks := len(ports.locks) > 0
 		if !ports.reserveBlock() {
 			ports.Close()
+			if hasBlocks { // Two processes that search together would otherwise keep taking each other's next block.
+				time.Sleep(rand.N(maxReservationDelay))
+			}
 		} else if len(ports.locks)*portBlockSize >= count {
 			return ports, nil
 		}
