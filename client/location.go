@@ -107,7 +107,27 @@ func (c *Client) checkLocation(conn *connection) {
 	case home == nil || home.hasChanged(conn):
 		c.searchSites(conn, searchOptions{trustsHandshake: !wasBusy, isIncomplete: wasBusy})
 	case readClock() >= home.expiresAt && !isAvoiding:
+		c.renewProvisionalSites(conn)
 		c.searchSites(conn, searchOptions{isRoutine: true, isIncomplete: wasBusy})
+	}
+}
+
+// renewProvisionalSites replaces the site map and the sites of conn.hello with those of a second handshake.
+func (c *Client) renewProvisionalSites(conn *connection) {
+	if !conn.hello.GetHasProvisionalSites() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(conn.ctx, dialTimeout)
+	defer cancel()
+	probe, err := c.dialNode(ctx, conn.baseURL, "map=1")
+	if err != nil {
+		return
+	}
+	go probe.stream.Close()
+	c.mutex.Lock()
+	defer c.unlock()
+	if probe.hello.Site == conn.hello.Site {
+		conn.hello.Sites, conn.hello.HasProvisionalSites = probe.hello.Sites, probe.hello.HasProvisionalSites
 	}
 }
 

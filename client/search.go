@@ -56,7 +56,7 @@ func (c *Client) searchSites(current *connection, options searchOptions) {
 	}
 	s := &siteSearch{current: current, events: make(chan func()), results: map[*connection]measurement{}}
 	s.runProbes(options.trustsHandshake && current.handshakeDuration > minDistantHandshake)
-	isIncomplete := options.isIncomplete || s.rule.HasMissedSite()
+	isIncomplete := options.isIncomplete || current.hello.GetHasProvisionalSites() || s.rule.HasMissedSite()
 	searchBudget.Release(1)
 	best := s.takeBest(options.isRoutine)
 	home := newLocation(best, s.results[best])

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway/discovery"
 )
 
 const homeSite = "7-4"
@@ -116,6 +118,25 @@ func TestSearchIsRepeatedWhileNearestSiteIsDown(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		network.applyChange(func() { network.decideDial = decideAlways(served) })
 		time.Sleep(35 * time.Second)
+		require.Equal(t, homeSite, appendEdit(t, session, "x").EntrySite)
+	})
+}
+
+func TestSearchIsRepeatedAfterProvisionalSites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newGridNetwork(homePosition, 10, 1)
+		completeCatalogs := maps.Clone(network.catalogs)
+		for name, complete := range completeCatalogs {
+			sites, _ := complete.GetNearbySites()
+			network.catalogs[name] = &discovery.Catalog{}
+			network.catalogs[name].SetNearbySites(sites[:1])
+			network.catalogs[name].SetProvisional(true)
+		}
+		_, session := network.startEditor(t, nil)
+		time.Sleep(3 * time.Second)
+		require.NotEqual(t, homeSite, appendEdit(t, session, "x").EntrySite)
+		network.applyChange(func() { network.catalogs = completeCatalogs })
+		time.Sleep(time.Minute)
 		require.Equal(t, homeSite, appendEdit(t, session, "x").EntrySite)
 	})
 }

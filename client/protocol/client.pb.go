@@ -651,9 +651,11 @@ type Hello struct {
 	// A SiteMap in the gzip format. Present if the URL has the query "map=1".
 	SiteMap []byte `protobuf:"bytes,10,opt,name=site_map,json=siteMap,proto3,oneof" json:"site_map,omitempty"`
 	// A hash of the network that the client's address belongs to. Only equality has a meaning.
-	NetworkId     *uint32 `protobuf:"varint,11,opt,name=network_id,json=networkId,proto3,oneof" json:"network_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NetworkId *uint32 `protobuf:"varint,11,opt,name=network_id,json=networkId,proto3,oneof" json:"network_id,omitempty"`
+	// The node has just started, so its sites, RTTs and coordinates may be wrong. A search is worth repeating soon.
+	HasProvisionalSites *bool `protobuf:"varint,12,opt,name=has_provisional_sites,json=hasProvisionalSites,proto3,oneof" json:"has_provisional_sites,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -726,6 +728,13 @@ func (x *Hello) GetNetworkId() uint32 {
 		return *x.NetworkId
 	}
 	return 0
+}
+
+func (x *Hello) GetHasProvisionalSites() bool {
+	if x != nil && x.HasProvisionalSites != nil {
+		return *x.HasProvisionalSites
+	}
+	return false
 }
 
 // Site lists the client URLs of one site.
@@ -3254,7 +3263,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
 	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busy\x12$\n" +
 	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMsB\x06\n" +
-	"\x04body\"\xef\x01\n" +
+	"\x04body\"\xc2\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
@@ -3263,9 +3272,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\bsite_map\x18\n" +
 	" \x01(\fH\x00R\asiteMap\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"network_id\x18\v \x01(\rH\x01R\tnetworkId\x88\x01\x01B\v\n" +
+	"network_id\x18\v \x01(\rH\x01R\tnetworkId\x88\x01\x01\x127\n" +
+	"\x15has_provisional_sites\x18\f \x01(\bH\x02R\x13hasProvisionalSites\x88\x01\x01B\v\n" +
 	"\t_site_mapB\r\n" +
-	"\v_network_id\"\xf1\x01\n" +
+	"\v_network_idB\x18\n" +
+	"\x16_has_provisional_sites\"\xf1\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12\x12\n" +

@@ -355,6 +355,10 @@ func (m *Hello) CloneVT() *Hello {
 		tmpVal := *rhs
 		r.NetworkId = &tmpVal
 	}
+	if rhs := m.HasProvisionalSites; rhs != nil {
+		tmpVal := *rhs
+		r.HasProvisionalSites = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1875,6 +1879,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasProvisionalSites != nil {
+		i--
+		if *m.HasProvisionalSites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.NetworkId != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NetworkId))
@@ -4453,6 +4467,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.NetworkId != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NetworkId))
 	}
+	if m.HasProvisionalSites != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6774,6 +6791,27 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NetworkId = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasProvisionalSites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HasProvisionalSites = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,8 @@ const (
 	siteListMaxAge    = 500 * time.Millisecond
 	siteMapMaxAge     = 2 * time.Second
 	peerRefusalMaxAge = 30 * time.Second
+	// provisionalSitesPeriod is how long the coordinates may take to converge after a start of the whole cluster.
+	provisionalSitesPeriod = 30 * time.Second
 )
 
 // The reasons for which a node is not ready.
@@ -35,6 +37,7 @@ var (
 type publishedState struct {
 	clientRefusal, readinessRefusal atomic.Pointer[wire.Error]
 	sites                           discovery.Catalog
+	sitesReliableAt                 time.Duration
 	// peerRefusal is why this node and its peers do not connect, or "".
 	peerRefusal atomic.Value
 	// recoveryProgress holds the details of refusalRecovering.
@@ -113,6 +116,10 @@ func (n *node) publishSites(now time.Duration) {
 	if len(sites) <= 1 && !n.fabric.IsReady() {
 		return
 	}
+	if n.state.siteMapExpiresAt == 0 {
+		n.state.sitesReliableAt = now + provisionalSitesPeriod
+	}
+	n.state.sites.SetProvisional(now < n.state.sitesReliableAt)
 	if now >= n.state.siteMapExpiresAt {
 		n.state.sites.SetKnownSites(discovery.ListKnownSites(n.fabric.Overlay()))
 		n.state.siteMapExpiresAt = now + siteMapMaxAge

@@ -21,7 +21,11 @@ const ipv4NetworkBits, ipv6NetworkBits = 24, 48
 type Catalog struct {
 	nearbySites   atomic.Pointer[[]*protocol.Site]
 	encodeSiteMap atomic.Pointer[func() []byte]
+	isProvisional atomic.Bool
 }
+
+// SetProvisional sets Hello.has_provisional_sites.
+func (c *Catalog) SetProvisional(isProvisional bool) { c.isProvisional.Store(isProvisional) }
 
 // SetNearbySites publishes the local site and then the nearest others. Until then, requests for sites are refused.
 func (c *Catalog) SetNearbySites(sites []*protocol.Site) { c.nearbySites.Store(&sites) }
@@ -58,6 +62,9 @@ func (c *Catalog) FillHello(hello *protocol.Hello, handshake *http.Request) (fai
 	}
 	if encodeSiteMap := c.encodeSiteMap.Load(); encodeSiteMap != nil && query.Get("map") == "1" {
 		hello.SiteMap = (*encodeSiteMap)()
+	}
+	if c.isProvisional.Load() {
+		hello.HasProvisionalSites = new(true)
 	}
 	hello.NetworkId = new(computeNetworkID(handshake))
 	hello.Sites, failure = c.GetNearbySites()

@@ -73,7 +73,20 @@ export class Locator {
     }
     const hasMoved = !this.home || (await this.hasMoved(current, this.home));
     if (!hasMoved && (!this.isSearchDue || this.ranking.isAvoidingAnySite)) return undefined;
+    if (!hasMoved && current.hello.hasProvisionalSites) await this.renewSites(current);
     return this.findNearerSite(current, hasMoved, wasBusy);
+  }
+
+  /** Replaces the site map and the sites of `hello` with those of a second handshake. */
+  private async renewSites({ hello, url, signal }: Connection): Promise<void> {
+    const probe = new Connection(url, PROBE_TIMEOUT_MS, "&map=1");
+    await raceAbort(Promise.allSettled([probe.opened.promise]), signal).finally(() =>
+      probe.close(),
+    );
+    if (probe.hello?.site !== hello.site) return;
+    this.ranking.takeSiteMap(probe.hello);
+    hello.sites = probe.hello.sites;
+    hello.hasProvisionalSites = probe.hello.hasProvisionalSites;
   }
 
   /** At a neighbour, the home site must confirm a change. If it does not answer, there was a failover. */
@@ -103,7 +116,8 @@ export class Locator {
       if (result.rttMs < maxRttMs && !probe.closeReason) [best, maxRttMs] = [probe, result.rttMs];
     }
     for (const probe of measurements.keys()) if (probe !== best && probe !== current) probe.close();
-    this.storeHome(best, measurements.get(best)!, hasMissedSite || wasBusy);
+    const isIncomplete = hasMissedSite || wasBusy || !!current.hello.hasProvisionalSites;
+    this.storeHome(best, measurements.get(best)!, isIncomplete);
     return best === current ? undefined : best;
   }
 

@@ -123,7 +123,11 @@ export interface Hello {
     | Uint8Array
     | undefined;
   /** A hash of the network that the client's address belongs to. Only equality has a meaning. */
-  networkId?: number | undefined;
+  networkId?:
+    | number
+    | undefined;
+  /** The node has just started, so its sites, RTTs and coordinates may be wrong. A search is worth repeating soon. */
+  hasProvisionalSites?: boolean | undefined;
 }
 
 /** Site lists the client URLs of one site. */
@@ -1072,7 +1076,15 @@ export const ServerMessage: MessageFns<ServerMessage> = {
 };
 
 function createBaseHello(): Hello {
-  return { site: "", node: "", sites: [], limits: undefined, siteMap: undefined, networkId: undefined };
+  return {
+    site: "",
+    node: "",
+    sites: [],
+    limits: undefined,
+    siteMap: undefined,
+    networkId: undefined,
+    hasProvisionalSites: undefined,
+  };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -1094,6 +1106,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.networkId !== undefined) {
       writer.uint32(88).uint32(message.networkId);
+    }
+    if (message.hasProvisionalSites !== undefined) {
+      writer.uint32(96).bool(message.hasProvisionalSites);
     }
     return writer;
   },
@@ -1157,6 +1172,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.networkId = reader.uint32();
+            continue;
+          }
+          case 12: {
+            if (tag !== 96) {
+              break;
+            }
+
+            message.hasProvisionalSites = reader.bool();
             continue;
           }
         }
