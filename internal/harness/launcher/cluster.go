@@ -36,7 +36,7 @@ type Config struct {
 	// EmulateDisk keeps the data on tmpfs until Close, and makes each sync take 0.5 ms.
 	EmulateDisk bool
 	Placement   string
-	// FindCentralSite returns the index of the central_site of the nodes of a site. Placement requires it.
+	// FindCentralSite returns the index of the central_site of the nodes of a site. The placement "central" requires it.
 	FindCentralSite func(siteIndex int) int
 	ReplicaCount    int
 	// Processors is the GOMAXPROCS of each node. 0 divides the machine among the nodes.
