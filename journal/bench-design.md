@@ -108,3 +108,19 @@ A temporary log line gave the site of each editor's connection for every infinit
 | 24 runs with 1,605 measured moves, one fault each and 55 s without faults at the end | 2 | The editors' site had a stalled disk, so the document went to the next best site, and the move onward had to be paid for. It now returns at its next edit |
 
 The rule stays as it is: the floor knows no faults.
+
+## Twenty million stored documents
+
+A checked history for each would not fit in the generators. So a stored document's content follows from the seed, and the bench rebuilds its
+history only to load, probe or verify it. On two 8-core hosts with 200,000 each, loading took 5 minutes and verifying 3, both limited by CPU.
+A host then used about 3.5 GB of disk and 10 GB of memory.
+
+Without faults, at 1,700 edits/s on 27 nodes of one host with 23% steal, `workday` took 1,525 µs of node CPU an edit and `peak` 1,144.
+
+Small runs of the two new scenarios found this:
+
+| finding | cause | change |
+|---|---|---|
+| Clients that knew only a seed were still on another continent after a minute | They searched 5 s after the cluster's start, before the coordinates had converged, and trusted the result for 5 to 10 minutes | A node marks its sites as provisional for 30 s. Excess p90 fell from 86 to 13 ms at 9 sites, and from 52 to 21 at 43 |
+| Four false failovers with seed 12 of `bad-day` | A restarted replica had waited 40 s for an isolated site, as the guarantees allow | The bench now allows for that |
+| A first visit moves its document to the seed and back | The session opens there while the search runs | None. It costs two moves, once for each browser |

@@ -45,7 +45,7 @@ func (r *runner) countOwnerChanges(measured *result.Measurements) {
 func (r *runner) countFalseFailover(measured *result.Measurements, event admin.OwnershipEvent, at time.Duration) {
 	from, to := r.plan.FindSite(event.PreviousSite), r.plan.FindSite(event.Site)
 	for index, injection := range r.injections {
-		isRecent := at < max(injection.End, r.healTimes[index])+checker.MaxRecoveryTime
+		isRecent := at < r.findRecoveryStart(index)+checker.MaxRecoveryTime
 		isSuccessorHit := injection.HitsSite(to) || event.HandoverSite != "" && injection.HitsSite(r.plan.FindSite(event.HandoverSite))
 		if injection.Start <= at && injection.Kind != scenario.ClockSkew &&
 			(injection.HitsSite(from) && (isRecent || losesDisk(injection)) || isSuccessorHit && isRecent) {
@@ -62,6 +62,19 @@ func (r *runner) countFalseFailover(measured *result.Measurements, event admin.O
 			measured.Faults[index].FalseFailovers++
 		}
 	}
+}
+
+// findRecoveryStart returns the heal time of a fault. A restarted replica cannot recover while another is
+// down, so for a crash it is the last heal of the faults that were in force at the restart.
+func (r *runner) findRecoveryStart(index int) time.Duration {
+	healedAt := max(r.injections[index].End, r.healTimes[index])
+	start, kind := healedAt, r.injections[index].Kind
+	for otherIndex, other := range r.injections {
+		if (kind == scenario.Crash || kind == scenario.PowerLoss) && other.Start <= healedAt {
+			start = max(start, other.End, r.healTimes[otherIndex])
+		}
+	}
+	return start
 }
 
 func losesDisk(injection faults.Injection) bool {
