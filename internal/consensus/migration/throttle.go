@@ -16,6 +16,9 @@ const (
 	// burstDuration is how much unused rate a throttle accumulates.
 	burstDuration = 5 * time.Millisecond
 	refusalCost   = 10 * time.Microsecond
+	// maxPassedCost bounds the requests whose order is fixed before a more urgent one can arrive. Passing only one
+	// would make each wait behind all the steps that start further repairs.
+	maxPassedCost = 20 * time.Millisecond
 	// Savings order only the moves that arrive in one priorityPeriod, so that none starves.
 	priorityPeriod = 4 * time.Second
 )
@@ -40,9 +43,9 @@ type throttle struct {
 	reservedUntil time.Duration
 	requests      [admission.ClassCount][]*throttleRequest
 	requestCount  int
-	// An active class is in readyClasses, or has passed one request to the admission controller. Passing
-	// more would fix their order before a more urgent request arrives.
-	isActive     [admission.ClassCount]bool
+	// passedCosts is the cost of the requests that wait at the admission controller. A class is in readyClasses
+	// while it has more requests, and that cost is below maxPassedCost.
+	passedCosts  [admission.ClassCount]time.Duration
 	readyClasses *admission.Queue[struct{}]
 }
 
@@ -91,8 +94,7 @@ func (r *throttleRequest) precedes(other *throttleRequest) bool {
 }
 
 func (t *throttle) activateClass(class admission.Class) {
-	if !t.isActive[class] && len(t.requests[class]) > 0 {
-		t.isActive[class] = true
+	if t.readyClasses.Len(class) == 0 && len(t.requests[class]) > 0 && t.passedCosts[class] < maxPassedCost {
 		t.readyClasses.Push(class, struct{}{})
 	}
 }
@@ -115,11 +117,13 @@ func (t *throttle) admitQueued() {
 		}
 		t.readyClasses.Charge(class, int64(next.sizeBytes))
 		t.readyClasses.Pop(class)
+		t.passedCosts[class] += next.cost
+		t.activateClass(class)
 		t.reservedUntil = max(t.reservedUntil, now-burstDuration) + time.Duration(next.sizeBytes)*time.Second/time.Duration(t.bytesPerSecond)
 		t.env.Admission.Defer(class, next.cost, func() {
 			t.requestCount--
 			next.done(refusal)
-			t.isActive[class] = false
+			t.passedCosts[class] -= next.cost
 			t.activateClass(class)
 			t.admitQueued()
 		})
