@@ -33,5 +33,5 @@ Pebble assumes that tables never change, so the store has to handle each consequ
 | The range is written again | The fabric never does that. The store notices it, and compacts instead. |
 
 Emptying the block cache for each pass is crude, but Pebble offers no eviction of one file. Keys are not erased as completely as by a compaction:
-the index keeps a separator for each block, and the block keeps its shortest erased key. Either can hold a client ID. Space now
-returns only with ordinary compactions, unless the document has more than 8 MiB.
+the index keeps a separator for each block, and the block keeps its shortest erased key. Either can hold a client ID, so a durable record has the range compacted within
+12 hours. All ranges of a period share one deadline, which bounds that work by two passes over the store a day.
