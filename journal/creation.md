@@ -23,6 +23,9 @@ were not measured apart. Its nodes had then seen 3,000 creations. After 12,000 t
 Of that, the prepare takes 21 ms, the registration 215 and the first commit 10. A read of the same shard over an open link also takes 215 ms, so the
 registration is at its floor for voters that follow the ring.
 
+Runs of real processes on one 8-core host were saturated, so there is no valid figure from them yet. Their best medians were 411 ms for
+an open with a chosen ID, and 146 ms for a creation with a generated one.
+
 ## Generated IDs
 
 A node that needs an ID surveys the shards, and keeps up to 16 that are within 10 ms of the fastest. Keeping all 1,024 records at every node

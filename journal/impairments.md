@@ -41,6 +41,7 @@ A replay of `faults/flapping-links.toml` with 60 documents gave 65, 70, 48, 51 a
 One run on real processes had 164 moves in 150 documents. That missed the goal of one move on average.
 Many of those moves left a single slow link at once. They now wait for the 35 s too, unless the owner has published an impairment. With the score of that
 time, seeds 1 to 3 went from 72, 81 and 60 moves to 56, 50 and 41, and their mean acks rose by 0.4, 3.7 and 0.5 ms.
+On real processes, with the final score, one run still had 169 moves in 150 documents. The cause of that gap is not known.
 Earlier versions reached 10, because stale edits from a returning site made the owner drop editors who had gone to its neighbour.
 
 A harsher variant draws three new European sites every 20 s, so that most owners are hit. It gave 160 moves and at most 7 with impairments
