@@ -146,9 +146,7 @@ func (m *Monitor) listDisks(name string, planned Losses) (disks []host.Reader) {
 	for _, machine := range node.machines {
 		disks = append(disks, machine.Disk.Synced())
 	}
-	if node.isDeclaredLost {
-		disks = append(disks, node.declarerDisk)
-	}
+	disks = append(disks, node.declarerDisks...)
 	if replacement, isPlanned := planned[name]; isPlanned {
 		disks = append(disks, replacement)
 	}

@@ -47,8 +47,8 @@ type nodeHistory struct {
 	// machines holds the node and its clones, unless they are destroyed.
 	machines       []*world.Node
 	isDeclaredLost bool
-	// declarerDisk is the disk of the node that declared this one lost, as it was then.
-	declarerDisk host.Reader
+	// declarerDisks holds the disk of each node that declared this one lost, as it was then.
+	declarerDisks []host.Reader
 	// finalIndexes holds each group's commit index at the destruction of the node's last machine.
 	finalIndexes map[*Group]uint64
 	// lostDisks holds what the disk held each time that it was wiped or rolled back.
@@ -110,9 +110,8 @@ func (m *Monitor) NoteDestruction(node *world.Node) {
 
 // NoteDeclaredLost notes that declarer removes node, so recovering replicas need no report from it.
 func (m *Monitor) NoteDeclaredLost(node, declarer *world.Node) {
-	if history := m.nodes[node.Self.Name]; !history.isDeclaredLost {
-		history.isDeclaredLost, history.declarerDisk = true, declarer.Disk.Synced()
-	}
+	history := m.nodes[node.Self.Name]
+	history.isDeclaredLost, history.declarerDisks = true, append(history.declarerDisks, declarer.Disk.Synced())
 }
 
 // GetGroup returns the history of key, which is empty before its first commit.
