@@ -65,6 +65,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [impairments.md](impairments.md): sites whose uplink or disk is slow for a while, or flaps.
 - [spill.md](spill.md): when a busy site sends clients and documents to its neighbours.
 - [convergence.md](convergence.md): changing the number of replicas, rebalancing a site and draining without a coordinator.
+- [closed-documents.md](closed-documents.md): keeping closed documents near their editors through months of outages.
 
 ## Operations
 

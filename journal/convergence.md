@@ -30,7 +30,7 @@ The first version passed its simulated test, whose RTTs were all equal, and on r
 sent the others to the site nearest to their new owner. It now prefers the site that had the replica. With 6,000 documents on a busy machine, in one run, all were back between 41
 and 51 s after the node's return, of which 30 s is the delay.
 
-The price is that one sibling receives a failed node's whole repair, and that an outage over 25 s copies a node's closed documents twice. Reusing the returning node's copies would avoid the second copy, and is not built.
+The price is that one sibling receives a failed node's whole repair, and that an outage over 25 s copies a node's closed documents twice. [Retained copies](closed-documents.md) have since removed the second copy.
 
 ## Replicas that were replaced unnoticed
 

@@ -61,3 +61,9 @@ the acceptance, which was the first plan, would have missed a token that is wron
 With each of five
 planted token bugs, the old and the new monitor give the same reports for the seeds 1 to 1500 that the old one fails: 16 for `one-token-holder-suffices`, and none for the others, which
 only scripted tests find.
+
+## A second declarer
+
+Seed 6006601 reported that C1 had recovered a home shard in a superseded configuration. C1 and B1 had missed the shard's move, B1 because it was rolled back,
+and an operator declared the third voter lost at B1. That is a majority of damaged voters without the shard's index, which the fault model excludes. The
+monitor had kept only the disk of the first declarer, which knew of the move but whose command had failed. It now keeps the disk of every declarer.

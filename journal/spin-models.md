@@ -14,6 +14,7 @@ are ours. The rules of I8 had passed 50,000 seeds of a random model, which is ev
 | `recovery.pml` | 4 replicas, 2 terms, 2 entries, 1 rollback | 17,958,295 | 7 |
 | `recovery.pml -DMAX_LENGTH=3` | 3 entries, which reach the removal of the retired voter | 218,069,770 | not run |
 | `forwarding.pml` | 4 nodes, 4 versions | 21,074 | 3 |
+| `retained_copy.pml` | 3 entries, 2 histories, any rollbacks | 3,179,752 | 4 |
 
 All hold. `make test` leaves out the 3-entry search, which took 20 minutes and 22 GB. The recovery model has
 neither wiped disks nor the home shard read; the simulator covers those.

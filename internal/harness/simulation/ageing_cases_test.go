@@ -54,7 +54,7 @@ func TestRepeatedOutagesCopyAClosedDocumentOnce(t *testing.T) {
 	for _, outage := range [][2]string{{"A", "BCD"}, {"B", "ACD"}, {"A", "BCD"}} {
 		s.failSite(outage[0], outage[1])
 		require.Equal(t, "ABC", s.getMemberSites())
-		require.Equal(t, s.getNode("A"), s.owners[s.key])
+		require.Equal(t, "A", s.owners[s.key].Self.Site)
 		s.restartNodes(s.getNode("D"))
 	}
 	require.Less(t, *transferredBytes, 2*agedDocumentBytes)
@@ -84,7 +84,7 @@ func TestDocumentReturnsToASiteThatHasLostItsDisk(t *testing.T) {
 	s.getNode("A").Start()
 	s.runFor(returnTime)
 	require.Equal(t, "ABC", s.getMemberSites())
-	require.Equal(t, s.getNode("A"), s.owners[s.key])
+	require.Equal(t, "A", s.owners[s.key].Self.Site)
 	s.healAndVerify()
 }
 
@@ -115,6 +115,7 @@ func TestMoveGivesADocumentANewHome(t *testing.T) {
 func TestRetainedCopyOmitsUncommittedEntries(t *testing.T) {
 	s, _ := newClosedScript(t)
 	s.writeAt("A")
+	committedIndex := s.monitor.GetGroup(s.key).LastCommitted().Index
 	heal := s.partitionSites("A", anySite)
 	abandoned := s.connectClient(httpClient, "A")
 	abandoned.submitEdits(1, 0)
@@ -124,8 +125,21 @@ func TestRetainedCopyOmitsUncommittedEntries(t *testing.T) {
 	s.runFor(10 * time.Second)
 	heal()
 	s.runUntil(func() bool { return s.findCopy("A") != nil })
+	require.Equal(t, committedIndex, s.findCopy("A").LastIndex)
 	s.runFor(2 * returnTime)
-	require.Equal(t, s.getNode("A"), s.owners[s.key])
+	require.Equal(t, "A", s.owners[s.key].Self.Site)
+	s.healAndVerify()
+}
+
+func TestCopyOfACrashedOwnerIsReusedWithoutItsCachedTail(t *testing.T) {
+	s, _ := newClosedScript(t)
+	s.writeAt("A")
+	s.getNode("A").Crash()
+	s.runFor(returnTime)
+	s.getNode("A").Start()
+	s.runUntil(func() bool { return s.findCopy("A") != nil })
+	s.moveTo("B", "ABC")
+	s.writeAt("A")
 	s.healAndVerify()
 }
 
