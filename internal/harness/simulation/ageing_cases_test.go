@@ -113,22 +113,29 @@ func TestMoveGivesADocumentANewHome(t *testing.T) {
 }
 
 func TestRetainedCopyOmitsUncommittedEntries(t *testing.T) {
-	s, _ := newClosedScript(t)
-	s.writeAt("A")
-	committedIndex := s.monitor.GetGroup(s.key).LastCommitted().Index
-	heal := s.partitionSites("A", anySite)
-	abandoned := s.connectClient(httpClient, "A")
-	abandoned.submitEdits(1, 0)
-	s.runFor(time.Second)
-	abandoned.Close()
-	s.writeAt("B")
-	s.runFor(10 * time.Second)
-	heal()
-	s.runUntil(func() bool { return s.findCopy("A") != nil })
-	require.Equal(t, committedIndex, s.findCopy("A").LastIndex)
-	s.runFor(2 * returnTime)
-	require.Equal(t, "A", s.owners[s.key].Self.Site)
-	s.healAndVerify()
+	for name, staysLoaded := range map[string]bool{"closed": false, "loaded": true} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := newClosedScript(t)
+			s.writeAt("A")
+			committedIndex := s.monitor.GetGroup(s.key).LastCommitted().Index
+			heal := s.partitionSites("A", anySite)
+			abandoned := s.connectClient(httpClient, "A")
+			abandoned.submitEdits(1, 0)
+			s.runFor(time.Second)
+			abandoned.Close()
+			if staysLoaded {
+				getFabric(s.getNode("A")).Engine().Find(s.key).Pin()
+			}
+			s.writeAt("B")
+			s.runFor(10 * time.Second)
+			heal()
+			s.runUntil(func() bool { return s.findCopy("A") != nil })
+			require.Equal(t, committedIndex, s.findCopy("A").LastIndex)
+			s.runFor(2 * returnTime)
+			require.Equal(t, "A", s.owners[s.key].Self.Site)
+			s.healAndVerify()
+		})
+	}
 }
 
 func TestCopyOfACrashedOwnerIsReusedWithoutItsCachedTail(t *testing.T) {
@@ -138,6 +145,7 @@ func TestCopyOfACrashedOwnerIsReusedWithoutItsCachedTail(t *testing.T) {
 	s.runFor(returnTime)
 	s.getNode("A").Start()
 	s.runUntil(func() bool { return s.findCopy("A") != nil })
+	s.writeAt("B")
 	s.moveTo("B", "ABC")
 	s.writeAt("A")
 	s.healAndVerify()
