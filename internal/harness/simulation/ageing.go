@@ -71,13 +71,24 @@ type ageingRun struct {
 // RunAgeing runs config and verifies every document. It ends early if ctx does.
 func RunAgeing(ctx context.Context, config AgeingConfig) AgeingResult {
 	layout := clusterConfig{
-		world: world.Config{Seed: config.Seed, BytesPerSecond: 25 << 20}, documentIDs: []string{"a", "b", "c", "d", "e", "f", "g", "h"},
+		world: world.Config{Seed: config.Seed, BytesPerSecond: 25 << 20}, documentIDs: listEvenlySpacedIDs(12),
 		sites: config.Sites, nodeCounts: slices.Repeat([]int{config.NodesPerSite}, len(config.Sites.Sites)),
 	}
 	layout.fabric.ReplicaCount = 3
 	r := &ageingRun{injector: newInjector(newCluster(layout)), schedule: rand.New(rand.NewPCG(config.Seed, 2)), outages: map[string]bool{}}
 	r.result.Violation = r.runToEnd(func() { r.runDays(ctx, config) }).Violation
 	return r.result
+}
+
+// listEvenlySpacedIDs returns a document ID in each of count equal parts of the ring. Later documents
+// have the same home shards, so these decide whether the nodes of a site get equal shares.
+func listEvenlySpacedIDs(count uint64) (ids []string) {
+	for number := 0; uint64(len(ids)) < count; number++ {
+		if id := fmt.Sprint("d", number); location.Position(location.DocumentKey(id))/(math.MaxUint64/count) == uint64(len(ids)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (r *ageingRun) runDays(ctx context.Context, config AgeingConfig) {

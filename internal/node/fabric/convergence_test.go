@@ -122,6 +122,22 @@ func TestRevivalWithFewerFailureDomainsThanReplicas(t *testing.T) {
 	require.Equal(t, []string{"a", "b"}, c.readEdits(5, 0))
 }
 
+func TestNodeRegainsItsShareOnAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := startSites(&cluster{t: t, rttStep: -500 * time.Microsecond}, 4, farRTT)
+	c.storeClosedDocuments(300)
+	node := c.getSiteNodes(0)[1]
+	share := countDocumentReplicas(node)
+	for _, outage := range []time.Duration{time.Second, time.Minute} {
+		node.CutPower()
+		node.Disk.Wipe()
+		c.RunFor(outage)
+		node.Start()
+		c.RunFor(2 * time.Minute)
+		require.Equal(t, share, countDocumentReplicas(node), "after an outage of %v", outage)
+	}
+}
+
 func TestNodeRegainsItsShareAfterAnOutage(t *testing.T) {
 	const documentCount = 300
 	t.Parallel()
