@@ -47,5 +47,6 @@ A document of 5 bytes whose past clients wrote 256 edits each moves to three new
 | 4 | 32,768 | 48,000 | Just under 10 MB | 1.6 s |
 
 Halving the expiry step would also have met the aim of 10 MB, but `client_expired` is worse for a user than `already_applied`.
-The price of trimming falls on the released Go library, which ends a session on `already_applied`. That needs more than 4 applied
-edits without an ack, and over a hundred other writers before the retry.
+
+These runs trimmed every window to its last edits. That broke the released Go library, which ends a session on `already_applied`. A permanent window
+now keeps all its seqs, as runs, and drops hashes instead. It keeps the first hash, because a program that reuses an ID starts again at 1.

@@ -48,6 +48,7 @@ type client struct {
 	isStored bool
 }
 
+// receipt is what a window has of one edit. hash is 0 once it has been trimmed.
 type receipt struct {
 	seq, hash uint64
 }
@@ -118,6 +119,9 @@ func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable bool) {
 	case isStart:
 		t.counts.StartedCount++
 	case appliedCount > service.ClientWindowSize:
+		if author.receipts[0].hash == 0 {
+			t.counts.UntrimmedCount++
+		}
 		author.receipts = author.receipts[appliedCount-service.ClientWindowSize:]
 	case appliedCount > trimmedWindowSize:
 		t.counts.UntrimmedCount++
@@ -177,28 +181,6 @@ func (c *client) clearWindow() {
 
 func (c *client) getApplied() []receipt { return c.receipts[:len(c.receipts)-c.acceptedCount] }
 
-func (c *client) buildWindow() *wire.ClientWindow {
-	applied := c.getApplied()
-	window := &wire.ClientWindow{
-		LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable,
-		Seqs: make([]uint64, len(applied)), Hashes: make([]uint64, len(applied)),
-	}
-	for index, edit := range applied {
-		window.Seqs[index], window.Hashes[index] = edit.seq, edit.hash
-	}
-	return window
-}
-
-// setWindow replaces the window of a client without accepted edits.
-func (c *client) setWindow(window *wire.ClientWindow) {
-	c.appliedClientSeq, c.receipts = window.LastClientSeq, slices.Grow(c.receipts[:0], len(window.Seqs))
-	c.subject, c.appliedSubject = window.Subject, window.Subject
-	c.acceptedClientSeq, c.isExpirable = window.LastClientSeq, window.IsExpirable
-	for index, seq := range window.Seqs {
-		c.receipts = append(c.receipts, receipt{seq, window.Hashes[index]})
-	}
-}
-
 func (c *client) getNextClientSeq() uint64 { return c.acceptedClientSeq + 1 }
 
 // findReceipt returns the receipt of an earlier edit, or false if it has left the window.
@@ -210,4 +192,4 @@ func (c *client) findReceipt(clientSeq uint64) (receipt, bool) {
 	return c.receipts[len(c.receipts)-int(age)], true
 }
 
-func (r receipt) matchesData(data []byte) bool { return r.hash == xxhash.Sum64(data) }
+func (r receipt) matchesData(data []byte) bool { return r.hash == 0 || r.hash == xxhash.Sum64(data) }

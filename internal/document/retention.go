@@ -1,13 +1,12 @@
 package document
 
 import (
-	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 // A document forgets its past clients in two steps, by the seq of each client's last edit. Behind one
-// watermark a window is trimmed to its last few receipts, which costs only the acks of older retries.
+// watermark a window is trimmed, which costs only the acks or the hashes of its older edits.
 // Behind the other it expires, if each of its edits came with a known_seq.
 //
 // Expiry keeps I4. If an edit was applied before, its seq is above its known_seq. So if known_seq has
@@ -17,7 +16,8 @@ import (
 // compared with them whenever it is read, so all replicas agree however far each has swept its store.
 
 const (
-	trimmedWindowSize = 4
+	// A trimmed window keeps trimmedWindowSize edits if it is expirable, and otherwise lastHashCount last hashes.
+	trimmedWindowSize, lastHashCount = 4, 2
 	// With these steps, the windows that can be trimmed or can expire take at most about 3 MB.
 	trimStepCount   = 32 << 10
 	expiryStepCount = 8 << 10
@@ -40,11 +40,28 @@ func (t *clientTable) applyRetention(author *client) bool {
 	case author.isExpirable && author.getLastSeq() <= t.getExpiredSeq():
 		author.clearWindow()
 	case appliedCount > trimmedWindowSize && author.getLastSeq() <= retention.Trimmed.GetSeq():
-		author.receipts = author.receipts[appliedCount-trimmedWindowSize:]
+		return author.trimWindow()
 	default:
 		return false
 	}
 	return true
+}
+
+// trimWindow reports whether it has changed a window of more than trimmedWindowSize edits.
+//
+// A client without known_seq may be the first release's library, which needs the ack of every retry. Its window
+// therefore loses only hashes, which are most of its size. The first one detects a client that starts again at 1.
+func (c *client) trimWindow() (hasChanged bool) {
+	applied := c.getApplied()
+	if c.isExpirable {
+		c.receipts = c.receipts[len(applied)-trimmedWindowSize:]
+		return true
+	}
+	for index := 1; index < len(applied)-lastHashCount; index++ {
+		hasChanged = hasChanged || applied[index].hash != 0
+		applied[index].hash = 0
+	}
+	return hasChanged
 }
 
 // getKnownSeq returns 0 also for a seq that the document has not reached, which proves nothing.
@@ -116,11 +133,11 @@ func (t *clientTable) setRetention(next *wire.ClientRetention) {
 
 // getPermanentBytes estimates what the store keeps of the client for ever.
 func (c *client) getPermanentBytes() uint64 {
-	const windowBytes, receiptBytes = 24, 12
+	const windowBytes, receiptBytes = 36, 2
 	if c.isExpirable || c.appliedClientSeq == 0 {
 		return 0
 	}
-	return uint64(windowBytes + len(c.id) + len(c.appliedSubject) + receiptBytes*min(len(c.getApplied()), trimmedWindowSize))
+	return uint64(windowBytes + len(c.id) + len(c.appliedSubject) + receiptBytes*len(c.getApplied()))
 }
 
 // getChargedBytes returns how much the windows add to the document's size.
@@ -146,8 +163,7 @@ func (t *clientTable) sweepWindows() {
 			nextCursor = append(nextCursor, name...)
 			return false
 		}
-		stored := &client{id: string(name[len(clientPrefix):])}
-		if stored.setWindow(disk.Decode[wire.ClientWindow](value)); t.applyRetention(stored) {
+		if stored := decodeClient(name, value); t.applyRetention(stored) {
 			changed = append(changed, stored)
 		}
 		return true

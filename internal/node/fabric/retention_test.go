@@ -129,14 +129,28 @@ func TestAnonymousAppendNeedsNoKnownSeq(t *testing.T) {
 }
 
 func TestWindowsOfPastClientsAreTrimmed(t *testing.T) {
+	const runLength = service.ClientWindowSize / 2
 	c := newSizedCluster(t, 3, 3)
-	c.appendEdits(0, 1, make([]string, service.ClientWindowSize)...)
+	c.appendEdits(0, 1, make([]string, runLength)...)
+	expirable := newKnowingAppend("expirable", 1, 1)
+	expirable.Edits = make([][]byte, 10)
+	c.requireSeq(runLength+1, expirable)
+	c.appendEdits(0, runLength+1, make([]string, runLength)...)
 	c.appendAsClients("other", 1500, service.ClientWindowSize, false)
 	_, windowBytes := c.measureStoredWindows()
 	require.Less(t, windowBytes, 1<<20)
-	c.requireSeq(253, newAppend(253, ""))
-	c.requireCode(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, newAppend(252, ""))
-	c.requireSeq(c.readSeq()+1, newAppend(service.ClientWindowSize+1, ""))
+	c.requireSeq(runLength+7, newKnowingAppend("expirable", 7, 1))
+	c.requireCode(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, newKnowingAppend("expirable", 6, 1))
+
+	c.copyThroughBackup()
+	for _, id := range []string{documentID, "copy/" + documentID} {
+		retry := c.Submit(c.Nodes()[0], id, newAppendRequest(newAppend(1, make([]string, 2*runLength)...)))
+		require.Nil(t, retry.Error, "a client without known_seq gets every ack")
+		require.Equal(t, []uint64{1, runLength + 11}, []uint64{retry.Acks[0].FirstSeq, retry.Acks[1].FirstSeq})
+	}
+	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, newAppend(1, "other bytes"))
+	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, newAppend(2*runLength, "other bytes"))
+	c.requireSeq(c.readSeq()+1, newAppend(2*runLength+1, ""))
 }
 
 func TestPermanentWindowsCountTowardTheSize(t *testing.T) {
