@@ -61,6 +61,7 @@ func TestBusyNodeGetsOpensOfEditsBeforeOtherRequests(t *testing.T) {
 		messages := conn.takeMessages()
 		require.Len(t, messages, 2)
 		require.Equal(t, "edited", messages[0].GetOpen().GetDocumentId())
+		require.True(t, messages[0].GetOpen().GetHasEdits())
 		sendFrame(conn, newOpened(messages[0].Id, 0))
 		open := conn.takeOnlyMessage(t)
 		require.Equal(t, "idle", open.GetOpen().GetDocumentId())
@@ -105,6 +106,20 @@ func TestRecentlyBusyNodeIsPingedLaterButLeftWithinASecond(t *testing.T) {
 		require.NotNil(t, conn.takeOnlyMessage(t).GetOpen())
 		time.Sleep(500 * time.Millisecond)
 		require.NotEmpty(t, dials)
+	})
+}
+
+func TestIdleClientPingsARecentlyBusyNodeLessOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, conn, _ := connectToBusyNode(t)
+		for range 20 {
+			time.Sleep(busyDuration / 2)
+			sendFrame(conn, busyNotice)
+		}
+		time.Sleep(24 * time.Second)
+		require.Empty(t, conn.takeMessages())
+		time.Sleep(time.Second)
+		require.NotNil(t, conn.takeOnlyMessage(t).GetPing())
 	})
 }
 

@@ -215,6 +215,9 @@ func (s *Session) sendOpen() {
 		After: s.options.After, HistoryId: s.options.HistoryID, SkipHistory: s.options.SkipHistory,
 		RouteToken: s.options.RouteToken, SuspectedSite: s.client.getSuspectedSite(),
 	}
+	if len(s.queue.edits) > 0 {
+		open.HasEdits = new(true)
+	}
 	if s.options.Hidden {
 		open.Hidden = new(true)
 	}

@@ -78,6 +78,14 @@ func TestBacklogOfReadsRefusesOpensAndReadsButNotEdits(t *testing.T) {
 	require.Nil(t, s.readResult().Error)
 }
 
+func TestOpenWithAnEditPassesABacklogOfReads(t *testing.T) {
+	f, loop := startGatedGateway(t)
+	s := f.dialSocket()
+	defer loop.Stall(admission.MaxDelay)()
+	s.sendMessages(`id: 1 open {document_id: "notes" client_id: "c" editor: true has_edits: true}`, formatAppend(1, 1))
+	require.Nil(t, s.readResult().Error)
+}
+
 func TestFullMemoryRefusesEditsUntilTheirClientStartsAgain(t *testing.T) {
 	const capacityBytes = 1 << 30
 	f, loop := startGatedGateway(t)

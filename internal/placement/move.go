@@ -75,7 +75,9 @@ func (t *tracker) runPlan(plan migration.Plan, gain time.Duration) {
 	plan.Priority = &wire.Priority{
 		SavingPerByte: gain.Seconds() * max(1, sumWeights(t.weighEntries())) / float64(1+t.replica.StateMachine().SizeBytes()),
 	}
+	t.isMoving = true
 	t.placer.migrator.Move(t.replica, plan, func(err error) {
+		t.isMoving = false
 		switch {
 		case err == nil:
 			t.ownerSaving, t.replicaSaving, t.failureCount = 0, 0, 0

@@ -44,6 +44,24 @@ const (
 	maxCongestedDelay = 10 * time.Second
 )
 
+// startReview leaves a busy node's time to requests. Timers have priority over them, and a heal or a
+// storm makes thousands of reviews due at once.
+func (t *tracker) startReview() {
+	p := t.placer
+	switch {
+	case t.isReviewDeferred:
+	case !p.env.Admission.IsBusy():
+		t.reviewPlacement()
+	default:
+		t.isReviewDeferred = true
+		p.env.Admission.Post(admission.Move, func() {
+			if t.isReviewDeferred = false; p.trackers[t.replica] == t {
+				t.reviewPlacement()
+			}
+		})
+	}
+}
+
 func (t *tracker) reviewPlacement() {
 	p, now := t.placer, t.placer.env.Clock.Now()
 	t.removeExpired(now)
@@ -52,6 +70,7 @@ func (t *tracker) reviewPlacement() {
 	}
 	switch {
 	case t.replica.Configuration().Deleted || t.deferUntil(max(t.notBefore, t.heldUntil)):
+	case t.isMoving: // Thousands of moves may wait for one target, and the end of each schedules its review.
 	case !p.migrator.CanMove(t.replica):
 		t.scheduleReview(busyRetryDelay)
 	case p.links.GetDelay() > maxQueueingDelay:

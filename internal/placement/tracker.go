@@ -48,6 +48,10 @@ type tracker struct {
 	isFailover bool
 	// isStable is set if the last review had enough edits to judge by, and found nothing to gain.
 	isStable bool
+	// isReviewDeferred is set while a review waits for a busy node.
+	isReviewDeferred bool
+	// isMoving is set from the start of this tracker's move until its end.
+	isMoving bool
 }
 
 // HandleOwnershipStart notes that this node has become the owner of a document. After a move
@@ -57,7 +61,7 @@ func (p *Placer) HandleOwnershipStart(replica *replication.Replica, previousSite
 		return
 	}
 	t := &tracker{placer: p, replica: replica, previousSite: previousSite, isFailover: isFailover}
-	t.timer = p.env.Clock.NewTimer(t.reviewPlacement)
+	t.timer = p.env.Clock.NewTimer(t.startReview)
 	p.trackers[replica] = t
 	if isMove || isFailover {
 		t.notBefore = p.env.Clock.Now() + takeoverDelay

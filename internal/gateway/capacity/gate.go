@@ -54,6 +54,19 @@ func (g *Gate) AdmitRequest(class admission.Class, sizeBytes int) *protocol.Erro
 	return nil
 }
 
+// AdmitOpen is AdmitRequest in the class Read. Refusing an open also refuses the edits behind it, so one that
+// hasEdits passes a backlog of reads. It starts with its first edit, so it passes only while such starts are prompt.
+func (g *Gate) AdmitOpen(sizeBytes int, hasEdits bool) *protocol.Error {
+	if !hasEdits || g.GetFreeBytes(admission.Read) < sizeBytes || g.GetStartWait(admission.Edit) >= admission.MaxDelay {
+		return g.AdmitRequest(admission.Read, sizeBytes)
+	}
+	refusal := g.AdmitRequest(admission.Edit, 0)
+	if refusal == nil {
+		g.Reserve(admission.Read, sizeBytes)
+	}
+	return refusal
+}
+
 // AdmitEdit is AdmitRequest for an edit of sizeBytes that has been read. A large one was admitted before
 // its upload, which a refusal would waste. Unless it is refused, the caller must call ReleaseEdit.
 func (g *Gate) AdmitEdit(sizeBytes int) *protocol.Error {

@@ -81,8 +81,9 @@ func (s *session) HandlePresenceRefusal(failure *protocol.Error) {
 
 func (s *session) HandleError(cause *wire.Error) {
 	c, failure := s.connection, problem.FromWire(cause)
-	// An open that finds no capacity waits in its client, where it costs the node nothing.
-	if !failure.Retryable || failure.Code == protocol.CodeOverloaded && s.isOpening.Load() {
+	// An open that finds no capacity waits in its client, where it costs the node nothing. One with
+	// edits stays, because closing it would discard their acks.
+	if !failure.Retryable || failure.Code == protocol.CodeOverloaded && s.isOpening.Load() && s.echo.submittedClientSeq.Load() == 0 {
 		go c.withSession(s.id, func(*session) { s.endSession(failure) })
 		return
 	}

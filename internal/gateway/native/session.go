@@ -64,7 +64,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 		s.sendClosed(failure)
 		return
 	}
-	if refusal := c.config.Gate.AdmitRequest(admission.Read, openBytes); refusal != nil {
+	if refusal := c.config.Gate.AdmitOpen(openBytes, open.Editor && open.GetHasEdits()); refusal != nil {
 		s.stopWatch()
 		s.sendClosed(refusal)
 		return

@@ -79,7 +79,22 @@ func (c *Controller) scheduleStarts(class Class) {
 // getStartWait returns how long PaceStart holds reads: the age of the oldest, or the wait that their number
 // predicts for the next. The edits that it holds are no delay, because the edits of open sessions pass them.
 func (c *Controller) getStartWait(class Class, now time.Duration) time.Duration {
-	if class != Read || c.starts.Len(class) == 0 {
+	if class != Read {
+		return 0
+	}
+	return c.predictStartWait(class, now)
+}
+
+// GetStartWait returns how long PaceStart would hold the next request of class.
+func (c *Controller) GetStartWait(class Class) time.Duration {
+	now := c.config.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.predictStartWait(class, now)
+}
+
+func (c *Controller) predictStartWait(class Class, now time.Duration) time.Duration {
+	if c.starts.Len(class) == 0 {
 		return 0
 	}
 	predicted := time.Duration(c.starts.Len(class)) * max(c.meanDelay.getValue(now), minStartDelay) / startsPerDelay

@@ -111,6 +111,7 @@ export class SessionStream {
       token,
       routeToken: this.routeToken,
       suspectedSite: this.connector.getSuspectedSite(),
+      hasEdits: this.listener.hasPendingEdits() || undefined,
     };
     this.stream = connection.openStream(
       { open },
