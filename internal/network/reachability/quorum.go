@@ -40,9 +40,9 @@ const (
 type partitionCheck struct {
 	// timer is pending until the next check may start.
 	timer *host.Timer
-	// succeededAt is when the last successful check started, or 0.
-	succeededAt    time.Duration
-	confirmedUntil time.Duration
+	// firstSucceededAt and succeededAt are when the first and the last successful check started, or 0.
+	firstSucceededAt, succeededAt time.Duration
+	confirmedUntil                time.Duration
 }
 
 // CheckQuorum returns the state of the quorum of record, which may be nil, and asks witnesses about its
@@ -108,8 +108,8 @@ func (m *Monitor) checkPartition() *partitionCheck {
 			if err != nil || check.succeededAt >= startedAt {
 				return
 			}
-			// On an open connection, a live peer would have answered this node before the witness.
-			if m.link.IsConnected() || check.succeededAt != 0 {
+			check.firstSucceededAt = cmp.Or(check.firstSucceededAt, startedAt)
+			if m.wouldHaveAnswered(startedAt - check.firstSucceededAt) {
 				check.confirmedUntil = m.getTime() + partitionLifetime
 			}
 			check.succeededAt = startedAt
@@ -117,6 +117,17 @@ func (m *Monitor) checkPartition() *partitionCheck {
 		})
 	}
 	return check
+}
+
+// wouldHaveAnswered reports whether a peer that witnesses have reached for duration would by now have
+// answered this node too, if the path between the two worked.
+func (m *Monitor) wouldHaveAnswered(duration time.Duration) bool {
+	if m.tracker.IsLoopBusy() {
+		// After a heal, the witnesses reconnect sooner than a busy node. Sending its clients away for that
+		// would turn its slowness into thousands of reconnects (I10).
+		return duration >= timeouts.MaxConnectionSilence
+	}
+	return m.link.IsConnected() || duration > 0
 }
 
 // listWitnesses returns the 1st, 2nd, 4th, 8th... nearest of the connected peers at third sites. The

@@ -223,3 +223,35 @@ func TestUnansweredRequestLeavesTheMemoryBudgetAtItsDeadline(t *testing.T) {
 	c.RunFor(farRTT)
 	require.Zero(t, controller.GetReservedBytes(admission.Read))
 }
+
+// markBusy gives node the delay of a busy one, without slowing it.
+func markBusy(node *world.Node) {
+	node.Do(func() { node.Environment().Admission.SetClientDelay(admission.Read, admission.BusyDelay) })
+}
+
+func TestBusyNodeSendsTheEditsOfAnOpenBeforeItsRead(t *testing.T) {
+	p := newRequestPath(t)
+	markBusy(p.router)
+	listener, requestCountAtAck := &recorder{}, 0
+	p.router.Do(func() {
+		options := service.OpenOptions{DocumentID: documentID, ClientID: "writer", Editor: true, HasEdits: true}
+		getFabric(p.router).Service().Open(options, listener).Append(newAppend(2, "second"), func(*wire.Response) {
+			requestCountAtAck = len(p.requests)
+		})
+	})
+	p.RunFor(5 * farRTT)
+	require.Equal(t, 1, requestCountAtAck)
+	require.Equal(t, []string{"first", "second"}, listener.contents)
+}
+
+func TestBusyNodeReportsOnlyALastingPartition(t *testing.T) {
+	p := newRequestPath(t)
+	markBusy(p.router)
+	holders := p.listHolders()
+	p.Block(func(from, to *world.Node) bool {
+		return from == p.router && slices.Contains(holders, to) || to == p.router && slices.Contains(holders, from)
+	})
+	for _, expected := range []wire.ErrorCode{wire.ErrorCode_ERROR_CODE_UNAVAILABLE, wire.ErrorCode_ERROR_CODE_SITE_ISOLATED} {
+		require.Equal(t, expected, p.startRequests(newAppendRequest(newAppend(2, "second")))()[0].Error.GetCode())
+	}
+}

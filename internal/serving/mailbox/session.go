@@ -148,6 +148,7 @@ func (s *session) reportExpiredOpen() {
 func (s *session) deliverCalls(taken *calls) {
 	if opening := s.opening; opening != nil {
 		opening.options.Elapsed = min(s.service.Now()-opening.receivedAt, maxWait)
+		opening.options.HasEdits = len(taken.appends) > 0
 		s.opening, s.opened = nil, s.service.Fabric.Open(opening.options, opening.listener)
 	}
 	if taken.clientName != "" {

@@ -155,5 +155,9 @@ func (r *Router) learnRecord(key string, record *wire.Record) {
 
 // findRecord returns the newest record that this node has for key, or nil.
 func (r *Router) findRecord(key string) *wire.Record {
+	// Each lookup needs a shard's record at both ends. HandleLocalRecord keeps it current, which saves two reads of the store.
+	if cached := r.cache.shards[key]; cached != nil && r.engine.Find(key) == nil {
+		return cached
+	}
 	return location.Newest(location.Newest(r.engine.FindRecord(key), r.cache.findRoute(key)), r.cache.findHint(key))
 }

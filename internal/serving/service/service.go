@@ -57,6 +57,8 @@ type OpenOptions struct {
 	RouteToken []byte
 	// SuspectedSite is a site that the client left because it stopped answering, if any.
 	SuspectedSite string
+	// HasEdits means that an Append follows in the same event.
+	HasEdits bool
 	// Elapsed is the time since the gateway received the open. It counts toward RequestTimeout.
 	Elapsed time.Duration
 }

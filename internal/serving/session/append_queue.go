@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
 )
@@ -31,6 +32,8 @@ type appendQueue struct {
 	// timer sends and expires the appends that are not in flight. It is nil until one has had to wait.
 	timer             *host.Timer
 	wasLastAnswerSlow bool
+	// onAnswer runs when the next append finishes.
+	onAnswer *host.Timer
 	// lastFailure is the last retryable error, and failedClientSeq the last edit that got one.
 	lastFailure     *wire.Error
 	failedClientSeq uint64
@@ -65,6 +68,11 @@ func (q *appendQueue) addAppend(edits *wire.Append, done func(*wire.Response)) {
 		// More appends may follow in this turn.
 		q.scheduleReview(0)
 	}
+}
+
+// awaitAnswer calls done when the next append has finished, or after half of a request's timeout.
+func (q *appendQueue) awaitAnswer(done func()) {
+	q.onAnswer = q.manager.env.Clock.AfterFunc(timeouts.Request/2, done)
 }
 
 func (q *appendQueue) scheduleReview(delay time.Duration) {
@@ -160,6 +168,9 @@ func (q *appendQueue) finishAppend(queued *queuedAppend, response *wire.Response
 		q.failedClientSeq = max(q.failedClientSeq, getNextClientSeq(queued.edits)-1)
 	} else if failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && failure.NextClientSeq <= q.failedClientSeq {
 		response.Error = q.lastFailure
+	}
+	if q.onAnswer.IsPending() {
+		q.onAnswer.Reset(0)
 	}
 	queued.done(response)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
@@ -63,8 +64,31 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 		gatewayFeed.countEditor(1)
 	}
 	m.sessionCount++
+	if options.HasEdits && options.SuspectedSite == "" && m.env.Admission.IsBusy() {
+		opened.deferFirstRead()
+	}
 	opened.catchUp()
 	return opened
+}
+
+// deferFirstRead is for a session that has passed the queue of opens with its edits. Only they have
+// priority, and the read costs more than they do, so it follows their answer and then waits as other opens do.
+func (s *session) deferFirstRead() {
+	controller := s.feed.manager.env.Admission
+	s.isReading, s.options.Elapsed = true, 0
+	s.appends.awaitAnswer(func() {
+		controller.Post(admission.Read, func() {
+			controller.PaceStart(admission.Read, func() bool {
+				s.resumeReading()
+				return s.isReading
+			})
+		})
+	})
+}
+
+func (s *session) resumeReading() {
+	s.isReading = false
+	s.catchUp()
 }
 
 // catchUp starts the read that opens the session or that fetches what it has missed.
@@ -106,10 +130,7 @@ func (s *session) handleRead(response *wire.Response) {
 	}
 	if failure := checkHistory(s.options.HistoryID, response); failure != nil {
 		s.handleError(failure)
-		s.feed.manager.scheduleRead(max(reattachDelay, time.Duration(failure.RetryAfterMs)*time.Millisecond), func() {
-			s.isReading = false
-			s.catchUp()
-		})
+		s.feed.manager.scheduleRead(max(reattachDelay, time.Duration(failure.RetryAfterMs)*time.Millisecond), s.resumeReading)
 		return
 	}
 	page := response.Page
