@@ -1039,7 +1039,9 @@ type Open struct {
 	KeepDeleted *bool `protobuf:"varint,21,opt,name=keep_deleted,json=keepDeleted,proto3,oneof" json:"keep_deleted,omitempty"`
 	// The user cannot see the document, as in a background tab. The session then stops pulling the
 	// document toward this site as soon as somebody else types.
-	Hidden        *bool `protobuf:"varint,22,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
+	Hidden *bool `protobuf:"varint,22,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
+	// An Append follows at once. A busy node then admits the Open with the priority of an edit.
+	HasEdits      *bool `protobuf:"varint,29,opt,name=has_edits,json=hasEdits,proto3,oneof" json:"has_edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,6 +1156,13 @@ func (x *Open) GetKeepDeleted() bool {
 func (x *Open) GetHidden() bool {
 	if x != nil && x.Hidden != nil {
 		return *x.Hidden
+	}
+	return false
+}
+
+func (x *Open) GetHasEdits() bool {
+	if x != nil && x.HasEdits != nil {
+		return *x.HasEdits
 	}
 	return false
 }
@@ -3301,7 +3310,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x11max_message_bytes\x18\x02 \x01(\rR\x0fmaxMessageBytes\x12,\n" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
-	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\x92\x03\n" +
+	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xc2\x03\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -3317,10 +3326,13 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"history_id\x18\t \x01(\x04R\thistoryId\x12\x15\n" +
 	"\x03yjs\x18\x14 \x01(\bH\x00R\x03yjs\x88\x01\x01\x12&\n" +
 	"\fkeep_deleted\x18\x15 \x01(\bH\x01R\vkeepDeleted\x88\x01\x01\x12\x1b\n" +
-	"\x06hidden\x18\x16 \x01(\bH\x02R\x06hidden\x88\x01\x01B\x06\n" +
+	"\x06hidden\x18\x16 \x01(\bH\x02R\x06hidden\x88\x01\x01\x12 \n" +
+	"\thas_edits\x18\x1d \x01(\bH\x03R\bhasEdits\x88\x01\x01B\x06\n" +
 	"\x04_yjsB\x0f\n" +
 	"\r_keep_deletedB\t\n" +
-	"\a_hidden\"\xae\x01\n" +
+	"\a_hiddenB\f\n" +
+	"\n" +
+	"_has_edits\"\xae\x01\n" +
 	"\x06Opened\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -495,6 +495,10 @@ func (m *Open) CloneVT() *Open {
 		tmpVal := *rhs
 		r.Hidden = &tmpVal
 	}
+	if rhs := m.HasEdits; rhs != nil {
+		tmpVal := *rhs
+		r.HasEdits = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2209,6 +2213,18 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasEdits != nil {
+		i--
+		if *m.HasEdits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Hidden != nil {
 		i--
@@ -4614,6 +4630,9 @@ func (m *Open) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Hidden != nil {
+		n += 3
+	}
+	if m.HasEdits != nil {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7759,6 +7778,27 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Hidden = &b
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEdits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HasEdits = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -133,7 +133,7 @@ func (t *clientTable) setRetention(next *wire.ClientRetention) {
 
 // getPermanentBytes estimates what the store keeps of the client for ever.
 func (c *client) getPermanentBytes() uint64 {
-	const windowBytes, receiptBytes = 36, 2
+	const windowBytes, receiptBytes = 36, 1
 	if c.isExpirable || c.appliedClientSeq == 0 {
 		return 0
 	}

@@ -44,24 +44,6 @@ const (
 	maxCongestedDelay = 10 * time.Second
 )
 
-// startReview leaves a busy node's time to requests. Timers have priority over them, and a heal or a
-// storm makes thousands of reviews due at once.
-func (t *tracker) startReview() {
-	p := t.placer
-	switch {
-	case t.isReviewDeferred:
-	case !p.env.Admission.IsBusy():
-		t.reviewPlacement()
-	default:
-		t.isReviewDeferred = true
-		p.env.Admission.Post(admission.Move, func() {
-			if t.isReviewDeferred = false; p.trackers[t.replica] == t {
-				t.reviewPlacement()
-			}
-		})
-	}
-}
-
 func (t *tracker) reviewPlacement() {
 	p, now := t.placer, t.placer.env.Clock.Now()
 	t.removeExpired(now)

@@ -48,8 +48,6 @@ type tracker struct {
 	isFailover bool
 	// isStable is set if the last review had enough edits to judge by, and found nothing to gain.
 	isStable bool
-	// isReviewDeferred is set while a review waits for a busy node.
-	isReviewDeferred bool
 	// isMoving is set from the start of this tracker's move until its end.
 	isMoving bool
 }
@@ -61,7 +59,7 @@ func (p *Placer) HandleOwnershipStart(replica *replication.Replica, previousSite
 		return
 	}
 	t := &tracker{placer: p, replica: replica, previousSite: previousSite, isFailover: isFailover}
-	t.timer = p.env.Clock.NewTimer(t.startReview)
+	t.timer = p.env.Clock.NewTimer(t.reviewPlacement)
 	p.trackers[replica] = t
 	if isMove || isFailover {
 		t.notBefore = p.env.Clock.Now() + takeoverDelay

@@ -501,7 +501,7 @@ func (x *DocumentCommand) GetClientRetention() *ClientRetention {
 // edit. It is immutable.
 type ClientRetention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At or before this watermark, a window has only the client's last few edits.
+	// At or before this watermark, an expirable window has only its last few edits, and another only a few hashes.
 	Trimmed *Watermark `protobuf:"bytes,1,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// At or before this watermark, an expirable client has no window.
 	Expired       *Watermark `protobuf:"bytes,2,opt,name=expired,proto3" json:"expired,omitempty"`
@@ -1022,7 +1022,12 @@ type ClientWindow struct {
 	// Empty until an edit with a subject continues the window.
 	Subject string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Every edit since the start of the window came with a known_seq above 0.
-	IsExpirable   bool `protobuf:"varint,5,opt,name=is_expirable,json=isExpirable,proto3" json:"is_expirable,omitempty"`
+	IsExpirable bool `protobuf:"varint,5,opt,name=is_expirable,json=isExpirable,proto3" json:"is_expirable,omitempty"`
+	// The edits before those in seqs, which have no hash, as runs of consecutive seqs. Each run has two
+	// numbers: its first seq less the last seq of the run before it, and its length.
+	OlderRuns []uint64 `protobuf:"varint,6,rep,packed,name=older_runs,json=olderRuns,proto3" json:"older_runs,omitempty"`
+	// The hash of the first edit in older_runs, or 0.
+	FirstHash     uint64 `protobuf:"fixed64,7,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1095,20 @@ func (x *ClientWindow) GetIsExpirable() bool {
 		return x.IsExpirable
 	}
 	return false
+}
+
+func (x *ClientWindow) GetOlderRuns() []uint64 {
+	if x != nil {
+		return x.OlderRuns
+	}
+	return nil
+}
+
+func (x *ClientWindow) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
 }
 
 // InitialShards is the initializing node's durable choice of the home shards' members.
@@ -1322,13 +1341,17 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"owner_site\x18\x02 \x01(\tR\townerSite\"\x9f\x01\n" +
+	"owner_site\x18\x02 \x01(\tR\townerSite\"\xdd\x01\n" +
 	"\fClientWindow\x12&\n" +
 	"\x0flast_client_seq\x18\x01 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x02 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12\x18\n" +
 	"\asubject\x18\x04 \x01(\tR\asubject\x12!\n" +
-	"\fis_expirable\x18\x05 \x01(\bR\visExpirable\"D\n" +
+	"\fis_expirable\x18\x05 \x01(\bR\visExpirable\x12\x1d\n" +
+	"\n" +
+	"older_runs\x18\x06 \x03(\x04R\tolderRuns\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\a \x01(\x06R\tfirstHash\"D\n" +
 	"\rInitialShards\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shards\"\xe0\x01\n" +
 	"\fRetainedCopy\x12\x1d\n" +

@@ -223,7 +223,11 @@ export interface Open {
    * The user cannot see the document, as in a background tab. The session then stops pulling the
    * document toward this site as soon as somebody else types.
    */
-  hidden?: boolean | undefined;
+  hidden?:
+    | boolean
+    | undefined;
+  /** An Append follows at once. A busy node then admits the Open with the priority of an edit. */
+  hasEdits?: boolean | undefined;
 }
 
 /**
@@ -1517,6 +1521,7 @@ function createBaseOpen(): Open {
     yjs: undefined,
     keepDeleted: undefined,
     hidden: undefined,
+    hasEdits: undefined,
   };
 }
 
@@ -1557,6 +1562,9 @@ export const Open: MessageFns<Open> = {
     }
     if (message.hidden !== undefined) {
       writer.uint32(176).bool(message.hidden);
+    }
+    if (message.hasEdits !== undefined) {
+      writer.uint32(232).bool(message.hasEdits);
     }
     return writer;
   },
@@ -1668,6 +1676,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.hidden = reader.bool();
+            continue;
+          }
+          case 29: {
+            if (tag !== 232) {
+              break;
+            }
+
+            message.hasEdits = reader.bool();
             continue;
           }
         }
