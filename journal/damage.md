@@ -96,3 +96,14 @@ Go ends a process that writes to a closed standard error, and a full pipe blocke
 No test had noticed a sync that was never submitted, because the crash tests use a file system in memory. Two tests now ask the kernel: one makes
 it refuse the sync with a seccomp filter, and one counts the log's dirty pages with `cachestat`. Both catch that bug. Only the second catches a sync
 that is submitted but not awaited, or one with the wrong opcode.
+
+## An excision beside a second damaged block
+
+A rare failure of the damage contract was a race in the test, but repeating it under load once returned an older value. To cut a table, Pebble 2.1.7 seeks to
+the keys on both sides of the span, and takes a read error there for the end of the table. A second damaged block at an edge therefore dropped the rest of its
+table without any report. We had assumed that the excision would fail instead.
+
+The store now does the same seeks first, and extends the span after an error. It keeps the blocks that it read in memory until the excision has ended,
+so a transient error cannot hit Pebble's read. A seeded test with eight damaged blocks fails without the check.
+
+Reading that code also showed that an excision takes effect a moment before the copy that replaces the span becomes visible. Readers now wait for both. No test has hit that moment.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -56,6 +57,20 @@ type checksumFS struct {
 	// overwriteMutex is held while a block is overwritten, and overwriteCount rises before it is released.
 	overwriteMutex sync.Mutex
 	overwriteCount atomic.Uint64
+	// retained maps a blockID to its data, or is nil.
+	retained atomic.Pointer[sync.Map]
+}
+
+type blockID struct {
+	path   string
+	offset int64
+	length int
+}
+
+// retainBlocks keeps the blocks that are read until release, so that no second read of one can fail.
+func (f *checksumFS) retainBlocks() (release func()) {
+	f.retained.Store(&sync.Map{})
+	return func() { f.retained.Store(nil) }
 }
 
 // overwriteBlock replaces the block at offset of a table that other goroutines may be reading.
@@ -104,6 +119,14 @@ func (f *checksumFile) ReadAt(data []byte, offset int64) (int, error) {
 			return f.ReadAt(data, offset)
 		}
 		err = errChecksumMismatch
+	}
+	if retained, id := f.fs.retained.Load(), (blockID{f.path, offset, len(data)}); retained != nil {
+		if err == nil {
+			retained.Store(id, bytes.Clone(data))
+		} else if earlier, found := retained.Load(id); found {
+			block, _ := earlier.([]byte)
+			return copy(data, block), nil
+		}
 	}
 	if err != nil {
 		f.fs.errorCount.Add(1)

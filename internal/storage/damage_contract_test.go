@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -179,9 +180,27 @@ func flipBit(t *testing.T, fs vfs.FS, path string, offset int) {
 func TestDamageContract(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("memory/", seed), func(t *testing.T) {
-			checkDamageContract(t, writeHistory(&memoryStore{Store: memory.New(func(uint64) {})}, seed))
+			synctest.Test(t, func(t *testing.T) {
+				checkDamageContract(t, writeHistory(&memoryStore{Store: memory.New(func(uint64) {})}, seed))
+			})
 		})
-		t.Run(fmt.Sprint("pebble/", seed), func(t *testing.T) { checkDamageContract(t, writeHistory(openStore(t, newCrashableFS()), seed)) })
+		t.Run(fmt.Sprint("pebble/", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { checkDamageContract(t, writeHistory(openStore(t, newCrashableFS()), seed)) })
+		})
+	}
+}
+
+func TestDamageBesideAnExcisedSpanExposesNoOlderValue(t *testing.T) {
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			h := writeHistory(openStore(t, newCrashableFS()), seed)
+			defer h.store.close()
+			synctest.Wait()
+			for range 8 {
+				h.damageKey(t, h.chooseKey())
+			}
+			h.acknowledgeDamage(t)
+		})
 	}
 }
 
@@ -189,6 +208,7 @@ func checkDamageContract(t *testing.T, h *history) {
 	const maxKeysPerBlock = 40
 	defer func() { h.store.close() }()
 	for range 3 {
+		synctest.Wait() // A running compaction would replace the tables that are about to be damaged.
 		damagedKeys := make([][]byte, 1+h.random.IntN(4))
 		for index := range damagedKeys {
 			damagedKeys[index] = h.chooseKey()

@@ -38,24 +38,25 @@ var damageKeys = disk.KeyRange{Start: []byte("\x00D"), End: []byte("\x00E")}
 // every level, adds the copy, and records the ranges that were lost. A range deletion would hide the
 // same keys, but the compaction that applies it would have to read the block.
 type quarantine struct {
-	db     *pebble.DB
-	tables tableDirectory
-	logger *slog.Logger
+	db        *pebble.DB
+	tables    tableDirectory
+	checksums *checksumFS
+	logger    *slog.Logger
 	// discardRequests has capacity 1. A quarantine cancels the pending request.
 	discardRequests chan struct{}
 
 	// ingestMutex keeps a flush from adding keys to a span between its copy and its excision.
 	ingestMutex sync.Mutex
-	// listMutex is held from an excision until its ranges are listed. A reader that lists them after it has
-	// created its iterator therefore knows of every range that the iterator lacks.
+	// listMutex is held from an excision until its ranges are listed. Pebble makes the copy visible a moment
+	// after the excision, so a reader holds it too while it creates its iterator.
 	listMutex sync.Mutex
 	// ranges holds the unacknowledged ranges, oldest first, and recordKeys the key of each one's record.
 	ranges     []disk.KeyRange
 	recordKeys [][]byte
 }
 
-func newQuarantine(db *pebble.DB, tables tableDirectory, logger *slog.Logger) *quarantine {
-	return &quarantine{db: db, tables: tables, logger: logger, discardRequests: make(chan struct{}, 1)}
+func newQuarantine(db *pebble.DB, tables tableDirectory, checksums *checksumFS, logger *slog.Logger) *quarantine {
+	return &quarantine{db: db, tables: tables, checksums: checksums, logger: logger, discardRequests: make(chan struct{}, 1)}
 }
 
 // readRecords follows the flush of the previous run's segments, which may hold acknowledgements.
@@ -129,6 +130,11 @@ func (q *quarantine) replaceSpan(work *salvage, cause *blockError) error {
 	}
 	if slices.ContainsFunc(work.lost, disk.NodeMetadata.Overlaps) {
 		return newMetadataError(cause)
+	}
+	// A block may also fail between its verification and the excision.
+	defer q.checksums.retainBlocks()()
+	if err := work.verifyEdges(); err != nil {
+		return err
 	}
 	recordKeys, err := q.writeRecords(work.lost)
 	if err := errors.Join(err, q.keepFiles(work.lost)); err != nil {

@@ -29,8 +29,11 @@ func (r *reader) Get(key []byte) ([]byte, bool) {
 			return nil, false
 		}
 	}
+	r.quarantine.listMutex.Lock()
 	value, found, err := r.base.getValue(key)
-	if err == nil && len(r.quarantine.listDamage()) == 0 {
+	hasDamage := len(r.quarantine.ranges) > 0
+	r.quarantine.listMutex.Unlock()
+	if err == nil && !hasDamage {
 		return value, found
 	}
 	// A scan knows how to handle damage.
@@ -116,7 +119,9 @@ type storedScan struct {
 
 func (s *storedScan) acquireIterator() {
 	var err error
+	s.quarantine.listMutex.Lock()
 	s.iterator, err = s.base.acquireIterator(s.bounds)
+	s.quarantine.listMutex.Unlock()
 	s.fail.check(err)
 	host.CheckDamage(s.quarantine.listDamage(), s.bounds)
 }

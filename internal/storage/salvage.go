@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -109,4 +110,47 @@ func (s *salvage) copySpan(writer *sstable.Writer) error {
 		next = end
 	}
 	return nil
+}
+
+// verifyEdges reads the keys on both sides of the span in each table that the excision will cut. Pebble
+// ignores an error in those reads, and would then drop the rest of the table as if it had no keys.
+func (s *salvage) verifyEdges() error {
+	for _, table := range s.tables.listLiveTables(s.db) {
+		for _, part := range table.parts {
+			if !part.Overlaps(s.span) || s.span.Contains(part) {
+				continue
+			}
+			for _, failure := range []error{s.readEdge(table, part, true), s.readEdge(table, part, false)} {
+				cause := findBlockError(failure)
+				if cause == nil && failure != nil && !errors.Is(failure, os.ErrNotExist) {
+					return failure
+				}
+				// A block that an earlier excision has cut out holds no key of part.
+				if cause != nil {
+					if bounds, err := s.locateBlock(table, cause.offset); err != nil || bounds.End != nil {
+						return cmp.Or(err, failure)
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *salvage) readEdge(table *liveTable, part disk.KeyRange, isStart bool) error {
+	reader, err := s.tables.openTable(table.path)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	iterator, err := reader.NewIter(sstable.NoTransforms, part.Start, part.End, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	if isStart && bytes.Compare(part.Start, s.span.Start) < 0 {
+		iterator.SeekLT(s.span.Start, 0)
+	} else if !isStart && bytes.Compare(s.span.End, part.End) < 0 {
+		iterator.SeekGE(s.span.End, 0)
+	}
+	return cmp.Or(iterator.Error(), iterator.Close())
 }

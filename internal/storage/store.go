@@ -125,7 +125,7 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 	if s.db, err = pebble.Open(tables.path, tables.options); err != nil {
 		return err
 	}
-	s.quarantine = newQuarantine(s.db, tables, logger)
+	s.quarantine = newQuarantine(s.db, tables, s.checksums, logger)
 	s.flusher = &flusher{tables, s.quarantine, &reclaimer{quarantine: s.quarantine}}
 	if err = s.flusher.recoverSegments(found); err == nil {
 		err = errors.Join(s.quarantine.readRecords(), s.resumeErasures())
