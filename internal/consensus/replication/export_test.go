@@ -103,3 +103,18 @@ func TestEntriesAfterTheHeaderStayUntilTheExportCloses(t *testing.T) {
 	export.Close()
 	require.Equal(t, f.log.Applied(), f.log.Truncated())
 }
+
+func TestCopyOfAnotherHistoryDeletesNoCommand(t *testing.T) {
+	source, destination := newOwnerFixture(t), newFixture(t)
+	source.commitCommand([]byte("edit"))
+	target := destination.engine.NewImport(destination.key)
+	target.hasPairs, target.historyID, target.controlIndexes = true, source.historyID+1, []uint64{source.log.Applied().Index}
+	for range 2 * moveControlCount {
+		source.commitCommand(nil)
+	}
+	chunk, _ := source.NewExport(destination.ID()).ReadChunk(1 << 20)
+	chunk.Header.SenderId = 2
+	require.NoError(t, target.WriteChunk(chunk))
+	require.NoError(t, target.Install(destination.endpoints.findByID(2).peer, chunk.Header))
+	require.Equal(t, source.readPairs(source.getLogStore().id), destination.readPairs(target.id))
+}

@@ -99,6 +99,7 @@ func (i *Import) startTransfer(firstChunk *wire.Chunk) {
 	}
 	if i.hasPairs {
 		store.DeleteRange(i.id.getBounds())
+		i.controlIndexes = nil // In another history, these indexes may hold edits.
 	}
 	i.historyID, i.truncatedIndex, i.lastIndex, i.hasPairs = firstChunk.HistoryId, firstChunk.TruncatedIndex, firstChunk.TruncatedIndex, true
 }
