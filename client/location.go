@@ -80,6 +80,11 @@ func (c *Client) HandleNetworkChange() {
 	}
 }
 
+// isAtDistantSeed reports whether the first search is likely to replace the current connection.
+func (c *Client) isAtDistantSeed() bool {
+	return c.seedURLs != nil && c.home == nil && c.connection.handshakeDuration > minDistantHandshake
+}
+
 // trackLocation searches for the nearest site whenever that is due, until conn is dropped.
 func (c *Client) trackLocation(conn *connection) {
 	for isChecked := conn.isMeasured; conn.ctx.Err() == nil; isChecked = false {

@@ -221,6 +221,9 @@ func (s *Session) sendOpen() {
 	if s.options.Hidden {
 		open.Hidden = new(true)
 	}
+	if s.client.isAtDistantSeed() {
+		open.Provisional = new(true)
+	}
 	conn.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Open{Open: open}})
 	if len(s.presence) > 0 {
 		s.sendPresence()

@@ -1041,7 +1041,9 @@ type Open struct {
 	// document toward this site as soon as somebody else types.
 	Hidden *bool `protobuf:"varint,22,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
 	// An Append follows at once. A busy node then admits the Open with the priority of an edit.
-	HasEdits      *bool `protobuf:"varint,29,opt,name=has_edits,json=hasEdits,proto3,oneof" json:"has_edits,omitempty"`
+	HasEdits *bool `protobuf:"varint,29,opt,name=has_edits,json=hasEdits,proto3,oneof" json:"has_edits,omitempty"`
+	// The client is searching for a nearer site. For 3 s the session does not pull the document toward this one.
+	Provisional   *bool `protobuf:"varint,30,opt,name=provisional,proto3,oneof" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1165,13 @@ func (x *Open) GetHidden() bool {
 func (x *Open) GetHasEdits() bool {
 	if x != nil && x.HasEdits != nil {
 		return *x.HasEdits
+	}
+	return false
+}
+
+func (x *Open) GetProvisional() bool {
+	if x != nil && x.Provisional != nil {
+		return *x.Provisional
 	}
 	return false
 }
@@ -3310,7 +3319,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x11max_message_bytes\x18\x02 \x01(\rR\x0fmaxMessageBytes\x12,\n" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
-	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xc2\x03\n" +
+	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xf9\x03\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -3327,12 +3336,14 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x03yjs\x18\x14 \x01(\bH\x00R\x03yjs\x88\x01\x01\x12&\n" +
 	"\fkeep_deleted\x18\x15 \x01(\bH\x01R\vkeepDeleted\x88\x01\x01\x12\x1b\n" +
 	"\x06hidden\x18\x16 \x01(\bH\x02R\x06hidden\x88\x01\x01\x12 \n" +
-	"\thas_edits\x18\x1d \x01(\bH\x03R\bhasEdits\x88\x01\x01B\x06\n" +
+	"\thas_edits\x18\x1d \x01(\bH\x03R\bhasEdits\x88\x01\x01\x12%\n" +
+	"\vprovisional\x18\x1e \x01(\bH\x04R\vprovisional\x88\x01\x01B\x06\n" +
 	"\x04_yjsB\x0f\n" +
 	"\r_keep_deletedB\t\n" +
 	"\a_hiddenB\f\n" +
 	"\n" +
-	"_has_edits\"\xae\x01\n" +
+	"_has_editsB\x0e\n" +
+	"\f_provisional\"\xae\x01\n" +
 	"\x06Opened\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -499,6 +499,10 @@ func (m *Open) CloneVT() *Open {
 		tmpVal := *rhs
 		r.HasEdits = &tmpVal
 	}
+	if rhs := m.Provisional; rhs != nil {
+		tmpVal := *rhs
+		r.Provisional = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2213,6 +2217,18 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Provisional != nil {
+		i--
+		if *m.Provisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.HasEdits != nil {
 		i--
@@ -4633,6 +4649,9 @@ func (m *Open) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasEdits != nil {
+		n += 3
+	}
+	if m.Provisional != nil {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7799,6 +7818,27 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.HasEdits = &b
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Provisional = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -124,6 +124,17 @@ func TestBotDoesNotPull(t *testing.T) {
 	require.Zero(t, c.moveCount)
 }
 
+func TestProvisionalSessionPullsOnlyIfItStays(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	visitor := c.newClient(documentID, c.newClientID())
+	visitor.Options.IsProvisional = true
+	visitor.connectAt(east, true)
+	visitor.startTyping(time.Minute, 200*time.Millisecond)
+	c.RunFor(3 * time.Second)
+	require.Zero(t, c.moveCount)
+	c.waitForOwner(east, 2*time.Second)
+}
+
 func TestSubjectIsFollowedAfterEachSilentLoss(t *testing.T) {
 	c := startCluster(t, placement.Config{})
 	for _, site := range []int{west, east, west, middle, east} {

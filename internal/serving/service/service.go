@@ -47,6 +47,8 @@ type OpenOptions struct {
 	Editor bool
 	// IsBot and IsHidden make an editor's pull yield to that of anybody else who types.
 	IsBot, IsHidden bool
+	// IsProvisional delays an editor's pull, because its client is about to change its site.
+	IsProvisional bool
 	// KeepsDeleted makes the document keep deleted Yjs content, from before HandleOpened on.
 	KeepsDeleted bool
 	// After is the last seq that the client has.

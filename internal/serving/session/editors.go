@@ -7,7 +7,11 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-const collectionDelay = 100 * time.Millisecond
+const (
+	collectionDelay = 100 * time.Millisecond
+	// provisionalPeriod exceeds a client's search for its nearest site.
+	provisionalPeriod = 3 * time.Second
+)
 
 // editorSet describes the sessions below a feed that may write. See wire.Interest. Its slices are immutable.
 type editorSet struct {
@@ -67,7 +71,7 @@ func (f *feed) collectEditors() {
 		switch {
 		case !open.options.Editor:
 			continue
-		case open.options.IsBot:
+		case open.options.IsBot, open.options.IsProvisional:
 		case open.options.IsHidden:
 			editors.hiddenPeople = addPeople(editors.hiddenPeople, open.personID)
 		default:
@@ -84,6 +88,11 @@ func (s *session) SetHidden(isHidden bool) {
 		s.options.IsHidden = isHidden
 		s.reportEditorChange()
 	}
+}
+
+func (s *session) endProvisionalPeriod() {
+	s.options.IsProvisional = false
+	s.reportEditorChange()
 }
 
 // SetClientName implements service.Session.

@@ -63,6 +63,9 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 		opened.personID = wire.ComputePersonID(options.Subject, options.ClientID)
 		gatewayFeed.countEditor(1)
 	}
+	if options.IsProvisional {
+		m.env.Clock.AfterFunc(provisionalPeriod, opened.endProvisionalPeriod)
+	}
 	m.sessionCount++
 	if options.HasEdits && options.SuspectedSite == "" && m.env.Admission.IsBusy() {
 		opened.deferFirstRead()
@@ -197,7 +200,7 @@ func (s *session) handleError(failure *wire.Error) {
 // Append implements service.Session.
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 	edits.Subject, edits.AllowsAlias = s.options.Subject, true
-	edits.PersonId, edits.IsBot = s.personID, s.options.IsBot
+	edits.PersonId, edits.IsBot = s.personID, s.options.IsBot || s.options.IsProvisional
 	s.appends.addAppend(edits, done)
 }
 

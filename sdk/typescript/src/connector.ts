@@ -34,7 +34,7 @@ export class Connector {
   readonly editors = new Set<{ hasPendingEdits(): boolean }>();
   /** Whether each is urgent. */
   private readonly waiters = new Map<Deferred, boolean>();
-  private locator?: Locator;
+  locator?: Locator;
   private raceController?: AbortController;
   private controller = new AbortController();
   private idleDelay?: AbortController;

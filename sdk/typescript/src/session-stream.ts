@@ -112,6 +112,7 @@ export class SessionStream {
       routeToken: this.routeToken,
       suspectedSite: this.connector.getSuspectedSite(),
       hasEdits: this.listener.hasPendingEdits() || undefined,
+      provisional: this.connector.locator?.isDistantSeed(connection),
     };
     this.stream = connection.openStream(
       { open },

@@ -10,7 +10,7 @@ import {
   type Measurement,
 } from "./measurement.ts";
 import { MARGIN_MS } from "./search-rule.ts";
-import { searchSites } from "./search.ts";
+import { MIN_DISTANT_HANDSHAKE_MS, searchSites } from "./search.ts";
 
 /** The change of an RTT, beyond its jitter, that shows a change of location. */
 const RTT_TOLERANCE_MS = 3;
@@ -62,6 +62,11 @@ export class Locator {
 
   get isSearchDue(): boolean {
     return performance.now() >= this.expiresAt;
+  }
+
+  /** Reports whether the first search is likely to replace `current`. */
+  isDistantSeed(current: Connection): boolean {
+    return !this.home && current.handshakeMs > MIN_DISTANT_HANDSHAKE_MS;
   }
 
   /** Searches if that is due or the client has moved, and returns a connection to a nearer site, if any. */

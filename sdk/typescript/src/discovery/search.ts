@@ -17,7 +17,7 @@ const TICK_INTERVAL_MS = 100;
 const MAX_SETTLE_TIME_MS = 1500;
 const SETTLE_DURATION_MS = 150;
 /** A search that follows a slower handshake starts before the first pings return. */
-const MIN_DISTANT_HANDSHAKE_MS = 200;
+export const MIN_DISTANT_HANDSHAKE_MS = 200;
 
 /** The result of searchSites. */
 export interface SearchResult {

@@ -227,7 +227,11 @@ export interface Open {
     | boolean
     | undefined;
   /** An Append follows at once. A busy node then admits the Open with the priority of an edit. */
-  hasEdits?: boolean | undefined;
+  hasEdits?:
+    | boolean
+    | undefined;
+  /** The client is searching for a nearer site. For 3 s the session does not pull the document toward this one. */
+  provisional?: boolean | undefined;
 }
 
 /**
@@ -1522,6 +1526,7 @@ function createBaseOpen(): Open {
     keepDeleted: undefined,
     hidden: undefined,
     hasEdits: undefined,
+    provisional: undefined,
   };
 }
 
@@ -1565,6 +1570,9 @@ export const Open: MessageFns<Open> = {
     }
     if (message.hasEdits !== undefined) {
       writer.uint32(232).bool(message.hasEdits);
+    }
+    if (message.provisional !== undefined) {
+      writer.uint32(240).bool(message.provisional);
     }
     return writer;
   },
@@ -1684,6 +1692,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.hasEdits = reader.bool();
+            continue;
+          }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.provisional = reader.bool();
             continue;
           }
         }
