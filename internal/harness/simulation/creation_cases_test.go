@@ -63,3 +63,15 @@ func TestOwnerWhoseDiskIsDormantAgainDoesNotRepeatTheFoundingTerm(t *testing.T) 
 	s.writeAt("A")
 	s.healAndVerify()
 }
+
+func TestCreationReplacesAMemberWhoseDiskHangs(t *testing.T) {
+	for _, hungSite := range []string{"A", "B"} {
+		t.Run(hungSite, func(t *testing.T) {
+			s := newEmptyScript(t, newScriptConfig())
+			s.getNode(hungSite).Disk.SetHung(true)
+			require.Less(t, s.writeAt("A"), 1500*time.Millisecond)
+			require.NotContains(t, s.getMemberSites(), hungSite)
+			s.healAndVerify()
+		})
+	}
+}
