@@ -15,6 +15,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 - [storage.md](storage.md): why the store puts its own log and memtables in front of Pebble.
 - [erasure.md](erasure.md): erasing a small document without a compaction.
+- [growth.md](growth.md): keeping logs and disks from growing with age, and the speed of a mass repair.
 - [damage.md](damage.md): confining a damaged block to the replicas in it.
 
 ## Network
