@@ -45,6 +45,13 @@ func (c *scriptedConn) SetDeadline(time.Time) error       { return nil }
 func (c *scriptedConn) SetReadDeadline(time.Time) error   { return nil }
 func (c *scriptedConn) SetWriteDeadline(time.Time) error  { return nil }
 
+func (c *scriptedConn) TryRead(buffer []byte) (int, error) { return c.Read(buffer) }
+
+func (c *scriptedConn) WatchInput(onInput func(bool)) (func(), error) {
+	onInput(true)
+	return func() {}, nil
+}
+
 func (c *scriptedConn) Close() error {
 	close(c.closed)
 	return nil

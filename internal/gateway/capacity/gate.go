@@ -11,6 +11,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
@@ -31,6 +32,8 @@ const (
 // Gate is the gateway's view of the node's admission.Controller. It is safe for concurrent use.
 type Gate struct {
 	*admission.Controller
+	// Tasks runs the short work of all connections and rooms.
+	Tasks   nonblocking.TaskQueue
 	readers readerQueue
 
 	mutex sync.Mutex

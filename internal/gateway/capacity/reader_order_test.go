@@ -13,9 +13,9 @@ func TestTypistDoesNotWaitBehindQueuedReaders(t *testing.T) {
 	gate := NewGate(admission.New(admission.Config{Now: func() time.Duration { return 0 }}))
 	waiting := gate.readers.waiting
 	for range 1000 {
-		waiting.Push(admission.Read, waitingReader{make(chan struct{}), time.Now().Add(-time.Second)})
+		waiting.Push(admission.Read, waitingReader{func() {}, time.Now().Add(-time.Second)})
 	}
-	waiting.Push(admission.Edit, waitingReader{make(chan struct{}), time.Now()})
+	waiting.Push(admission.Edit, waitingReader{func() {}, time.Now()})
 	require.True(t, gate.wakeReaders())
 	require.Zero(t, waiting.Len(admission.Edit))
 	require.Zero(t, gate.WaitToRead(admission.Edit))

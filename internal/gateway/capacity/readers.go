@@ -13,7 +13,7 @@ import (
 // readerBatchSize readers are woken together.
 const readerBatchSize = 16
 
-// readerQueue holds the goroutines whose client sockets have become readable while the node is short of CPU.
+// readerQueue holds the readers whose client sockets have become readable while the node is short of CPU.
 //
 // Go would run them all before it polls the network again, and with 10,000 clients that takes a second.
 // Each step of a commit would wait for such a round, and so would the peers' probes and the admin port.
@@ -25,32 +25,47 @@ type readerQueue struct {
 }
 
 type waitingReader struct {
-	started  chan struct{}
+	read     func()
 	queuedAt time.Time
 }
 
 // IsShortOfCPU reports whether readers have to wait.
 func (g *Gate) IsShortOfCPU() bool { return g.GetDelay(admission.Control) >= timeouts.BusyDelay }
 
-// WaitToRead returns when a client's socket may be read. Waiting readers get half of the CPU time. class is
-// that of the connection's last request, so a typist does not wait behind a crowd that opens documents.
+// ScheduleRead runs read, for a socket that has become readable, as one of Tasks. Waiting readers get half of the
+// CPU time. class is that of the connection's last request, so a typist does not wait behind a crowd that opens documents.
+func (g *Gate) ScheduleRead(class admission.Class, read func()) {
+	if g.mustQueueReader(class) {
+		g.queueReader(class, read)
+	} else {
+		g.Tasks.Add(read)
+	}
+}
+
+// WaitToRead is ScheduleRead for a reader that has its own goroutine.
 func (g *Gate) WaitToRead(class admission.Class) (wait time.Duration) {
-	isShortOfCPU := g.IsShortOfCPU()
-	q := &g.readers
-	q.mutex.Lock()
-	if !isShortOfCPU && q.waiting.Len(class) == 0 {
-		q.mutex.Unlock()
+	if !g.mustQueueReader(class) {
 		return 0
 	}
 	started, queuedAt := make(chan struct{}), time.Now()
-	q.waiting.Push(class, waitingReader{started, queuedAt})
+	g.queueReader(class, func() { close(started) })
+	<-started
+	return time.Since(queuedAt)
+}
+
+func (g *Gate) mustQueueReader(class admission.Class) bool {
+	return g.IsShortOfCPU() || g.getReaderWait(class) > 0
+}
+
+func (g *Gate) queueReader(class admission.Class, read func()) {
+	q := &g.readers
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waiting.Push(class, waitingReader{read, time.Now()})
 	if !q.isDispatching {
 		q.isDispatching = true
 		go g.dispatchReaders()
 	}
-	q.mutex.Unlock()
-	<-started
-	return time.Since(queuedAt)
 }
 
 func (g *Gate) dispatchReaders() {
@@ -70,7 +85,7 @@ func (g *Gate) wakeReaders() bool {
 	g.SetClientDelay(admission.Edit, q.getWait(admission.Edit))
 	g.SetClientDelay(admission.Read, q.getWait(admission.Read))
 	for range min(q.waiting.Len(class), readerBatchSize) {
-		close(q.waiting.Pop(class).started)
+		g.Tasks.Add(q.waiting.Pop(class).read)
 		q.waiting.Charge(class, 1)
 	}
 	q.isDispatching = found

@@ -37,11 +37,8 @@ type connection struct {
 	resuming bool
 }
 
-func (c *connection) serveMessages() {
-	var err error
-	for err == nil {
-		err = c.readFrame()
-	}
+// HandleEnd implements socket.Receiver.
+func (c *connection) HandleEnd(err error) {
 	c.goAway(classifyReadError(err))
 
 	c.mutex.Lock()
@@ -85,7 +82,8 @@ func (c *connection) closeIfUnhealthy() (closed bool) {
 	return failure != nil
 }
 
-func (c *connection) readFrame() error {
+// ReceiveMessage implements socket.Receiver.
+func (c *connection) ReceiveMessage() error {
 	frame, err := c.socket.NextMessage()
 	for err == nil {
 		size, headerErr := readMessageSize(frame)

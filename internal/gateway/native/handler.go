@@ -111,7 +111,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	var err error
 	c.socket, err = h.config.Hub.Upgrade(w, r, options)
-	if err != nil || c.closeIfUnhealthy() {
+	if err != nil {
+		return
+	}
+	defer c.socket.Serve(c)
+	if c.closeIfUnhealthy() {
 		return
 	}
 	hello := &protocol.Hello{Site: h.config.Site, Node: h.config.Node, Limits: limits}
@@ -121,5 +125,4 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Hello{Hello: hello}})
 	c.socket.FlushUnlessHung()
-	go c.serveMessages()
 }

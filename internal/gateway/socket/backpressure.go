@@ -66,6 +66,9 @@ func (c *Conn) throttleInput(size int) {
 	if c.unchargedCost < chargeInterval {
 		return
 	}
+	if c.limiter == nil {
+		c.limiter = rate.NewLimiter(rate.Limit(c.hub.limits.MessagesPerSecond), c.hub.limits.MessagesPerSecond)
+	}
 	now, scale := time.Now(), 1+float64(c.sessionCount.Load())/sessionsPerRate
 	c.limiter.SetLimitAt(now, rate.Limit(scale*float64(c.hub.limits.MessagesPerSecond)))
 	var delay time.Duration
@@ -87,7 +90,6 @@ func (c *Conn) throttleInput(size int) {
 // waitWithHeartbeat runs wait. Meanwhile the client's pings are not read, so heartbeats tell it
 // that the node works.
 func (c *Conn) waitWithHeartbeat(wait func()) {
-	defer c.extendReadDeadline()
 	if c.options.Heartbeat != nil {
 		finished := make(chan struct{})
 		defer close(finished)

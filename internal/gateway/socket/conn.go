@@ -1,9 +1,7 @@
 package socket
 
 import (
-	"bufio"
 	"context"
-	"io"
 	"net"
 	"strings"
 	"sync"
@@ -11,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"golang.org/x/sync/semaphore"
@@ -27,13 +26,12 @@ const (
 )
 
 const (
-	// lingerTimeout is how long input is discarded after the close frame. Closing a socket with
-	// unread input resets it, and the client may then never read why it was closed.
+	// lingerTimeout is how long input is discarded after the close frame.
 	lingerTimeout       = time.Second
 	maxCloseReasonBytes = 123
 )
 
-// Conn is one WebSocket connection. One goroutine at a time calls its Read methods, Acquire and
+// Conn is one WebSocket connection. Only its Receiver calls its Read methods, Acquire and
 // WaitForDrain. The other methods are safe on any goroutine, and only WaitUntilReceived blocks.
 type Conn struct {
 	hub    *Hub
@@ -43,20 +41,23 @@ type Conn struct {
 	options Options
 	ctx     context.Context
 	cancel  context.CancelFunc
-	// terminated is closed with the socket.
-	terminated    chan struct{}
+	// terminated is done when the socket has been closed.
+	terminated    sync.WaitGroup
 	terminateOnce sync.Once
+	// endedCount counts the ends of the input and of the output.
+	endedCount atomic.Int32
 
 	unfinished   *semaphore.Weighted
 	sessionCount atomic.Int64
 	// messageMemory is nil unless the last message was large.
 	messageMemory atomic.Pointer[capacity.Reservation]
 
-	// The reader owns these fields.
-	input         *bufio.Reader
-	message       messageReader
-	limiter       *rate.Limiter
-	unchargedCost int
+	reader readerState
+	// The reader owns these fields. input is nil while it is idle.
+	*input
+	onControlFrame wsutil.FrameHandlerFunc
+	limiter        *rate.Limiter
+	unchargedCost  int
 
 	mutex sync.Mutex
 	// queue is nil if nothing waits for the writer.
@@ -70,23 +71,29 @@ type Conn struct {
 	drainedBytes     int
 	writing, closing bool
 	// receipt is closed by the pong that WaitUntilReceived waits for.
-	receipt chan struct{}
+	receipt      chan struct{}
+	silenceTimer *time.Timer
+	pingedAt     time.Duration
 	// isScheduled is set while the Turn or its flusher holds the connection for that priority.
 	isScheduled [priorityCount]bool
 }
 
-func newConn(hub *Hub, stream net.Conn, input *bufio.Reader, options Options) *Conn {
-	c := &Conn{
-		hub: hub, stream: stream, output: getBacklogConn(stream), options: options, input: input,
-		terminated: make(chan struct{}),
-		unfinished: semaphore.NewWeighted(maxUnfinishedBytes),
-		limiter:    rate.NewLimiter(rate.Limit(hub.limits.MessagesPerSecond), hub.limits.MessagesPerSecond),
-	}
+// newConn takes over stream, from which early has already been read.
+func newConn(hub *Hub, stream net.Conn, early []byte, options Options) (c *Conn, err error) {
+	c = &Conn{hub: hub, stream: stream, output: getBacklogConn(stream), options: options, unfinished: semaphore.NewWeighted(maxUnfinishedBytes)}
 	c.output.isUpgraded.Store(true)
 	c.output.onUpgrade()
+	c.reader.early, c.onControlFrame = early, c.handleControlFrame
+	c.reader.heardAt.Store(int64(hub.getTime()))
+	if c.reader.stopWatching, err = c.output.WatchInput(c.handleInput); err != nil {
+		return nil, err
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.message.frames = wsutil.Reader{Source: input, State: ws.StateServerSide, OnIntermediate: c.handleControlFrame}
-	return c
+	c.terminated.Add(1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.silenceTimer = time.AfterFunc(nonblocking.AlignDelay(idleTimeout, time.Second), c.checkSilence)
+	return c, nil
 }
 
 // Context ends when the connection starts to close.
@@ -105,17 +112,22 @@ func (c *Conn) shutDown(ctx context.Context) {
 		c.options.OnShutdown()
 	}
 	c.Close(CloseGoingAway, "use another node")
-	<-c.terminated
+	c.terminated.Wait()
 }
 
-// lingerAndClose closes the socket when the client has closed its side, or after lingerTimeout.
-func (c *Conn) lingerAndClose() {
-	defer time.AfterFunc(lingerTimeout, c.closeSocket).Stop()
+// endOutput follows the close frame. The socket closes when the client has closed its side, or after lingerTimeout.
+func (c *Conn) endOutput() {
+	time.AfterFunc(lingerTimeout, c.closeSocket)
 	if stream, ok := c.stream.(interface{ CloseWrite() error }); ok {
 		_ = stream.CloseWrite() // After a failure the read fails too.
 	}
-	_, _ = io.Copy(io.Discard, c.stream)
-	c.closeSocket()
+	c.endDirection()
+}
+
+func (c *Conn) endDirection() {
+	if c.endedCount.Add(1) == 2 {
+		c.closeSocket()
+	}
 }
 
 // closeSocket closes the socket at once.
@@ -123,12 +135,15 @@ func (c *Conn) closeSocket() {
 	c.terminateOnce.Do(func() {
 		c.mutex.Lock()
 		c.closing = true
+		c.silenceTimer.Stop()
 		c.startWriter() // It releases what is still queued.
 		c.mutex.Unlock()
 		c.cancel()
 		c.stream.Close()
+		c.reader.stopWatching()
+		c.handleInput(true)
 		c.releaseMessage()
 		c.hub.removeConnection(c)
-		close(c.terminated)
+		c.terminated.Done()
 	})
 }

@@ -13,6 +13,9 @@ import (
 const tlsRecordType = 0x16
 
 func (c *backlogConn) Read(buffer []byte) (int, error) {
+	if c.isUpgraded.Load() {
+		return c.readUpgraded(buffer)
+	}
 	count, err := c.Stream.Read(buffer)
 	if count > 0 && c.handshakeGate != nil && !c.admitHandshake(buffer[0] == tlsRecordType) {
 		return 0, io.EOF
@@ -52,11 +55,14 @@ func TakeArrival(r *http.Request) (arrival capacity.Arrival) {
 }
 
 func (c *backlogConn) waitToRead(gate *capacity.Gate) {
-	class := admission.Read
+	c.readWait.Store(int64(gate.WaitToRead(c.getClass())))
+}
+
+func (c *backlogConn) getClass() admission.Class {
 	if c.isEditing.Load() {
-		class = admission.Edit
+		return admission.Edit
 	}
-	c.readWait.Store(int64(gate.WaitToRead(class)))
+	return admission.Read
 }
 
 // RecordClass makes class, which is that of r, the priority of the next input on its connection.

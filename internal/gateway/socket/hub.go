@@ -1,6 +1,6 @@
 // Package socket provides the server side of WebSocket connections with bounded memory.
 //
-// A connection has one goroutine, its reader. Senders never block: they add to a queue, which the
+// An idle connection has no goroutine and no buffer. Senders never block: they add to a queue, which the
 // event loop writes at the end of its turn. A writer goroutine exists only for large output or a full socket.
 package socket
 
@@ -58,9 +58,10 @@ type Options struct {
 
 // Hub holds the connections of one node.
 type Hub struct {
-	limits Limits
-	turn   *Turn
-	gate   *capacity.Gate
+	startedAt time.Time
+	limits    Limits
+	turn      *Turn
+	gate      *capacity.Gate
 
 	queuedBytes       atomic.Int64
 	slowConsumerCount atomic.Uint64
@@ -84,6 +85,7 @@ func NewHub(limits Limits, gate *capacity.Gate, turn *Turn) *Hub {
 	limits.MessagesPerSecond = cmp.Or(limits.MessagesPerSecond, DefaultMessagesPerSecond)
 	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, defaultWriteTimeout)
 	return &Hub{
+		startedAt:   time.Now(),
 		limits:      limits,
 		turn:        cmp.Or(turn, &Turn{}),
 		gate:        gate,
@@ -93,7 +95,7 @@ func NewHub(limits Limits, gate *capacity.Gate, turn *Turn) *Hub {
 
 // Upgrade performs the WebSocket handshake on a connection from WrapStream. After an error it has
 // already written the response.
-// The caller reads until an error and then calls Close. It may do so after its handler has returned.
+// Otherwise the caller calls Serve, and may do so after its handler has returned.
 func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (*Conn, error) {
 	failure := h.checkUpgrade(r)
 	if failure == nil {
@@ -113,15 +115,22 @@ func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (
 		}
 		return nil, err
 	}
-	conn := newConn(h, stream, buffers.Reader, options)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.shuttingDown {
 		return nil, errors.Join(http.ErrServerClosed, stream.Close())
 	}
+	// The buffers refer to the whole state of the HTTP connection.
+	early, _ := buffers.Peek(buffers.Reader.Buffered())
+	conn, err := newConn(h, stream, append([]byte(nil), early...), options)
+	if err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
 	h.connections[conn] = struct{}{}
 	return conn, nil
 }
+
+func (h *Hub) getTime() time.Duration { return time.Since(h.startedAt) }
 
 func (h *Hub) checkUpgrade(r *http.Request) *protocol.Error {
 	h.mutex.Lock()

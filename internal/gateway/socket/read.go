@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -13,9 +12,6 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/upload"
 )
-
-// idleTimeout is the silence after which a client is pinged, and after which it is then closed.
-const idleTimeout = time.Minute
 
 var (
 	// ErrMessageTooLarge reports a message above the reader's limit.
@@ -74,13 +70,13 @@ func (c *Conn) NextMessage() (Message, error) {
 }
 
 // HasBufferedInput reports whether the next read needs no system call.
-func (c *Conn) HasBufferedInput() bool { return c.input.Buffered() > 0 }
+func (c *Conn) HasBufferedInput() bool { return c.buffer.Buffered() > 0 }
 
 // ReadPart returns the next size bytes of the current message, or all of them if size is -1. It
 // uses scratch if that is large enough. The part counts as one message for the rate limit.
 func (c *Conn) ReadPart(scratch []byte, size int64, limit int) (data []byte, err error) {
 	c.releaseMessage()
-	if size >= 0 && size <= int64(min(c.input.Buffered(), limit)) {
+	if size >= 0 && size <= int64(min(c.buffer.Buffered(), limit)) {
 		data = append(scratch[:0], make([]byte, size)...)
 		if _, err = io.ReadFull(&c.message, data); errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
@@ -91,7 +87,6 @@ func (c *Conn) ReadPart(scratch []byte, size int64, limit int) (data []byte, err
 	if err == nil {
 		c.throttleInput(len(data))
 	}
-	// While the connection lingers its input is discarded concurrently, so data may have gaps.
 	if c.ctx.Err() != nil {
 		err = net.ErrClosed
 	}
@@ -105,9 +100,10 @@ func (c *Conn) ReadPart(scratch []byte, size int64, limit int) (data []byte, err
 func (c *Conn) readUnbuffered(size int64, limit int) (data []byte, err error) {
 	c.waitWithHeartbeat(func() {
 		var memory *capacity.Reservation
-		source := upload.Source{Reader: &c.message, Size: size, SetReadDeadline: c.stream.SetReadDeadline}
+		source := upload.Source{Reader: &c.message, Size: size, SetReadDeadline: c.reader.setDeadline}
 		data, memory, err = upload.ReadAll(c.ctx, c.hub.gate, source, limit)
 		c.messageMemory.Store(memory)
+		c.reader.deadline = time.Time{}
 	})
 	return data, err
 }
@@ -137,7 +133,7 @@ func (c *Conn) releaseMessage() { c.messageMemory.Swap(nil).Release() }
 func (c *Conn) readDataHeader() (header ws.Header, err error) {
 	c.releaseMessage()
 	for err == nil {
-		if err = c.waitForInput(); err != nil {
+		if err = c.findInput(); err != nil {
 			break
 		}
 		c.message.ended = false
@@ -154,33 +150,12 @@ func (c *Conn) readDataHeader() (header ws.Header, err error) {
 	return header, err
 }
 
-func (c *Conn) waitForInput() error {
-	for isPinged := false; c.input.Buffered() == 0; {
-		c.extendReadDeadline()
-		switch _, err := c.input.Peek(1); {
-		case err == nil:
-			c.extendReadDeadline()
-		case !errors.Is(err, os.ErrDeadlineExceeded):
-			return err
-		case c.isWriting(): // A ping would wait behind a download, which has its own timeout.
-		case isPinged:
-			return err
-		default:
-			c.sendControlFrame(ws.OpPing, nil)
-			isPinged = true
-		}
-	}
-	return nil
-}
-
-func (c *Conn) isWriting() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.writing
-}
-
-func (c *Conn) extendReadDeadline() {
-	_ = c.stream.SetReadDeadline(time.Now().Add(idleTimeout)) // After a failure the next read fails too.
+// findInput fails with errNoInput unless the next frame has started to arrive.
+func (c *Conn) findInput() error {
+	c.reader.isBetweenFrames = true
+	_, err := c.buffer.Peek(1)
+	c.reader.isBetweenFrames = false
+	return err
 }
 
 func (c *Conn) handleControlFrame(header ws.Header, frame io.Reader) error {

@@ -1,10 +1,8 @@
 package socket
 
 import (
-	"bufio"
 	"io"
 	"net"
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,14 +14,17 @@ import (
 // pipeStream is a Stream without a buffer.
 type pipeStream struct{ net.Conn }
 
-func (pipeStream) TryWrite([]byte) (int, error) { return 0, nil }
-func (pipeStream) CloseWrite() error            { return nil }
+func (pipeStream) TryWrite([]byte) (int, error)          { return 0, nil }
+func (pipeStream) TryRead([]byte) (int, error)           { return 0, errNoInput }
+func (pipeStream) WatchInput(func(bool)) (func(), error) { return func() {}, nil }
+func (pipeStream) CloseWrite() error                     { return nil }
 
 func TestSilentClientTimesOutOnlyAfterItsDownload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytesPerSecond, secondCount = 1000, 600
 		server, client := net.Pipe()
-		conn := newConn(NewHub(Limits{}, capacitytest.NewLoop().Gate, nil), WrapStream(pipeStream{server}), bufio.NewReader(server), Options{})
+		conn, err := newConn(NewHub(Limits{}, capacitytest.NewLoop().Gate, nil), WrapStream(pipeStream{server}), nil, Options{})
+		require.NoError(t, err)
 		defer conn.closeSocket()
 		conn.Send(make([]byte, bytesPerSecond*secondCount))
 		go func() {
@@ -33,8 +34,7 @@ func TestSilentClientTimesOutOnlyAfterItsDownload(t *testing.T) {
 			}
 		}()
 		startedAt := time.Now()
-		_, err := conn.ReadMessage(1)
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		<-conn.Context().Done()
 		require.Greater(t, time.Since(startedAt), secondCount*time.Second)
 	})
 }

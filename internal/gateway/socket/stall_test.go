@@ -11,7 +11,7 @@ import (
 
 // unwokenStream never wakes a blocked writer, and has room for one more byte at each of freeCount attempts.
 type unwokenStream struct {
-	net.Conn
+	pipeStream
 	freeCount int
 }
 
@@ -21,12 +21,10 @@ func (s *unwokenStream) TryWrite([]byte) (int, error) {
 	return count, nil
 }
 
-func (s *unwokenStream) CloseWrite() error { return nil }
-
 func TestWriteFailsOnlyWithoutProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		unread, _ := net.Pipe()
-		conn := WrapStream(&unwokenStream{Conn: unread, freeCount: 15})
+		conn := WrapStream(&unwokenStream{pipeStream: pipeStream{unread}, freeCount: 15})
 		_, err := conn.Write(make([]byte, 10))
 		require.NoError(t, err)
 		count, err := conn.Write(make([]byte, 10))

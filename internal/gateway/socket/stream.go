@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 // maxBacklogBytes is reached only if a client requests TLS key updates and does not read the replies.
@@ -17,11 +18,14 @@ const maxBacklogBytes = 4 * maxInlineBytes
 
 var errBacklogFull = errors.New("the write backlog exceeds maxBacklogBytes")
 
-// Stream is a connection that can also be written without blocking.
+// Stream is a connection that can also be read and written without blocking.
 type Stream interface {
 	net.Conn
 	// TryWrite writes the prefix of data that the connection accepts at once.
 	TryWrite(data []byte) (int, error)
+	// TryRead and WatchInput are those of nonblocking.Conn.
+	TryRead(buffer []byte) (int, error)
+	WatchInput(onInput func(mayHaveEnded bool)) (stop func(), err error)
 	CloseWrite() error
 }
 
@@ -30,7 +34,7 @@ func WrapStream(stream Stream) net.Conn {
 	return &backlogConn{Stream: stream, onUpgrade: func() {}, onClose: func() {}}
 }
 
-// backlogConn is a connection whose Write does not block after the upgrade. What the socket does not
+// backlogConn is a connection whose Read and Write do not block after the upgrade. What the socket does not
 // accept stays in a backlog. That is below TLS, which cannot resume a partial write.
 type backlogConn struct {
 	Stream
@@ -45,6 +49,8 @@ type backlogConn struct {
 	readWait atomic.Int64
 	// isEditing is set if the last request was an edit.
 	isEditing atomic.Bool
+	// isEmpty is set from a read that has emptied the socket until more input arrives. It saves a system call.
+	isEmpty, mayHaveEnded atomic.Bool
 
 	mutex   sync.Mutex
 	backlog []byte
@@ -61,6 +67,24 @@ func getBacklogConn(conn net.Conn) *backlogConn {
 func (c *backlogConn) Close() error {
 	defer c.onClose()
 	return c.Stream.Close()
+}
+
+func (c *backlogConn) markReadable(mayHaveEnded bool) {
+	if mayHaveEnded {
+		c.mayHaveEnded.Store(true)
+	}
+	c.isEmpty.Store(false)
+}
+
+func (c *backlogConn) readUpgraded(buffer []byte) (int, error) {
+	if c.isEmpty.Swap(true) && !c.mayHaveEnded.Load() {
+		return 0, errNoInput
+	}
+	count, err := c.TryRead(buffer)
+	if count >= min(len(buffer), nonblocking.MaxCallBytes) {
+		c.isEmpty.Store(false)
+	}
+	return count, err
 }
 
 func (c *backlogConn) Write(data []byte) (written int, err error) {

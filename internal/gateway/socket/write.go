@@ -132,7 +132,7 @@ func (c *Conn) runWriter() {
 		err := c.writeBlocking(pending)
 		c.terminateOnError(err)
 		if err == nil && isLast {
-			c.lingerAndClose()
+			c.endOutput()
 		}
 		pending = c.takeQueue(pending)
 	}

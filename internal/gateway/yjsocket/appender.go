@@ -40,8 +40,6 @@ type appender struct {
 	// clientID changes after a refusal.
 	clientID atomic.Pointer[string]
 	flags    uint32
-	signal   chan struct{}
-	start    sync.Once
 	worker   sync.WaitGroup
 
 	// The goroutine of runWorker owns these fields. sent[0] has firstClientSeq.
@@ -53,11 +51,13 @@ type appender struct {
 	mutex                  sync.Mutex
 	queue                  [][]byte
 	isFinishing, hasFailed bool
+	// signal wakes the worker. Both exist only while edits are unacknowledged.
+	signal chan struct{}
 }
 
 func newAppender(c *connection, flags uint32) *appender {
 	identity := c.handler.acquireAuthor(c.getAuthorKey())
-	a := &appender{connection: c, flags: flags, firstClientSeq: identity.nextClientSeq, signal: make(chan struct{}, 1)}
+	a := &appender{connection: c, flags: flags, firstClientSeq: identity.nextClientSeq}
 	a.clientID.Store(&identity.clientID)
 	return a
 }
@@ -77,7 +77,6 @@ func (a *appender) enqueueEdit(data []byte) {
 		c.socket.Release(len(data))
 		return
 	}
-	a.start.Do(func() { a.worker.Go(a.runWorker) })
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.hasFailed {
@@ -85,7 +84,24 @@ func (a *appender) enqueueEdit(data []byte) {
 		return
 	}
 	a.queue = append(a.queue, data)
-	notifyReceiver(a.signal)
+	if a.signal != nil {
+		notifyReceiver(a.signal)
+		return
+	}
+	a.signal = make(chan struct{}, 1)
+	a.worker.Add(1)
+	c.room.appendingCount.Add(1)
+	c.handler.config.Gate.Tasks.Add(a.runWorker)
+}
+
+// stopIfIdle reports whether the worker must exit.
+func (a *appender) stopIfIdle() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.queue) == 0 {
+		a.signal, a.queue, a.sent = nil, nil, nil
+	}
+	return a.signal == nil
 }
 
 // waitUntilFinished waits until every edit is stored or has failed.
@@ -93,7 +109,6 @@ func (a *appender) waitUntilFinished() {
 	a.mutex.Lock()
 	a.isFinishing = true
 	a.mutex.Unlock()
-	notifyReceiver(a.signal)
 	a.worker.Wait()
 	if !a.hasFailed {
 		a.connection.handler.releaseAuthor(a.connection.getAuthorKey(), author{*a.clientID.Load(), a.firstClientSeq})
@@ -101,12 +116,14 @@ func (a *appender) waitUntilFinished() {
 }
 
 func (a *appender) runWorker() {
+	defer a.worker.Done()
+	defer a.connection.room.appendingCount.Add(-1)
 	for {
-		isFinishing := a.sendQueue()
+		a.sendQueue()
 		var response chan *wire.Response
 		if len(a.sent) > 0 {
 			response = a.sent[0].response
-		} else if isFinishing {
+		} else if a.stopIfIdle() {
 			return
 		}
 		select {
@@ -124,13 +141,12 @@ func (a *appender) runWorker() {
 	}
 }
 
-// sendQueue sends edits until the client's window is full or the queue is empty. It reports whether
-// the queue will stay empty.
-func (a *appender) sendQueue() (isFinishing bool) {
+// sendQueue sends edits until the client's window is full or the queue is empty.
+func (a *appender) sendQueue() {
 	for len(a.sent) < service.ClientWindowSize {
-		updates, isFinishing := a.takeUpdates(service.ClientWindowSize - len(a.sent))
+		updates := a.takeUpdates(service.ClientWindowSize - len(a.sent))
 		if len(updates) == 0 {
-			return isFinishing
+			return
 		}
 		edit := &pendingEdit{data: yjs.MergeValidUpdates(updates)}
 		for _, update := range updates {
@@ -139,12 +155,11 @@ func (a *appender) sendQueue() (isFinishing bool) {
 		a.sent = append(a.sent, edit)
 		a.sendEdit(len(a.sent) - 1)
 	}
-	return false
 }
 
 // takeUpdates removes the updates of the next edit: one, unless the queue exceeds the freeCount
 // edits that the window allows. Merging then removes the limit of one window per round trip.
-func (a *appender) takeUpdates(freeCount int) (updates [][]byte, isFinishing bool) {
+func (a *appender) takeUpdates(freeCount int) (updates [][]byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	count, byteCount := 0, 0
@@ -158,7 +173,7 @@ func (a *appender) takeUpdates(freeCount int) (updates [][]byte, isFinishing boo
 	updates = slices.Clone(a.queue[:count])
 	clear(a.queue[:count])
 	a.queue = a.queue[count:]
-	return updates, a.isFinishing
+	return updates
 }
 
 func (a *appender) sendEdit(index int) {

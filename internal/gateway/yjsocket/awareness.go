@@ -2,6 +2,7 @@ package yjsocket
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strconv"
 	"time"
 
@@ -34,22 +35,34 @@ type announcement struct {
 // clients, those of this gateway too, through the rooms' subscriptions.
 func (c *connection) handleAwareness(payload []byte) {
 	defer c.handler.admitInput(len(payload))()
-	entries, err := yjs.ParseAwareness(payload, maxMessageEntries)
-	if len(entries) > 0 && c.identity.setYjsClient(entries[0].Client) && c.appender != nil && c.subject == "" {
-		c.session.SetClientName(strconv.FormatUint(entries[0].Client, 10))
+	if c.isRefused.Load() {
+		if entries, _ := yjs.ParseAwareness(payload, maxMessageEntries); len(entries) > 0 {
+			c.identity.setYjsClient(entries[0].Client)
+		}
+		return
 	}
-	switch {
-	case c.isRefused.Load():
-	case err != nil:
+	c.room.mutex.Lock()
+	defer c.room.mutex.Unlock()
+	entries, err := yjs.FilterAwareness(payload, maxMessageEntries, func(entry yjs.AwarenessEntry) bool {
+		if c.identity.setYjsClient(entry.Client) && c.appender != nil && c.subject == "" {
+			c.session.SetClientName(strconv.FormatUint(entry.Client, 10))
+		}
+		return !c.isEcho(entry)
+	})
+	if err != nil {
 		c.sendWarning(newViolation(err))
-	default:
-		c.room.announceEntries(c, entries)
 	}
+	c.room.announceEntries(c, entries)
+}
+
+// isEcho reports whether entry is another connection's state that the room has. A client sends back every
+// entry that it receives, so validating those would cost as much as members times changes.
+func (c *connection) isEcho(entry yjs.AwarenessEntry) bool {
+	state, found := c.room.awareness.states[entry.Client]
+	return found && entry.Clock <= state.Clock && c.member.announcements[entry.Client] == nil
 }
 
 func (r *room) announceEntries(c *connection, entries []yjs.AwarenessEntry) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	hasChanged := false
 	for _, entry := range entries {
 		if r.admitEntry(c, entry) {
@@ -62,8 +75,7 @@ func (r *room) announceEntries(c *connection, entries []yjs.AwarenessEntry) {
 	}
 }
 
-// admitEntry reports whether entry changes what the connection announces. The client also sends back
-// every entry that it receives.
+// admitEntry reports whether entry changes what the connection announces.
 func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
 	if own, found := c.member.announcements[entry.Client]; found || entry.State == nil {
 		return found && (entry.Clock > own.Clock || entry.Clock == own.Clock && entry.State == nil)
@@ -158,18 +170,40 @@ func (c *connection) sendOwnRemoval(client, clock uint64) {
 
 func (r *room) applyPresence(presence map[string]*wire.Presence) {
 	changes, hasReconnect := r.awareness.applyPresence(presence)
-	for sessionID, entries := range changes {
-		encoded := yjs.EncodeAwareness(entries)
-		for c := range r.members {
-			if c.member.acceptsBroadcasts() && c.sessionID != sessionID {
-				r.sendToMember(c, yjs.MessageAwareness, encoded)
-			}
-		}
-	}
+	r.broadcastAwareness(changes)
 	// A client that reconnects has removed the others' states, and ignores them until their clocks rise.
 	if hasReconnect && !r.isRenewalDue {
 		r.isRenewalDue = true
 		time.AfterFunc(renewalDelay, r.requestRenewals)
+	}
+}
+
+// broadcastAwareness sends each member the changes of all other sessions in one message, which it echoes once.
+func (r *room) broadcastAwareness(changes map[string][]yjs.AwarenessEntry) {
+	if len(changes) == 0 {
+		return
+	}
+	type section struct{ start, end, entryCount int }
+	var encoded []byte
+	sections, entryCount := make(map[string]section, len(changes)), 0
+	for sessionID, entries := range changes {
+		start := len(encoded)
+		encoded, entryCount = yjs.AppendAwarenessEntries(encoded, entries), entryCount+len(entries)
+		sections[sessionID] = section{start, len(encoded), len(entries)}
+	}
+	encodeHeader := func(omitted section) []byte {
+		count := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(entryCount-omitted.entryCount))
+		return append(yjs.EncodeMessageHeader(yjs.MessageAwareness, len(count)+len(encoded)-omitted.end+omitted.start), count...)
+	}
+	header := encodeHeader(section{})
+	for c := range r.members {
+		switch own, hasOwn := sections[c.sessionID]; {
+		case !c.member.acceptsBroadcasts() || own.entryCount == entryCount:
+		case hasOwn:
+			r.sendParts(c, encodeHeader(own), encoded[:own.start], encoded[own.end:])
+		default:
+			r.sendParts(c, header, encoded)
+		}
 	}
 }
 

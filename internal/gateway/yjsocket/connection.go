@@ -35,6 +35,8 @@ type connection struct {
 	handler  *Handler
 	socket   *socket.Conn
 	openedAt time.Time
+	// sentAt is the time.Duration from openedAt to the last message.
+	sentAt   atomic.Int64
 	identity clientIdentity
 	// isRefused is set from a terminal error until the socket closes. Messages have no effect meanwhile.
 	isRefused     atomic.Bool
@@ -46,6 +48,7 @@ type connection struct {
 	// session provides the linearizable read, the presence and the placement weight.
 	session            service.Session
 	sessionID, subject string
+	stopWatchingToken  func()
 	// appender is nil for a read-only client.
 	appender *appender
 
@@ -67,15 +70,12 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	query, queryFailure := parseParameters(r.URL.RawQuery)
 	c.hasTokenInURL = query.token != ""
 	grant, tokenFailure := h.config.Verifier.Authorize(cmp.Or(auth.GetBearerToken(r), query.token), documentID, auth.Read)
-	// Returning frees the request and the HTTP server's stack.
 	if failure := cmp.Or(idFailure, queryFailure, tokenFailure, h.config.CheckHealth()); failure != nil {
 		c.closeWithError(failure)
-		if c.isRefused.Load() {
-			go c.readMessages()
-		}
+		c.socket.Serve(c)
 		return
 	}
-	go c.serveDocument(documentID, grant, query.keepsDeleted)
+	c.openDocument(documentID, grant, query.keepsDeleted)
 }
 
 func (c *connection) handleDrain() {
@@ -84,34 +84,40 @@ func (c *connection) handleDrain() {
 	}
 }
 
-func (c *connection) serveDocument(documentID string, grant *auth.Grant, keepsDeleted bool) {
+func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDeleted bool) {
 	h := c.handler
 	// The client reconnects with provider.params, which the application may have refreshed.
-	defer h.config.Verifier.Watch(grant, nil, func(failure *protocol.Error) { c.closeWithCode(socket.CloseTryAgainLater, failure) })()
+	c.stopWatchingToken = h.config.Verifier.Watch(grant, nil, func(failure *protocol.Error) { c.closeWithCode(socket.CloseTryAgainLater, failure) })
 	c.room, c.sessionID, c.subject = h.acquireRoom(documentID), generateClientID(), grant.Subject()
-	defer h.releaseRoom(c.room)
 
-	options := service.OpenOptions{DocumentID: documentID, ClientID: c.sessionID, Subject: c.subject, SkipHistory: true}
+	options := service.OpenOptions{DocumentID: documentID, ClientID: c.sessionID, Subject: c.subject, SkipHistory: true, IgnoresPresence: true}
 	if grant.Allows(documentID, auth.Write) {
 		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
 		h.compactor.addWriter(documentID)
-		defer h.compactor.removeWriter(documentID)
 		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.
 		c.appender = newAppender(c, getAppendFlags(keepsDeleted))
-		defer c.appender.waitUntilFinished()
 	}
 	c.room.addMember(c)
 	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
-	defer c.session.Close()
-	defer c.room.removeMember(c)
-	c.readMessages()
+	c.socket.Serve(c)
 }
 
-// readMessages returns when the socket is closing.
-func (c *connection) readMessages() {
-	var err error
-	for err == nil {
-		err = c.readMessage()
+// closeDocument waits until the connection's updates are stored.
+func (c *connection) closeDocument() {
+	c.stopWatchingToken()
+	c.room.removeMember(c)
+	c.session.Close()
+	if c.appender != nil {
+		c.appender.waitUntilFinished()
+		c.handler.compactor.removeWriter(c.room.documentID)
+	}
+	c.handler.releaseRoom(c.room)
+}
+
+// HandleEnd implements socket.Receiver.
+func (c *connection) HandleEnd(err error) {
+	if c.room != nil {
+		defer c.closeDocument()
 	}
 	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
 		c.closeWithCode(terminalCloseBase+http.StatusBadRequest, newViolation(err))
@@ -122,7 +128,8 @@ func (c *connection) readMessages() {
 	}
 }
 
-func (c *connection) readMessage() error {
+// ReceiveMessage implements socket.Receiver.
+func (c *connection) ReceiveMessage() error {
 	data, err := c.socket.ReadMessage(c.getMessageLimit())
 	switch {
 	case errors.Is(err, socket.ErrMessageTooLarge):
@@ -218,7 +225,13 @@ func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
 }
 
 func (c *connection) sendMessage(messageType yjs.MessageType, payload []byte) (isWritable bool) {
-	return c.socket.SendDelivery(yjs.EncodeMessageHeader(messageType, len(payload)), payload)
+	return c.sendParts(yjs.EncodeMessageHeader(messageType, len(payload)), payload)
+}
+
+// sendParts sends their concatenation as a message.
+func (c *connection) sendParts(parts ...[]byte) (isWritable bool) {
+	c.sentAt.Store(int64(time.Since(c.openedAt)))
+	return c.socket.SendDelivery(parts...)
 }
 
 func newViolation(err error) *protocol.Error {

@@ -56,7 +56,8 @@ type Config struct {
 
 // Limits holds the timeouts of Yjs clients. A zero field takes its default.
 type Limits struct {
-	// KeepaliveInterval must be below the client's timeout of 30 s. The default is 10 s.
+	// KeepaliveInterval is the silence after which a client gets a message. It must be below the client's
+	// timeout of 30 s. The default is 20 s.
 	KeepaliveInterval time.Duration
 	// AwarenessTimeout is how long a state lasts without a renewal. The default is that of Yjs, 30 s.
 	AwarenessTimeout time.Duration
@@ -95,7 +96,7 @@ type author struct {
 
 // New returns a Handler.
 func New(config Config) *Handler {
-	config.Limits.KeepaliveInterval = cmp.Or(config.Limits.KeepaliveInterval, 10*time.Second)
+	config.Limits.KeepaliveInterval = cmp.Or(config.Limits.KeepaliveInterval, 20*time.Second)
 	config.Limits.AwarenessTimeout = cmp.Or(config.Limits.AwarenessTimeout, 30*time.Second)
 	config.Limits.RefusalDelay = cmp.Or(config.Limits.RefusalDelay, 10*time.Second)
 	h := &Handler{
@@ -134,7 +135,7 @@ func (h *Handler) acquireRoom(documentID string) *room {
 	if acquired == nil || acquired.failure.Load() != nil {
 		acquired = newRoom(h, documentID)
 		h.rooms[documentID] = acquired
-		go acquired.runSubscription()
+		acquired.inbox.updateEvents(func(*events) {})
 	}
 	acquired.referenceCount++
 	return acquired
@@ -151,6 +152,7 @@ func (h *Handler) releaseRoom(released *room) {
 		delete(h.rooms, released.documentID)
 	}
 	close(released.released)
+	released.inbox.updateEvents(func(*events) {})
 }
 
 func (h *Handler) acquireAuthor(key authorKey) author {

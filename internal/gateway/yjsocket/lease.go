@@ -3,6 +3,8 @@ package yjsocket
 import (
 	"sync"
 	"time"
+
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 // lease expires an awareness state that its client does not renew, as every Yjs peer does.
@@ -24,7 +26,7 @@ type lease struct {
 func (l *lease) renew() {
 	l.renewedAt = time.Now()
 	if l.timer == nil {
-		l.timer = time.AfterFunc(l.getRenewalAge(), l.checkAge)
+		l.timer = time.AfterFunc(l.alignDelay(l.getRenewalAge()), l.checkAge)
 	}
 }
 
@@ -37,13 +39,17 @@ func (l *lease) stop() {
 
 func (l *lease) getRenewalAge() time.Duration { return l.timeout * 2 / 3 }
 
+func (l *lease) alignDelay(delay time.Duration) time.Duration {
+	return nonblocking.AlignDelay(delay, l.timeout/30)
+}
+
 func (l *lease) checkAge() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch age := time.Since(l.renewedAt); {
 	case l.timer == nil:
 	case age < l.getRenewalAge():
-		l.timer.Reset(l.getRenewalAge() - age)
+		l.timer.Reset(l.alignDelay(l.getRenewalAge() - age))
 	case age < l.timeout:
 		l.timer.Reset(l.timeout - age)
 		l.requestRenewal()

@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -20,9 +21,10 @@ type events struct {
 	// presence holds the last change of each session.
 	presence map[string]*wire.Presence
 	// head is the result of the subscription's linearizable read, and memberHeads of each connection's.
-	head        *wire.Page
-	memberHeads map[*connection]*wire.Page
-	failure     *wire.Error
+	head                       *wire.Page
+	memberHeads                map[*connection]*wire.Page
+	failure                    *wire.Error
+	isKeepaliveDue, isHoldOver bool
 }
 
 func (e *events) isPaused() bool {
@@ -30,28 +32,37 @@ func (e *events) isPaused() bool {
 }
 
 // inbox is the service.Listener of a room's subscription. It passes events from the event loop,
-// which must not wait for room.mutex, to the room's goroutine.
+// which must not wait for room.mutex, to a task of the room.
 type inbox struct {
 	// knownSeq is the document's last seq in the latest event, or 0 before the first.
 	knownSeq atomic.Uint64
 
-	signal  chan struct{}
+	tasks   *nonblocking.TaskQueue
+	process func()
+
 	mutex   sync.Mutex
 	pending events
+	// isScheduled is set until process has found no more events, which hasEvents tells.
+	isScheduled, hasEvents bool
 }
 
 func (i *inbox) updateEvents(update func(*events)) {
 	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	update(&i.pending)
-	i.mutex.Unlock()
-	notifyReceiver(i.signal)
+	if i.hasEvents = true; !i.isScheduled {
+		i.isScheduled = true
+		i.tasks.Add(i.process)
+	}
 }
 
-func (i *inbox) takeEvents() (taken events) {
+// takeEvents returns false if there are none, and process must then return.
+func (i *inbox) takeEvents() (taken events, found bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	taken, i.pending = i.pending, events{}
-	return taken
+	i.isScheduled, i.hasEvents = i.hasEvents, false
+	return taken, i.isScheduled
 }
 
 func (i *inbox) HandlePage(page *wire.Page) (acceptsMore bool) {

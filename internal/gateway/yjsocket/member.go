@@ -129,7 +129,12 @@ func (r *room) encodeDifference(vector yjs.StateVector) []byte {
 
 // sendToMember requires that the member has every update of the room after this message.
 func (r *room) sendToMember(c *connection, messageType yjs.MessageType, payload []byte) {
-	if !c.sendMessage(messageType, payload) && c.member.suspended == nil {
+	r.sendParts(c, yjs.EncodeMessageHeader(messageType, len(payload)), payload)
+}
+
+// sendParts is sendToMember for an encoded message.
+func (r *room) sendParts(c *connection, parts ...[]byte) {
+	if !c.sendParts(parts...) && c.member.suspended == nil {
 		c.member.suspended = r.history.document.StateVector()
 	}
 }
@@ -159,7 +164,7 @@ func (r *room) sendMissed(c *connection, messageType yjs.MessageType) {
 }
 
 func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
-	var encoded []byte
+	var header, encoded []byte
 	for c := range r.members {
 		isAuthor := c.appender != nil && *c.appender.clientID.Load() == authorID
 		if isAuthor || !c.member.isSynchronized {
@@ -167,11 +172,15 @@ func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
 		}
 		if encoded == nil {
 			encoded = update.Encode()
+			header = yjs.EncodeMessageHeader(yjs.MessageUpdate, len(encoded))
 		}
-		if c.member.acceptsBroadcasts() {
-			r.sendUpdate(c, yjs.MessageUpdate, encoded)
-		} else {
+		switch {
+		case !c.member.acceptsBroadcasts():
 			c.member.recordMissed(encoded)
+		case len(encoded) <= maxUndividedBytes:
+			r.sendParts(c, header, encoded)
+		default:
+			r.sendUpdate(c, yjs.MessageUpdate, encoded)
 		}
 	}
 }

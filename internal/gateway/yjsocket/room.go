@@ -12,12 +12,20 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // maxSmallRoomBytes is the memory up to which a loaded room may grow although the budget has no room.
 // Typing then continues on a node that refuses opens.
 const maxSmallRoomBytes = 4 << 20
+
+// A large room collects its events, because each batch costs a write for each member, and a read of its echo.
+const (
+	minBatchedMembers = 32
+	intervalPerMember = 30 * time.Microsecond
+	maxBatchInterval  = 6 * time.Millisecond
+)
 
 // largeBatchBytes exceeds an ordinary page, so opening a document does not wait for large inputs.
 const largeBatchBytes = 2 << 20
@@ -30,14 +38,18 @@ type room struct {
 	// Handler.mutex guards referenceCount. released is closed when it returns to 0.
 	referenceCount int
 	released       chan struct{}
+	// appendingCount counts the members with unacknowledged edits.
+	appendingCount atomic.Int64
 	// failure is set when the room has closed its members. It accepts no new ones.
-	failure          atomic.Pointer[protocol.Error]
-	compactionSignal chan struct{}
+	failure atomic.Pointer[protocol.Error]
 
-	// The goroutine of runSubscription owns these fields. subscription is nil while the document does not exist.
-	subscription service.Session
-	isCreated    bool
-	memory       *capacity.Reservation
+	// processInbox owns these fields. subscription is nil while the document does not exist.
+	subscription        service.Session
+	isCreated, hasEnded bool
+	// keepaliveTimer is nil until the first event.
+	keepaliveTimer *time.Timer
+	held           heldPresence
+	memory         *capacity.Reservation
 
 	mutex   sync.Mutex
 	history history
@@ -54,42 +66,52 @@ type room struct {
 	hadWriter bool
 	// bytesUntilCheck must be appended or deleted before the saving of a compaction is computed again.
 	bytesUntilCheck int
+	isCompactionDue bool
 }
 
 func newRoom(h *Handler, documentID string) *room {
-	return &room{
-		handler: h, documentID: documentID, inbox: inbox{signal: make(chan struct{}, 1)},
-		released: make(chan struct{}), compactionSignal: make(chan struct{}, 1),
+	r := &room{
+		handler: h, documentID: documentID,
+		released:  make(chan struct{}),
 		awareness: newAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
 		transfers: map[*byte]*transfer{}, bytesUntilCheck: minSavingBytes,
 		history: history{document: yjs.Document{Yield: h.config.Gate.NewWorker(admission.Read).Yield}},
 		joining: map[*connection]struct{}{}, memory: h.config.Gate.NewReservation(admission.Read),
 	}
+	r.inbox.tasks, r.inbox.process = &h.config.Gate.Tasks, r.processInbox
+	return r
 }
 
-func (r *room) runSubscription() {
-	var compactor sync.WaitGroup
-	compactor.Go(r.runCompactor)
-	r.openSubscription()
-	r.processUntilReleased()
-	r.closeSubscription()
-	compactor.Wait()
-	r.handler.roomBytes.Add(-int64(r.memory.GetSizeBytes()))
-	r.memory.Release()
+func (r *room) isReleased() bool {
+	select {
+	case <-r.released:
+		return true
+	default:
+		return false
+	}
 }
 
-func (r *room) processUntilReleased() {
-	keepalives := time.NewTicker(r.handler.config.Limits.KeepaliveInterval)
-	defer keepalives.Stop()
-	for r.failure.Load() == nil {
-		select {
-		case <-r.inbox.signal:
-			r.processEvents(r.inbox.takeEvents())
-		case now := <-keepalives.C:
-			r.sendKeepalives(now)
-		case <-r.released:
-			return
+// processInbox runs on one goroutine at a time, and only while the room has events.
+func (r *room) processInbox() {
+	for batch, found := r.inbox.takeEvents(); found; batch, found = r.inbox.takeEvents() {
+		if r.keepaliveTimer == nil {
+			r.keepaliveTimer = time.AfterFunc(r.handler.config.Limits.KeepaliveInterval, func() {
+				r.inbox.updateEvents(func(pending *events) { pending.isKeepaliveDue = true })
+			})
+			r.openSubscription()
 		}
+		if r.hasEnded {
+			continue
+		}
+		startedAt := time.Now()
+		interval := r.processEvents(batch)
+		if r.hasEnded = r.failure.Load() != nil || r.isReleased(); r.hasEnded {
+			r.keepaliveTimer.Stop()
+			r.closeSubscription()
+			r.handler.roomBytes.Add(-int64(r.memory.GetSizeBytes()))
+			r.memory.Release()
+		}
+		time.Sleep(interval - time.Since(startedAt))
 	}
 }
 
@@ -106,7 +128,8 @@ func (r *room) closeSubscription() {
 	}
 }
 
-func (r *room) processEvents(batch events) {
+// processEvents returns the least time until the next batch.
+func (r *room) processEvents(batch events) (interval time.Duration) {
 	if batch.isPaused() {
 		r.subscription.Resume()
 	}
@@ -139,7 +162,7 @@ func (r *room) processEvents(batch events) {
 			opened.member.head, r.joining[opened] = head, struct{}{}
 		}
 	}
-	r.applyPresence(batch.presence)
+	r.applyPresence(r.alignPresence(&batch))
 	if failure := problem.FromWire(batch.failure); failure != nil {
 		r.closeMembers(failure)
 	} else if failure := r.chargeMemory(wasLoaded); failure != nil {
@@ -149,6 +172,13 @@ func (r *room) processEvents(batch events) {
 		worker.Yield()
 		r.synchronizeMember(c)
 	}
+	if batch.isKeepaliveDue {
+		r.sendKeepalives()
+	}
+	if len(r.members) < minBatchedMembers {
+		return 0
+	}
+	return min(time.Duration(len(r.members))*intervalPerMember, maxBatchInterval)
 }
 
 func (r *room) applyPage(page *wire.Page, worker *capacity.Worker) {
@@ -199,13 +229,18 @@ func (r *room) closeMembers(failure *protocol.Error) {
 }
 
 // sendKeepalives sends empty awareness updates, because the client does not see WebSocket pings.
-func (r *room) sendKeepalives(now time.Time) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (r *room) sendKeepalives() {
+	now, interval := time.Now(), r.handler.config.Limits.KeepaliveInterval
 	r.awareness.expireTombstones(now)
+	delay := interval
 	for c := range r.members {
-		c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness(nil))
+		if remaining := interval + time.Duration(c.sentAt.Load()) - now.Sub(c.openedAt); remaining > 0 {
+			delay = min(delay, remaining)
+		} else {
+			c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness(nil))
+		}
 	}
+	r.keepaliveTimer.Reset(nonblocking.AlignDelay(delay, interval/20))
 }
 
 func (r *room) subtractStored(update *yjs.Update) *yjs.Update {

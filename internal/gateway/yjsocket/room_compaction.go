@@ -22,25 +22,24 @@ func getRequiredSaving(snapshotBytes int) int {
 
 // scheduleCompaction requires room.mutex.
 func (r *room) scheduleCompaction() {
-	if r.bytesUntilCheck == 0 {
-		notifyReceiver(r.compactionSignal)
+	if r.bytesUntilCheck == 0 && r.hadWriter && !r.isCompactionDue {
+		r.isCompactionDue = true
+		time.AfterFunc(compactionDelay+rand.N(compactionDelay), r.runCompaction)
 	}
 }
 
-func (r *room) runCompactor() {
-	var due <-chan time.Time
-	for {
-		select {
-		case <-r.compactionSignal:
-			if due == nil {
-				due = time.After(compactionDelay + rand.N(compactionDelay))
-			}
-		case <-due:
-			due = nil
-			r.compactDocument()
-		case <-r.released:
-			return
-		}
+func (r *room) runCompaction() {
+	if r.isReleased() {
+		return
+	}
+	r.mutex.Lock()
+	seq := r.history.seq
+	r.mutex.Unlock()
+	r.compactDocument()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isCompactionDue = false; r.history.seq > seq {
+		r.scheduleCompaction()
 	}
 }
 

@@ -14,8 +14,8 @@ import (
 	"syscall"
 )
 
-// maxCallBytes bounds one system call, during which the goroutine cannot be preempted.
-const maxCallBytes = 256 << 10
+// MaxCallBytes bounds one system call, during which the goroutine cannot be preempted.
+const MaxCallBytes = 256 << 10
 
 // Conn is a TCP connection.
 type Conn struct {
@@ -57,6 +57,19 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return call.byteCount, call.err
 }
 
+// TryRead is Read, but fails with syscall.EAGAIN instead of waiting.
+func (c *Conn) TryRead(buffer []byte) (int, error) {
+	call := getCall(buffer)
+	defer call.recycle()
+	if err := c.raw.Control(call.tryRead); err != nil {
+		return 0, err
+	}
+	if call.byteCount == 0 && call.err == nil && len(buffer) > 0 {
+		return 0, io.EOF
+	}
+	return call.byteCount, call.err
+}
+
 // Write implements net.Conn.
 func (c *Conn) Write(data []byte) (int, error) {
 	written, err := c.TryWrite(data)
@@ -69,8 +82,9 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // TryWrite writes the prefix of data that the socket accepts at once.
 func (c *Conn) TryWrite(data []byte) (int, error) {
-	call := socketCall{data: data}
-	if err := c.raw.Write(call.write); err != nil || errors.Is(call.err, syscall.EAGAIN) {
+	call := getCall(data)
+	defer call.recycle()
+	if err := c.raw.Write(call.tryWrite); err != nil || errors.Is(call.err, syscall.EAGAIN) {
 		return 0, err
 	}
 	return call.byteCount, call.err
@@ -119,6 +133,30 @@ type socketCall struct {
 	onReadable func()
 }
 
+// pooledCall holds its methods as values, which each call would otherwise allocate.
+type pooledCall struct {
+	socketCall
+	tryRead  func(descriptor uintptr)
+	tryWrite func(descriptor uintptr) bool
+}
+
+var callPool = sync.Pool{New: func() any {
+	call := &pooledCall{}
+	call.tryRead, call.tryWrite = func(descriptor uintptr) { call.read(descriptor) }, call.write
+	return call
+}}
+
+func getCall(data []byte) *pooledCall {
+	call := callPool.Get().(*pooledCall)
+	call.data = data
+	return call
+}
+
+func (c *pooledCall) recycle() {
+	c.socketCall = socketCall{}
+	callPool.Put(c)
+}
+
 func (c *socketCall) read(descriptor uintptr) (isDone bool) {
 	if c.err != nil && c.onReadable != nil {
 		c.onReadable()
@@ -134,10 +172,10 @@ func (c *socketCall) write(descriptor uintptr) (isDone bool) {
 
 // Read is read(2) on a descriptor that does not block.
 func Read(descriptor uintptr, buffer []byte) (int, error) {
-	return callRead(descriptor, buffer[:min(len(buffer), maxCallBytes)])
+	return callRead(descriptor, buffer[:min(len(buffer), MaxCallBytes)])
 }
 
 // Write is write(2) on a descriptor that does not block. It may write only a prefix of data.
 func Write(descriptor uintptr, data []byte) (int, error) {
-	return callWrite(descriptor, data[:min(len(data), maxCallBytes)])
+	return callWrite(descriptor, data[:min(len(data), MaxCallBytes)])
 }

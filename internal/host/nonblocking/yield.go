@@ -56,3 +56,11 @@ func (s *TimeSlice) YieldIfExpired() {
 		s.endsAt = time.Now().Add(min(max(time.Since(now), minTimeSlice), s.limit))
 	}
 }
+
+var processStartedAt = time.Now()
+
+// AlignDelay lengthens delay so that it ends at a multiple of period. The timers of many idle connections then
+// share a wake-up, which costs far more than their work.
+func AlignDelay(delay, period time.Duration) time.Duration {
+	return delay + period - (time.Since(processStartedAt)+delay)%period
+}

@@ -55,6 +55,8 @@ type OpenOptions struct {
 	After uint64
 	// SkipHistory starts the subscription at the document's last seq and ignores After.
 	SkipHistory bool
+	// IgnoresPresence saves the calls to HandlePresence.
+	IgnoresPresence bool
 	// RouteToken is the token that the client last received, if any. It is untrusted.
 	RouteToken []byte
 	// SuspectedSite is a site that the client left because it stopped answering, if any.

@@ -15,6 +15,8 @@ const (
 	// for as long as the flush takes at presenceBytesPerSecond. So a crowd lowers its own update rate.
 	minPresenceInterval    = 20 * time.Millisecond
 	presenceBytesPerSecond = 32 << 20
+	// minLocalInterval applies to a flush that reaches no other node and at most one session, such as a Yjs room.
+	minLocalInterval = 2 * time.Millisecond
 	// presenceGracePeriod is how long states from a former upstream stay visible, so that cursors do not
 	// flicker in a move or failover. It covers 10 of the longest RTTs: a site that sends no edits needs
 	// the handover, a forwarded read, a dial and a subscribing read to reach the new owner.
@@ -150,8 +152,9 @@ func (p *feedPresence) applyUpdate(edge *presenceEdge, update *wire.PresenceUpda
 type presenceFlush struct {
 	feed *feed
 	// all is computed when a neighbour first needs it.
-	differences, all []presenceDifference
-	sentBytes        int
+	differences, all        []presenceDifference
+	sentBytes, sessionCount int
+	hasRemote               bool
 }
 
 func (p *feedPresence) flushChanges() {
@@ -164,16 +167,21 @@ func (p *feedPresence) flushChanges() {
 		round.sendUpdate(recipient.peer, &recipient.presence, f.tier-1)
 	}
 	for _, recipient := range f.sessions {
-		if recipient.phase != phaseOpen {
+		if recipient.phase != phaseOpen || recipient.options.IgnoresPresence {
 			continue
 		}
 		if changes := round.selectChanges(&recipient.presence, recipient.options.ClientID); len(changes) > 0 {
+			round.sessionCount++
 			recipient.listener.HandlePresence(changes)
 		}
 		recipient.presence.sentVersion = 1
 	}
+	interval := minLocalInterval
+	if round.hasRemote || round.sessionCount > 1 {
+		interval = minPresenceInterval
+	}
 	if round.sentBytes > 0 {
-		p.nextFlushAt = p.getTime() + max(minPresenceInterval, time.Duration(round.sentBytes)*time.Second/presenceBytesPerSecond)
+		p.nextFlushAt = p.getTime() + max(interval, time.Duration(round.sentBytes)*time.Second/presenceBytesPerSecond)
 	}
 }
 
@@ -199,6 +207,7 @@ func (r *presenceFlush) sendUpdate(peer *link.Peer, edge *presenceEdge, tier wir
 	}
 	manager := r.feed.manager
 	manager.presenceVersion++
+	r.hasRemote = r.hasRemote || !peer.IsSelf()
 	peer.Send(&wire.Message{Key: r.feed.key, Body: &wire.Message_PresenceUpdate{PresenceUpdate: &wire.PresenceUpdate{
 		Tier: tier, Downward: tier < r.feed.tier, Version: manager.presenceVersion, BaseVersion: edge.sentVersion,
 		Changes: changes, RequestsState: edge.requestsState,
