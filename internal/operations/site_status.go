@@ -70,7 +70,7 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 	case query.DocumentPrefix != nil:
 		done(&wire.SiteStatus{DocumentIds: m.scanDocumentIDs(*query.DocumentPrefix)})
 	case query.Fresh:
-		m.takeFreshCensus(describe)
+		m.takeCensusForOperator(describe)
 	default:
 		m.GetRecentCensus(describe)
 	}

@@ -81,8 +81,7 @@ type Conn struct {
 // newConn takes over stream, from which early has already been read.
 func newConn(hub *Hub, stream net.Conn, early []byte, options Options) (c *Conn, err error) {
 	c = &Conn{hub: hub, stream: stream, output: getBacklogConn(stream), options: options, unfinished: semaphore.NewWeighted(maxUnfinishedBytes)}
-	c.output.isUpgraded.Store(true)
-	c.output.onUpgrade()
+	c.output.endHTTP()
 	c.reader.early, c.onControlFrame = early, c.handleControlFrame
 	c.reader.heardAt.Store(int64(hub.getTime()))
 	if c.reader.stopWatching, err = c.output.WatchInput(c.handleInput); err != nil {

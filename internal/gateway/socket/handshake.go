@@ -39,9 +39,9 @@ func (c *backlogConn) admitHandshake(isTLS bool) bool {
 
 // RecordProtocol tells the listener what its new connections are used for. Call it for each request.
 func RecordProtocol(r *http.Request) {
-	if conn, found := r.Context().Value(connKey{}).(*backlogConn); found && conn.onFirstRequest != nil {
-		conn.onFirstRequest(r.Header.Get("Upgrade") == "")
-		conn.onFirstRequest = nil
+	if conn, found := r.Context().Value(connKey{}).(*backlogConn); found && !conn.hasRequest {
+		conn.listener.isLastHTTP.Store(r.Header.Get("Upgrade") == "")
+		conn.hasRequest = true
 	}
 }
 

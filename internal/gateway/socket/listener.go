@@ -2,7 +2,6 @@ package socket
 
 import (
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,12 +57,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		l.openCount.Add(1)
 		l.httpCount.Add(1)
-		onUpgrade := sync.OnceFunc(func() { l.httpCount.Add(-1) })
-		onClose := sync.OnceFunc(func() {
-			onUpgrade()
-			l.openCount.Add(-1)
-		})
-		accepted := &backlogConn{Stream: conn.(Stream), handshakeGate: gate, onFirstRequest: l.isLastHTTP.Store, onUpgrade: onUpgrade, onClose: onClose}
+		accepted := &backlogConn{Stream: conn.(Stream), handshakeGate: gate, listener: l}
 		if gate != nil {
 			conn.(*nonblocking.Conn).OnReadable = func() { accepted.waitToRead(gate) }
 		}

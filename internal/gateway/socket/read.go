@@ -50,7 +50,8 @@ func (m *messageReader) ReadByte() (byte, error) {
 	return m.oneByte[0], err
 }
 
-// ReadMessage returns the next binary message, which may have up to limit bytes.
+// ReadMessage returns the next binary message, which may have up to limit bytes. One of up to
+// MaxBorrowedBytes is valid only until ReceiveMessage returns.
 func (c *Conn) ReadMessage(limit int) ([]byte, error) {
 	header, err := c.readDataHeader()
 	if err != nil {
@@ -59,7 +60,7 @@ func (c *Conn) ReadMessage(limit int) ([]byte, error) {
 	if !header.Fin && header.Length <= int64(limit) {
 		header.Length = -1
 	}
-	return c.ReadPart(nil, header.Length, limit)
+	return c.ReadPart(c.scratch[:], header.Length, limit)
 }
 
 // NextMessage waits for the next binary message, for a caller that consumes it in parts. The

@@ -21,13 +21,17 @@ const idleTimeout = time.Minute
 // errNoInput is a temporary net.Error, after which crypto/tls continues a partial record.
 const errNoInput = syscall.EAGAIN
 
+// MaxBorrowedBytes is the size of the buffers that a connection has while it is being read.
+const MaxBorrowedBytes = 8 << 10
+
 // inputPool holds the buffers of the readers that are not running.
-var inputPool = sync.Pool{New: func() any { return &input{buffer: bufio.NewReaderSize(nil, 16<<10)} }}
+var inputPool = sync.Pool{New: func() any { return &input{buffer: bufio.NewReaderSize(nil, MaxBorrowedBytes)} }}
 
 // input is what a connection needs only while it is being read.
 type input struct {
 	buffer  *bufio.Reader
 	message messageReader
+	scratch [MaxBorrowedBytes]byte
 }
 
 // Receiver consumes the messages of a connection. Its methods may block, and run one at a time.

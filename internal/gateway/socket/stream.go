@@ -31,17 +31,16 @@ type Stream interface {
 
 // WrapStream returns stream as a connection that a Hub can upgrade, with or without TLS above it.
 func WrapStream(stream Stream) net.Conn {
-	return &backlogConn{Stream: stream, onUpgrade: func() {}, onClose: func() {}}
+	return &backlogConn{Stream: stream, listener: &listener{}}
 }
 
 // backlogConn is a connection whose Read and Write do not block after the upgrade. What the socket does not
 // accept stays in a backlog. That is below TLS, which cannot resume a partial write.
 type backlogConn struct {
 	Stream
-	onUpgrade, onClose func()
-	isUpgraded         atomic.Bool
-	// onFirstRequest is nil once it has been called.
-	onFirstRequest func(isHTTP bool)
+	listener             *listener
+	isUpgraded, isClosed atomic.Bool
+	hasRequest           bool
 	// handshakeGate, unless it is nil, admits the connection in its first Read, which sets arrival.
 	handshakeGate *capacity.Gate
 	arrival       capacity.Arrival
@@ -64,8 +63,18 @@ func getBacklogConn(conn net.Conn) *backlogConn {
 	return conn.(*backlogConn)
 }
 
+// endHTTP makes Read and Write return instead of blocking.
+func (c *backlogConn) endHTTP() {
+	if !c.isUpgraded.Swap(true) {
+		c.listener.httpCount.Add(-1)
+	}
+}
+
 func (c *backlogConn) Close() error {
-	defer c.onClose()
+	if !c.isClosed.Swap(true) {
+		c.endHTTP()
+		defer c.listener.openCount.Add(-1)
+	}
 	return c.Stream.Close()
 }
 

@@ -111,6 +111,9 @@ func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
 	entry.State = bytes.Clone(entry.State)
 	announced.AwarenessEntry = entry
 	announced.lease.renew()
+	if len(m.announcements) == 1 && len(entry.State) < service.MaxPresenceBytes/2 {
+		return
+	}
 	// A relayed state that does not fit still arrives through its own tab's connection.
 	for client := range m.announcements {
 		if client != c.identity.yjsClient && len(m.encodePresence()) > service.MaxPresenceBytes {

@@ -147,3 +147,31 @@ func TestYjsClientNamesASessionWithoutASubject(t *testing.T) {
 	f, _, _ := announceState(t)
 	require.Contains(t, f.service.ListClientNames(documentID), "1")
 }
+
+func TestSimultaneousStatesShareMessagesThatOmitTheRecipientsOwn(t *testing.T) {
+	const clientCount = 40
+	f := startFixture(t, gateway.Config{})
+	var clients [clientCount]*client
+	for index := range clients {
+		clients[index] = f.connectClient()
+	}
+	f.service.Run(func() {
+		for index, announcer := range clients {
+			announcer.sendMessage(yjs.MessageAwareness, encodeState(index, 1, "{}"))
+			announcer.expectMessage(yjs.MessageAwareness, encodeState(index, 1, "null"))
+		}
+	})
+	for index, receiver := range clients {
+		received, messageCount := map[uint64]bool{uint64(index): true}, 0
+		for ; len(received) < clientCount; messageCount++ {
+			_, payload := receiver.readMessage()
+			entries, err := yjs.ParseAwareness(payload, clientCount)
+			require.NoError(t, err)
+			for _, entry := range entries {
+				require.NotContains(t, received, entry.Client)
+				received[entry.Client] = true
+			}
+		}
+		require.Less(t, messageCount, clientCount/2)
+	}
+}

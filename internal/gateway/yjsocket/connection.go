@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"hash/maphash"
@@ -194,6 +195,9 @@ func (c *connection) handleStep1(payload []byte) *protocol.Error {
 }
 
 func (c *connection) handleUpdate(payload []byte) *protocol.Error {
+	if len(payload) <= socket.MaxBorrowedBytes {
+		payload = bytes.Clone(payload)
+	}
 	switch update, err := c.subtractStored(payload); {
 	case err != nil:
 		return newViolation(err)

@@ -70,12 +70,14 @@ type room struct {
 }
 
 func newRoom(h *Handler, documentID string) *room {
+	// Deliveries wait for a compaction of the room, so it takes half of a processor however busy that is.
+	slice := nonblocking.StartTimeSlice(maxBatchInterval)
 	r := &room{
 		handler: h, documentID: documentID,
 		released:  make(chan struct{}),
 		awareness: newAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
 		transfers: map[*byte]*transfer{}, bytesUntilCheck: minSavingBytes,
-		history: history{document: yjs.Document{Yield: h.config.Gate.NewWorker(admission.Read).Yield}},
+		history: history{document: yjs.Document{Yield: slice.YieldIfExpired}},
 		joining: map[*connection]struct{}{}, memory: h.config.Gate.NewReservation(admission.Read),
 	}
 	r.inbox.tasks, r.inbox.process = &h.config.Gate.Tasks, r.processInbox

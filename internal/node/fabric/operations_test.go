@@ -9,6 +9,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/operations"
 )
 
@@ -155,4 +156,29 @@ func TestStatusCountsClosedSplitsOfWipedNode(t *testing.T) {
 			require.GreaterOrEqual(t, countReplicas(), expectedCount)
 		})
 	}
+}
+
+func TestOverloadedNodeAnswersStatusWithItsLastCensus(t *testing.T) {
+	const documentCount = 3000
+	c := newCluster(t)
+	t.Cleanup(c.Close)
+	c.storeClosedDocuments(documentCount)
+	require.EqualValues(t, documentCount, c.collectStatus().Splits)
+	busy := slices.MaxFunc(c.Nodes(), func(a, b *world.Node) int {
+		return getFabric(a).Statistics().Replication.StoredReplicas - getFabric(b).Statistics().Replication.StoredReplicas
+	})
+	busy.SetCPUSlowdown(1)
+	// Each slice of the census waits behind one of these events.
+	var runEvent func()
+	runEvent = func() {
+		busy.ChargeCPU(250 * time.Millisecond)
+		busy.Environment().Admission.Post(admission.Repair, runEvent)
+	}
+	busy.Do(runEvent)
+	busy.Environment().Admission.SetClientDelay(admission.Read, admission.MaxDelay)
+	startedAt := c.Now()
+	status := c.collectStatus()
+	require.Less(t, c.Now()-startedAt, 5*time.Second)
+	require.EqualValues(t, documentCount, status.Splits)
+	require.False(t, findNodeStatus(status, busy.Self.Name).SafeToStop)
 }

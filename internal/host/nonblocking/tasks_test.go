@@ -1,0 +1,28 @@
+package nonblocking_test
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/bivane/fabric/internal/host/nonblocking"
+)
+
+// synctest fails if a task never runs, or if a goroutine remains.
+func TestTasksThatBlockDelayNoOtherAndLeaveNoGoroutine(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
+		const taskCount = 100
+		var tasks nonblocking.TaskQueue
+		for range 3 {
+			started := &sync.WaitGroup{}
+			started.Add(taskCount)
+			for range taskCount {
+				tasks.Add(func() {
+					started.Done()
+					started.Wait()
+				})
+			}
+			started.Wait()
+		}
+	})
+}
