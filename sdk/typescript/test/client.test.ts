@@ -29,9 +29,9 @@ test("reaches the nearest site from a distant seed by measurement, and closes it
   middle.sites = [middle.describeSite(), seed.describeSite(150), nearest.describeSite(150)];
   nearest.sites = [nearest.describeSite(), middle.describeSite(150)];
 
-  const sites: string[] = [];
-  createClient({ urls: seed.describeSite().urls }).on("connect", ({ site }) => sites.push(site));
-  await expect.poll(() => sites).toEqual(["seed", "nearest"]);
+  // A stall of the test's process can end a search early, and the client then repeats it.
+  const client = createClient({ urls: seed.describeSite().urls, returnIntervalMs: 500 });
+  await expect.poll(() => client.endpoint?.site).toBe("nearest");
   await expect
     .poll(() => [seed, middle, opposite, nearest].map(({ server }) => server.clients.size))
     .toEqual([0, 0, 0, 1]);

@@ -48,7 +48,9 @@ export class MockNode {
   private handleConnection(socket: WebSocket): void {
     const send = (...messages: protocol.ServerMessage[]) =>
       socket.send(protocol.ServerFrame.encode({ messages }).finish());
-    send({ id: 0, hello: { site: this.name, node: this.name, sites: this.sites, limits: LIMITS } });
+    const hello = { site: this.name, node: this.name, sites: this.sites, limits: LIMITS };
+    // A search estimates RTTs from handshakes, so a distant node's must be slow too.
+    setTimeout(() => send({ id: 0, hello }), 2 * this.pongDelayMs);
     socket.on("message", (data: Buffer) => {
       for (const message of protocol.ClientFrame.decode(data).messages) {
         if (message.open) this.opens.push(message.open);
