@@ -56,3 +56,10 @@ twelve documents of 2 MB from it. One run each, before those last three fixes:
 
 The cost is about a tenth of the uplink. In the simulated downloads, on uplinks of 8 to 34 Mbit/s that up to 2,000 edits a second
 also use, the typist's latency over a 20 s overload was still 32 to 446 ms in eight seeds, without a failover.
+
+Followers that caught up in frames of 512 KiB kept a queue of up to 30 ms. A frame counted whole when it was acknowledged, which doubled the
+measured delivery rate, and the rate never fell below half of that. A sample is now limited to the rate itself. After the simulated
+pastes, the typist's latency is at most 3 ms in 24 seeds, against up to 29 ms.
+
+With three readers 165 ms away (`bivane-bench tcp downloads`), the p99 was 38 and 46 ms before that fix, and 32 to 46 ms in four runs at 36 to 40 Mbit/s
+after it. Three ways to share the rate among sockets that had fallen behind gave 30 to 46 ms and less throughput, so none was kept.

@@ -47,7 +47,9 @@ func newUplinkRate() uplinkRate { return uplinkRate{bytesPerSecond: maxUplinkRat
 func (r *uplinkRate) recordDelivery(now time.Duration, frame sentFrame) {
 	r.deliveredBytes += frame.size
 	elapsed := max(now-frame.sentAt, minDeliveryPeriod)
-	r.peakDeliveryRate = max(r.peakDeliveryRate, float64(r.deliveredBytes-frame.deliveredBytes)/elapsed.Seconds())
+	// A large frame counts whole even if most of it had left before, which can double the sample.
+	sample := min(float64(r.deliveredBytes-frame.deliveredBytes)/elapsed.Seconds(), r.bytesPerSecond)
+	r.peakDeliveryRate = max(r.peakDeliveryRate, sample)
 }
 
 // recordDelay takes the queueingDelay of frames that left at sentAt.

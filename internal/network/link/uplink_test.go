@@ -61,6 +61,19 @@ func TestTransfersLeaveNoQueueAtTheUplink(t *testing.T) {
 	}
 }
 
+func TestLargeFramesForNearPeersLeaveNoStandingQueue(t *testing.T) {
+	w := newLinkWorld(t)
+	w.nodes[0].Uplink = &world.Uplink{BytesPerSecond: 4 << 20}
+	for _, receiver := range w.nodes[2:nearNodeCount] {
+		startTransfer(w.nodes[0], receiver, admission.Read, 512<<10)
+	}
+	w.RunFor(5 * time.Second)
+	latencies := w.startCalls(w.nodes[0], w.nodes[2], 13*time.Millisecond)
+	w.RunFor(10 * time.Second)
+	slices.Sort(*latencies)
+	require.Less(t, (*latencies)[len(*latencies)*3/4], nearRTT+5*time.Millisecond)
+}
+
 func TestClassesShareTheUplinkAcrossPeers(t *testing.T) {
 	w := newLinkWorld(t)
 	sender := w.nodes[0]
