@@ -10,16 +10,19 @@ const (
 	// busyPresenceInterval separates the SetPresence messages of a session while its node is busy.
 	busyPresenceInterval = time.Second
 	// A node sends no notice to an idle connection, or while its delay dips. For busyMemory after one, the
-	// client therefore seeks no nearer node, and pings after busyPingDelay, which still finds a stop within a second.
-	busyMemory    = 30 * time.Second
-	busyPingDelay = 600 * time.Millisecond
+	// client therefore seeks no nearer node.
+	busyMemory = 30 * time.Second
+	// For busyMemoryFactor times as long as the notices have lasted, up to busyMemory, it pings after
+	// busyPingDelay, which still finds a stop within a second.
+	busyMemoryFactor = 5
+	busyPingDelay    = 600 * time.Millisecond
 	// busyKeepaliveInterval is within the 30 s of the protocol.
 	busyKeepaliveInterval = 25 * time.Second
 )
 
 // throttle holds back a connection's Opens and Requests while its node is busy. Client.mutex guards it.
 type throttle struct {
-	busyUntil time.Duration
+	busyUntil, pingsDelayedUntil time.Duration
 	// maxRequests is that of the last Busy notice, and 0 once resumeAfterBusy has run.
 	maxRequests int
 	// openingCount counts the Opens without an answer.
@@ -29,7 +32,9 @@ type throttle struct {
 }
 
 func (t *throttle) recordBusy(notice *protocol.Busy) {
-	t.busyUntil = readClock() + time.Duration(notice.DurationMs)*time.Millisecond
+	now, duration := readClock(), time.Duration(notice.DurationMs)*time.Millisecond
+	t.busyUntil = now + duration
+	t.pingsDelayedUntil = min(max(t.pingsDelayedUntil, t.busyUntil)+busyMemoryFactor*duration, t.busyUntil+busyMemory)
 	t.maxRequests = max(1, int(notice.MaxRequests))
 }
 
@@ -38,6 +43,8 @@ func (t *throttle) isBusy() bool { return t.maxRequests > 0 && readClock() < t.b
 func (t *throttle) wasRecentlyBusy() bool {
 	return t.busyUntil > 0 && readClock() < t.busyUntil+busyMemory
 }
+
+func (t *throttle) delaysPings() bool { return readClock() < t.pingsDelayedUntil }
 
 func (t *throttle) holdRequest(send func(), hasEdits bool) {
 	if hasEdits {

@@ -135,3 +135,40 @@ func TestOverloadedNodeIsNotDialledBeforeItsRetryHint(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(refusedAt), 10*time.Second)
 	})
 }
+
+func TestSlowHandshakeDoesNotDelayALaterFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClient(t)
+		conn := <-dials
+		time.Sleep(2 * time.Second)
+		sendFrame(conn, newHello("paris"), busyNotice)
+		session := openSession(t, c, "notes", client.SessionOptions{})
+		id := conn.takeOnlyMessage(t).Id
+		submitEdit(t, session, "a")
+		conn.takeOnlyMessage(t)
+		sendFrame(conn, newAppendResult(id, &protocol.AppendResult{FirstClientSeq: 1, Acks: []*protocol.Ack{{FirstSeq: 1, Count: 1}}}))
+		dialCount := len(dials)
+		submitEdit(t, session, "b")
+		time.Sleep(time.Second)
+		require.Greater(t, len(dials), dialCount)
+	})
+}
+
+func TestQueueingDelayDecaysBetweenFrequentPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClient(t)
+		conn := <-dials
+		sendFrame(conn, newHello("paris"))
+		for index := range 12 {
+			pong := &protocol.Pong{Nonce: (<-conn.received).GetPing().GetNonce(), KeepaliveMs: 1400}
+			if index == 0 {
+				time.Sleep(300 * time.Millisecond)
+			}
+			sendFrame(conn, &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: pong}})
+		}
+		require.Empty(t, dials)
+		openSession(t, c, "notes", client.SessionOptions{})
+		time.Sleep(400 * time.Millisecond)
+		require.NotEmpty(t, dials)
+	})
+}

@@ -9,13 +9,20 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 )
 
-// A node is silent after pingDelay + RTT + pongTimeout without a byte. The node answers pings itself,
-// so the latency of an owner plays no part. Both times grow with the connection's queueing delay, so
-// that overload causes neither more pings nor reconnects.
+// A node is silent after firstPingDelay + pongTimeout and two RTTs without a byte. The node answers pings
+// itself, so the latency of an owner plays no part. The times grow with the connection's queueing delay, so
+// that overload causes neither more pings nor reconnects. Silence only starts a search: the Client leaves
+// when another site has answered, and this one still has not.
 const (
-	pingDelay      = 100 * time.Millisecond
-	pongTimeout    = 200 * time.Millisecond
-	remeasureDelay = time.Second
+	firstPingDelay = 40 * time.Millisecond
+	// pingDelay follows an answered ping.
+	pingDelay = 100 * time.Millisecond
+	// An unanswered ping is repeated, because a further packet lets TCP repair a loss in one RTT and not in 200 ms.
+	pingRepeatDelay = 25 * time.Millisecond
+	// With firstPingDelay and two short RTTs, pongTimeout covers the 220 ms for which a healthy node may stall.
+	pongTimeout     = 160 * time.Millisecond
+	idlePongTimeout = 400 * time.Millisecond
+	remeasureDelay  = time.Second
 	// queueingHalfLife is how fast a queueing delay is forgotten.
 	queueingHalfLife = 2 * time.Second
 
@@ -38,10 +45,11 @@ type liveness struct {
 	// queueingDelay is the highest recent excess of a round trip over rtt, as of queueingAt.
 	queueingDelay, queueingAt time.Duration
 	// awaitedCount counts the Opens, Appends and Requests without an answer.
-	awaitedCount int
-	awaitedSince time.Duration
-	pingNonce    uint32
-	pingedAt     time.Duration
+	awaitedCount            int
+	awaitedSince            time.Duration
+	pingNonce, sampledNonce uint32
+	pingedAt                time.Duration
+	isPingRepeated          bool
 	// silent is set while the Client looks for a replacement.
 	silent bool
 	// nodeKeepaliveInterval is that of the last answer to a ping.
@@ -62,8 +70,14 @@ func (c *connection) addAwaited(delta int) {
 	c.awaitedCount += delta
 	if previousCount == 0 && delta > 0 {
 		c.awaitedSince = readClock()
-		c.timer.Reset(pingDelay)
+		c.timer.Reset(c.getPingDelay())
 	}
+}
+
+// recordAnswer bounds the RTT, which no ping corrects on a connection that gets its answers in time.
+func (c *connection) recordAnswer() {
+	c.rtt = min(c.rtt, readClock()-c.awaitedSince)
+	c.addAwaited(-1)
 }
 
 // remeasureRTT corrects the first sample, which has any queueing delay of the crowd that connected with it.
@@ -116,20 +130,31 @@ func (c *connection) checkLiveness() {
 	pinged := c.pingNonce != 0 && c.pingedAt > silentSince
 	deadline := silentSince + c.getKeepaliveInterval()
 	if pinged {
-		deadline = c.pingedAt + c.rtt + max(c.getPongTimeout(), 3*c.getQueueingDelay(now))
+		timeout := max(c.getPongTimeout(), 3*c.getQueueingDelay(now))
+		if !c.isPingRepeated {
+			timeout /= 2
+		}
+		deadline = c.pingedAt + c.rtt + timeout
 	} else if c.awaitedCount > 0 {
 		deadline = max(silentSince, c.awaitedSince) + max(c.getPingDelay(), 3*c.getQueueingDelay(now))
 	}
 	switch {
 	case now < deadline:
 		c.timer.Reset(deadline - now)
+	case pinged && !c.isPingRepeated:
+		c.isPingRepeated = true
+		c.writePing()
+		// If this timer was late, the client's own process is slow, and may not have read the answer yet.
+		c.queueingDelay, c.queueingAt = max(c.getQueueingDelay(now), min(4*(now-deadline), pingDelay)), now
+		c.timer.Reset(pingRepeatDelay)
 	case pinged:
+		c.writePing()
 		c.silent = true
 		c.timer.Reset(time.Second)
 		c.client.handleSilence(c)
 	default:
 		c.sendPing()
-		c.timer.Reset(c.rtt + pingDelay)
+		c.timer.Reset(c.rtt + pingRepeatDelay)
 	}
 }
 
@@ -141,8 +166,11 @@ func (c *connection) getKeepaliveInterval() time.Duration {
 }
 
 func (c *connection) getPingDelay() time.Duration {
-	if c.wasRecentlyBusy() {
+	if c.delaysPings() {
 		return busyPingDelay
+	}
+	if c.pingedAt < c.awaitedSince {
+		return min(c.rtt+firstPingDelay, pingDelay)
 	}
 	return pingDelay
 }
@@ -151,11 +179,19 @@ func (c *connection) getPongTimeout() time.Duration {
 	if c.isTransferring() {
 		return stallTimeout
 	}
+	if c.awaitedCount == 0 {
+		return idlePongTimeout
+	}
 	return pongTimeout
 }
 
 func (c *connection) sendPing() {
 	c.pingNonce, c.pingedAt = max((c.pingNonce+1)&^timedNonceBit, 1), readClock()
+	c.isPingRepeated = false
+	c.writePing()
+}
+
+func (c *connection) writePing() {
 	c.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_Ping{Ping: &protocol.Ping{Nonce: c.pingNonce}}})
 }
 
@@ -169,13 +205,16 @@ func (c *connection) handlePong(pong *protocol.Pong) {
 	} else {
 		c.nodeKeepaliveInterval = time.Duration(pong.KeepaliveMs) * time.Millisecond
 	}
-	if now := readClock(); pong.Nonce == c.pingNonce {
+	if now := readClock(); pong.Nonce == c.pingNonce && c.sampledNonce != c.pingNonce {
+		c.sampledNonce = c.pingNonce
 		sample := now - c.pingedAt
-		c.queueingDelay, c.queueingAt = max(c.getQueueingDelay(now), (sample-c.rtt).Abs()), now
+		// A sample below rtt shows a queue at the time of the previous one, which may be long ago.
+		c.queueingDelay, c.queueingAt = max(c.queueingDelay, c.rtt-sample), max(c.queueingAt, c.adoptedAt)
+		c.queueingDelay, c.queueingAt = max(c.getQueueingDelay(now), sample-c.rtt), now
 		c.rtt = min(sample, c.rtt+(sample-c.rtt)/8)
 	}
 }
 
 func (c *connection) getQueueingDelay(now time.Duration) time.Duration {
-	return c.queueingDelay >> ((now - c.queueingAt) / queueingHalfLife)
+	return time.Duration(float64(c.queueingDelay) / math.Exp2(float64(now-c.queueingAt)/float64(queueingHalfLife)))
 }

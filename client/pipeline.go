@@ -83,7 +83,7 @@ func (s *Session) sendAppend() {
 func (s *Session) handleAppendResult(result *protocol.AppendResult) {
 	s.unansweredCount--
 	s.connection.recordAppendResult()
-	s.connection.addAwaited(-1)
+	s.connection.recordAnswer()
 	ack := Ack{ClientSeq: result.FirstClientSeq, Route: convertRoute(result.Route), EntrySite: s.connection.hello.Site}
 	for _, run := range result.Acks {
 		if run.Placement != nil {

@@ -231,6 +231,7 @@ export class Connection {
       {
         getExpectation: () => this.getExpectation(),
         wasRecentlyBusy: () => this.throttle.wasRecentlyBusy,
+        delaysPings: () => this.throttle.delaysPings,
         getBusyMs: () => this.throttle.remainingMs,
         sendPing: () => void this.measureRtt(),
         handleSilence: (signal) => this.onSilence?.(signal),

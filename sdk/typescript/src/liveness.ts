@@ -1,8 +1,8 @@
 import { addJitter } from "./backoff.ts";
 import { STALL_TIMEOUT_MS } from "./transfer.ts";
 
-// A node is silent after PING_DELAY_MS + RTT + PONG_TIMEOUT_MS without a message, as in the Go
-// library. Both grow with the queueing delay, so that overload causes neither pings nor reconnects.
+// A node is silent after PING_DELAY_MS + RTT + PONG_TIMEOUT_MS without a message.
+// Both grow with the queueing delay, so that overload causes neither pings nor reconnects.
 const PING_DELAY_MS = 100;
 const PONG_TIMEOUT_MS = 200;
 /** It saves a busy node most pings, and still finds one that has stopped within a second. */
@@ -33,6 +33,7 @@ export interface LivenessTarget {
   /** Returns the time until the node's last Busy notice expires. */
   getBusyMs?(): number;
   wasRecentlyBusy?(): boolean;
+  delaysPings?(): boolean;
   sendPing(): void;
   /** The node is silent. `signal` aborts when it sends a message or the monitor stops. */
   handleSilence(signal: AbortSignal): void;
@@ -42,7 +43,7 @@ export interface LivenessTarget {
 export class LivenessMonitor {
   private extension = { factor: 1, expiresAt: 0 };
   /** The highest recent difference between a round trip and rttMs. */
-  private queueing = { delayMs: 0, time: 0 };
+  private queueing = { delayMs: 0, time: performance.now() };
   private nodeKeepaliveMs = 0;
   private silentSince = performance.now();
   private phase: "idle" | "waiting" | "pinged" = "idle";
@@ -93,7 +94,9 @@ export class LivenessMonitor {
 
   /** The estimate falls at once and rises slowly. */
   recordRtt(sampleMs: number): void {
-    const delayMs = Math.max(this.getQueueingDelayMs(), Math.abs(sampleMs - this.rttMs));
+    // A sample below rttMs shows a queue at the time of the previous one, which may be long ago.
+    this.queueing.delayMs = Math.max(this.queueing.delayMs, this.rttMs - sampleMs);
+    const delayMs = Math.max(this.getQueueingDelayMs(), sampleMs - this.rttMs);
     this.queueing = { delayMs, time: performance.now() };
     this.rttMs = Math.min(sampleMs, this.rttMs + (sampleMs - this.rttMs) / 8);
   }
@@ -131,9 +134,10 @@ export class LivenessMonitor {
 
   private checkSilence(): void {
     const isIdle = this.target.getExpectation() === "none";
-    const [keepaliveMs, pingDelayMs] = this.target.wasRecentlyBusy?.()
-      ? [BUSY_KEEPALIVE_INTERVAL_MS, BUSY_PING_DELAY_MS]
-      : [this.nodeKeepaliveMs || KEEPALIVE_INTERVAL_MS, PING_DELAY_MS];
+    const keepaliveMs = this.target.wasRecentlyBusy?.()
+      ? BUSY_KEEPALIVE_INTERVAL_MS
+      : this.nodeKeepaliveMs || KEEPALIVE_INTERVAL_MS;
+    const pingDelayMs = this.target.delaysPings?.() ? BUSY_PING_DELAY_MS : PING_DELAY_MS;
     const intervalMs = isIdle ? keepaliveMs : this.extendForQueueing(pingDelayMs);
     const remainingMs = Math.max(
       this.silentSince + intervalMs - performance.now(),

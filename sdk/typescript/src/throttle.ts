@@ -2,6 +2,8 @@ import type * as protocol from "./protocol.ts";
 
 /** A node sends no notice to an idle connection, or while its delay dips, so one counts for this long. */
 const BUSY_MEMORY_MS = 30_000;
+/** Pings are delayed for this multiple of the time that the notices have lasted, up to BUSY_MEMORY_MS. */
+const BUSY_MEMORY_FACTOR = 5;
 
 /** Holds back the Opens and Requests of a connection while its node is busy. */
 export class RequestThrottle {
@@ -9,6 +11,7 @@ export class RequestThrottle {
   readonly unansweredIds = new Set<number>();
   private busyUntil = 0;
   private rememberedUntil = 0;
+  private pingsDelayedUntil = 0;
   private maxRequests = 1;
   private timer?: ReturnType<typeof setTimeout>;
   /** Each function sends at most one Open or Request. Those of sessions with pending edits go first. */
@@ -28,9 +31,17 @@ export class RequestThrottle {
     return performance.now() < this.rememberedUntil;
   }
 
+  get delaysPings(): boolean {
+    return performance.now() < this.pingsDelayedUntil;
+  }
+
   recordBusy({ durationMs, maxRequests }: protocol.Busy): void {
     this.busyUntil = performance.now() + durationMs;
     this.rememberedUntil = this.busyUntil + BUSY_MEMORY_MS;
+    this.pingsDelayedUntil = Math.min(
+      Math.max(this.pingsDelayedUntil, this.busyUntil) + BUSY_MEMORY_FACTOR * durationMs,
+      this.rememberedUntil,
+    );
     this.maxRequests = Math.max(1, maxRequests);
     clearTimeout(this.timer);
     this.timer = setTimeout(() => this.endNotice(), durationMs);

@@ -74,7 +74,9 @@ test("a client leaves a silent node only after its Busy notice has expired", asy
 });
 
 test("a node whose Busy notice has just expired gets longer to answer", async () => {
-  const { node, client, session } = await openSession({ busy: { durationMs: 1, maxRequests: 1 } });
+  const busy = { durationMs: OBSERVATION_MS, maxRequests: 1 };
+  const { node, client, session } = await openSession({ busy });
+  await new Promise((resolve) => setTimeout(resolve, busy.durationMs));
   const startedAt = performance.now();
   for (const socket of node.server.clients) socket.pause();
   node.server.removeAllListeners("connection");
