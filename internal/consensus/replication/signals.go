@@ -101,6 +101,9 @@ func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
 			}
 		}
 		// A replica that could campaign would not have asked.
+		if signal.From == r.Configuration().TargetOwnerId {
+			r.election.awaitedOwnerTerm = r.Term()
+		}
 		r.election.stopAwaiting(signal.From)
 		r.election.startAttempt()
 	}

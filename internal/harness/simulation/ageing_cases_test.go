@@ -52,6 +52,10 @@ func (s *script) findCopy(site string) *wire.RetainedCopy {
 func TestRepeatedOutagesCopyAClosedDocumentOnce(t *testing.T) {
 	s, transferredBytes := newClosedScript(t)
 	for _, outage := range [][2]string{{"A", "BCD"}, {"B", "ACD"}, {"A", "BCD"}} {
+		// A crash may lose an unsynced commit index, which shortens the retained copy.
+		node := s.getNode(outage[0])
+		node.Do(func() { node.Environment().Disk.AfterSync(func() {}) })
+		s.runFor(time.Second)
 		s.failSite(outage[0], outage[1])
 		require.Equal(t, "ABC", s.getMemberSites())
 		require.Equal(t, "A", s.owners[s.key].Self.Site)

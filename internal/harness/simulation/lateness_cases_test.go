@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,4 +35,21 @@ func TestCatchUpIsSentAsARepair(t *testing.T) {
 	s.runUntil(func() bool { return s.getNode("A").Environment().Admission.GetReservedBytes(admission.Repair) > 0 })
 	s.healAndVerify()
 	require.Equal(t, "ABC", s.getMemberSites())
+}
+
+func TestLostPacketsDoNotDelayAcks(t *testing.T) {
+	const editCount = 1000
+	s := newScript(t)
+	s.PacketLoss = 0.01
+	writer := s.connectClient(httpClient, "A")
+	var latencies []time.Duration
+	for index := range uint64(editCount) {
+		startedAt := s.Now()
+		writer.submitEdits(1, 0)
+		s.runUntil(func() bool { return writer.AckedCount() > index })
+		latencies = append(latencies, s.Now()-startedAt)
+		s.runFor(50 * time.Millisecond)
+	}
+	slices.Sort(latencies)
+	require.Less(t, latencies[editCount*99/100], latencies[editCount/2]+s.GetRTT(s.getNode("A"), s.getNode("C")))
 }

@@ -23,12 +23,16 @@ const (
 	// ProbeDelay is the silence before the first probe. It exceeds a typical commit, so that a forwarded
 	// request causes no probe.
 	ProbeDelay = Acknowledgement + 15*time.Millisecond
+	// MaxStall is how long a node may stand still without a notice, and keep its documents.
+	MaxStall = 220 * time.Millisecond
 	// The wait for a probe's answer has ProbeStepCount steps of ProbeStep. The peer is overdue after the first.
-	ProbeStep      = 50 * time.Millisecond
+	ProbeStep      = MaxStall / ProbeStepCount
 	ProbeStepCount = 5
 	// Suspicion is the silence after which a peer counts as failed.
 	Suspicion = ProbeDelay + ProbeStepCount*ProbeStep
-	// ClientSilence is the least that a client library waits before it leaves a node.
+	// TCPRetransmission is how long after one RTT Linux sends a lost packet again, if no other has followed it.
+	TCPRetransmission = 200 * time.Millisecond
+	// ClientSilence is how long a client library of the first release waits before it leaves a node.
 	ClientSilence = 300 * time.Millisecond
 	// DiskStall is how long a sync takes before the disk counts as failed.
 	DiskStall = Failover / 2
@@ -37,13 +41,15 @@ const (
 // The detection of a silent peer while either end is busy.
 const (
 	// BusyDelay is the delay of its peers' frames at which a node tells them that it is busy.
-	BusyDelay = ProbeStep / 2
+	BusyDelay = 25 * time.Millisecond
 	// BusyLifetime is how long a node counts as busy after the last evidence.
 	BusyLifetime   = 3 * time.Second
 	BusyProbeDelay = 250 * time.Millisecond
 	BusyProbeStep  = (BusySuspicion - BusyProbeDelay) / ProbeStepCount
+	// The step falls from BusyProbeStep to ProbeStep in the LoadMemory after a busy period.
+	LoadMemory = 10 * time.Second
 	// BusyNoticeInterval separates the notices of a node that is too busy to read its sockets.
-	BusyNoticeInterval = BusyProbeDelay - 2*ProbeStep
+	BusyNoticeInterval = BusyProbeDelay - 4*BusyDelay
 	// BusySuspicion leaves the rest of Failover for the round trips of the probes, the election and the retry.
 	BusySuspicion = Failover * 7 / 10
 )
@@ -70,7 +76,7 @@ const (
 	// Retransmission is how long a member may make no progress before its leader sends a heartbeat.
 	Retransmission = 200 * time.Millisecond
 	// LeaderCheck is how long a voter waits for its link to confirm or suspect the leader.
-	LeaderCheck = Suspicion + ProbeDelay
+	LeaderCheck = Suspicion + TCPRetransmission
 	// MaxElection keeps estimates from a slow period that has ended from lengthening an election.
 	MaxElection = Recovery - MaxConnectionSilence - MaxRedialDelay
 	// OpenRepair and ClosedRepair are how long a node is unavailable before its replicas are replaced.

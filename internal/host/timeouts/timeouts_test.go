@@ -13,8 +13,7 @@ func TestRelations(t *testing.T) {
 	const (
 		nearbyRTT = 30 * time.Millisecond
 		// A failover has two probes, a report, a pre-vote, a vote, a commit and the retry with its own commit.
-		failoverRoundTripCount      = 8
-		minTCPRetransmissionTimeout = 200 * time.Millisecond
+		failoverRoundTripCount = 8
 	)
 	for _, relation := range []struct {
 		shorter, longer time.Duration
@@ -29,7 +28,7 @@ func TestRelations(t *testing.T) {
 		{ProbeStep, BusyProbeStep, "a busy peer becomes overdue later"},
 		{BusySuspicion + failoverRoundTripCount*nearbyRTT, Failover, "a busy owner that stops is replaced in time"},
 		{DiskStall + failoverRoundTripCount*nearbyRTT, Failover, "an owner with a hung disk is replaced in time"},
-		{minTCPRetransmissionTimeout, ProbeStepCount * ProbeStep, "one lost segment causes no suspicion"},
+		{2 * (nearbyRTT + ProbeStep), ProbeStepCount * ProbeStep, "between nearby nodes, the repair of a lost probe needs no extra time"},
 		{ProbeDelay, ClientSilence, "a client's report shortens the detection"},
 		{MaxSpareDelay, Retransmission, "a spare voter does not count as stalled"},
 		{Suspicion, LeaderCheck, "the check of a silent leader ends with a suspicion"},

@@ -1,6 +1,8 @@
 package link
 
-import "time"
+import (
+	"time"
+)
 
 // A follower awaits nothing from its owner, so it would start to check it only when a request arrives,
 // after the client's own timeout. An active link that falls silent is probed without a request.
@@ -10,8 +12,8 @@ const (
 	// A pause of silentGapCount mean gaps, and at least minActiveSilence, causes the probe. Independent
 	// arrivals so add one probe to 55 frames.
 	silentGapCount      = 4
-	minActiveSilence    = 100 * time.Millisecond
-	activeCheckInterval = 50 * time.Millisecond
+	minActiveSilence    = 2 * activeCheckInterval
+	activeCheckInterval = 30 * time.Millisecond
 )
 
 type activeLink struct {
@@ -40,6 +42,7 @@ func (m *Manager) probeSilentLinks() {
 	for _, active := range m.activeLinks {
 		if c := active.connection; c == c.peer.control && m.env.Clock.Now()-c.receivedAt >= active.maxSilence {
 			c.peer.Probe()
+			c.peer.monitor.Detector.CountMissingFrames(c.receivedAt + active.maxSilence/silentGapCount)
 		}
 		m.activeTimer.RunWithin(activeCheckInterval)
 	}

@@ -80,6 +80,9 @@ type connection struct {
 	unacknowledgedBytes                           int
 	baseline                                      rttBaseline
 	packetLoss                                    packetLoss
+	// TCP had lost lostCount packets at the frame countedNumber.
+	lostCount     int
+	countedNumber uint64
 	// On a bulk connection, queuedCount messages wait in the peer's queues.
 	queuedCount, pacingRate int
 	streams                 map[streamID]*orderedStream

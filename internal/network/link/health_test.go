@@ -119,7 +119,7 @@ func TestBusyLinkThatFallsSilentIsSuspectedWithoutARequest(t *testing.T) {
 		n.runFor(20 * time.Millisecond)
 	}
 	b.pauseFor(time.Second)
-	n.waitUntil(2*rtt+400*time.Millisecond, a.getLink(b).IsSuspected)
+	n.waitUntil(2*rtt+250*time.Millisecond, a.getLink(b).IsSuspected)
 }
 
 func TestIsolationDoesNotWaitForASlowFirstPeer(t *testing.T) {

@@ -63,6 +63,7 @@ type Manager struct {
 	uplink      uplink
 	tracker     *reachability.Tracker
 	disk        *reachability.DiskMonitor
+	packetLoss  packetLoss
 	sweepTimer  *host.Timer
 	sweepDueAt  time.Duration
 	activeLinks []activeLink

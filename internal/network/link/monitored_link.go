@@ -60,6 +60,8 @@ func (l monitoredLink) FindAwaitedFrame() (time.Duration, bool) {
 	return 0, false
 }
 
+func (l monitoredLink) MayLosePackets() bool { return l.IsLossy() || l.manager.packetLoss.isHigh() }
+
 func (l monitoredLink) SendProbe() { l.prober.sendProbe() }
 
 func (l monitoredLink) CallForOutcome(request *wire.Message, timeout time.Duration, done func(error)) {

@@ -10,28 +10,33 @@ const (
 	framesPerCountedLoss = 20
 )
 
-// packetLoss estimates the recent loss on a control connection from TCP's own count. Late answers would also
+// packetLoss estimates the recent loss on control connections from TCP's own count. Late answers would also
 // show it, but a shortage of CPU causes those too, and must not cause more messages (I10).
-type packetLoss struct {
-	lostCount, frameCount float64
-	// The connection had these totals at the last sweep.
-	lostTotal  int
-	sentNumber uint64
+type packetLoss struct{ lostCount, frameCount float64 }
+
+func (l *packetLoss) addSweep(sweep packetLoss) {
+	l.lostCount += sweep.lostCount - lossDecay*l.lostCount
+	l.frameCount += sweep.frameCount - lossDecay*l.frameCount
 }
 
-func (m *Manager) updatePacketLoss(c *connection) {
-	loss := &c.packetLoss
-	frameCount := int(c.sentNumber - loss.sentNumber)
-	if frameCount == 0 {
-		return
+func (l *packetLoss) isHigh() bool { return l.lostCount > maxLossFraction*l.frameCount }
+
+// updatePacketLoss reads the counts of the watched links that have sent frames since the last sweep.
+func (m *Manager) updatePacketLoss() {
+	var total packetLoss
+	for _, p := range m.peers {
+		c := p.control
+		if p.watchCount == 0 || c == nil || c.sentNumber == c.countedNumber {
+			continue
+		}
+		frameCount, lostCount := int(c.sentNumber-c.countedNumber), m.env.Network.CountLostPackets(c.id)
+		sweep := packetLoss{float64(min(lostCount-c.lostCount, 1+frameCount/framesPerCountedLoss)), float64(frameCount)}
+		c.countedNumber, c.lostCount = c.sentNumber, lostCount
+		c.packetLoss.addSweep(sweep)
+		total = packetLoss{total.lostCount + sweep.lostCount, total.frameCount + sweep.frameCount}
 	}
-	lostTotal := m.env.Network.CountLostPackets(c.id)
-	loss.lostCount += float64(min(lostTotal-loss.lostTotal, 1+frameCount/framesPerCountedLoss)) - lossDecay*loss.lostCount
-	loss.frameCount += float64(frameCount) - lossDecay*loss.frameCount
-	loss.lostTotal, loss.sentNumber = lostTotal, c.sentNumber
+	m.packetLoss.addSweep(total)
 }
 
 // IsLossy reports whether the path to the peer has recently lost enough packets to delay one ack in a hundred.
-func (p *Peer) IsLossy() bool {
-	return p.control != nil && p.control.packetLoss.lostCount > maxLossFraction*p.control.packetLoss.frameCount
-}
+func (p *Peer) IsLossy() bool { return p.control != nil && p.control.packetLoss.isHigh() }

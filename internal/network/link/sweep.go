@@ -46,12 +46,10 @@ func (m *Manager) sweepLinks() {
 				m.schedulePing(c)
 			}
 		}
-		if p.watchCount > 0 && p.control != nil {
-			m.updatePacketLoss(p.control)
-		}
 		p.bulk.sweepConnection()
 		p.monitor.ExpireLoad()
 	}
+	m.updatePacketLoss()
 	m.selectActiveLinks()
 	m.tracker.WidenIsolationCheck()
 	m.uplink.meter.rate.ageEstimates()

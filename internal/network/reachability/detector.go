@@ -24,7 +24,9 @@ type Detector struct {
 	timer   *host.Timer
 	// silentSince is when this node began to wait, and reportedSilence how much earlier another one did.
 	silentSince, reportedSilence time.Duration
-	dueAt, answeredAt            time.Duration
+	dueAt, probedAt, answeredAt  time.Duration
+	// missedDuration is how long before silentSince the peer's frames had stopped.
+	missedDuration time.Duration
 	// step is 0 until the first probe is sent.
 	step int
 }
@@ -38,7 +40,7 @@ func newDetector(monitor *Monitor) *Detector {
 // Await starts to time the silence, unless the detector already does.
 func (d *Detector) Await() {
 	if !d.IsRunning() {
-		d.silentSince, d.reportedSilence = d.getWaitStart(), 0
+		d.silentSince, d.reportedSilence, d.missedDuration = d.getWaitStart(), 0, 0
 		d.scheduleStep(0, max(0, d.monitor.link.EstimateResponseTime()-d.GetSilenceDuration())+d.getProbeDelay())
 	}
 }
@@ -49,7 +51,7 @@ func IsHung(stallDuration time.Duration) bool { return stallDuration >= timeouts
 
 // AwaitAfterNotice is Await after a busy notice. The next probe is in time to find a loop that has hung.
 func (d *Detector) AwaitAfterNotice(stallDuration time.Duration) {
-	d.silentSince, d.reportedSilence = d.clock.Now(), 0
+	d.silentSince, d.reportedSilence, d.missedDuration = d.clock.Now(), 0, 0
 	d.scheduleStep(0, min(timeouts.BusyProbeDelay, timeouts.BusySuspicion-stallDuration))
 }
 
@@ -68,6 +70,13 @@ func (d *Detector) Probe() {
 // ExtendSilence counts the running silence from since. The part before a probe is normal, and no evidence.
 func (d *Detector) ExtendSilence(since time.Duration) {
 	d.reportedSilence = max(d.reportedSilence, d.silentSince-max(since, d.answeredAt)-d.getProbeDelay())
+}
+
+// CountMissingFrames counts the running silence from dueAt, when the next of the peer's steady frames was due.
+func (d *Detector) CountMissingFrames(dueAt time.Duration) {
+	if !d.monitor.IsUnderLoad() {
+		d.missedDuration = max(d.missedDuration, d.silentSince-dueAt)
+	}
 }
 
 // GetSilenceDuration returns the age of the last silence that the detector has timed.
@@ -91,11 +100,10 @@ func (d *Detector) getProbeDelay() time.Duration {
 	return timeouts.ProbeDelay
 }
 
+// getProbeStep is longer for a while after a busy period, because the next one may begin with a stall.
 func (d *Detector) getProbeStep() time.Duration {
-	if d.monitor.IsUnderLoad() {
-		return timeouts.BusyProbeStep
-	}
-	return timeouts.ProbeStep
+	remaining := max(0, 1-float64(d.monitor.getTimeSinceLoad())/float64(timeouts.LoadMemory))
+	return timeouts.ProbeStep + time.Duration(remaining*float64(timeouts.BusyProbeStep-timeouts.ProbeStep))
 }
 
 // getWaitStart lets an awaited frame stand for a probe, except under load: only a probe gets a busy notice.
@@ -109,7 +117,8 @@ func (d *Detector) getWaitStart() time.Duration {
 func (d *Detector) sendFirstProbe() {
 	link, now := d.monitor.link, d.clock.Now()
 	link.SendProbe()
-	answerDueAt := min(now, d.getWaitStart()+timeouts.ProbeDelay) + link.EstimateResponseTime()
+	d.probedAt = min(now, d.getWaitStart()+timeouts.ProbeDelay)
+	answerDueAt := d.probedAt + link.EstimateResponseTime()
 	d.scheduleStep(1, max(0, answerDueAt-now)+d.getProbeStep())
 }
 
@@ -119,7 +128,7 @@ func (d *Detector) scheduleStep(step int, delay time.Duration) {
 }
 
 func (d *Detector) scheduleNextStep() {
-	d.scheduleStep(d.step+1, max(d.getProbeStep()-d.reportedSilence/(timeouts.ProbeStepCount-1), minProbeStep))
+	d.scheduleStep(d.step+1, max(d.getProbeStep()-max(d.reportedSilence, d.missedDuration)/(timeouts.ProbeStepCount-1), minProbeStep))
 }
 
 func (d *Detector) runStep() {
@@ -129,24 +138,36 @@ func (d *Detector) runStep() {
 		d.timer.Reset(remaining)
 	case d.step == 0:
 		d.sendFirstProbe()
-	case d.step == 1:
-		// A probe gets no busy notice if it arrives just after a burst, when nothing has waited yet.
-		if m.IsUnderLoad() && m.tracker.GetNetworkDelay() == 0 {
-			m.link.SendProbe()
-		}
-		d.scheduleNextStep()
-		m.setState(Overdue, m.isDiskStalled)
-		m.tracker.StartIsolationCheck(m)
 	case d.step < timeouts.ProbeStepCount:
-		// Further segments let TCP repair a lost probe before its retransmission timeout.
-		if !m.IsUnderLoad() && m.tracker.overdueCount <= maxOverdueCount {
+		if d.shouldRepeatProbe() {
 			m.link.SendProbe()
 		}
-		d.scheduleNextStep()
-	case m.link.EstimateResponseTime() > d.GetSilenceDuration():
-		// The estimate rises if a queue in the network has shown meanwhile.
-		d.scheduleStep(d.step, m.link.EstimateResponseTime()-d.GetSilenceDuration())
+		if d.scheduleNextStep(); d.step == 2 {
+			m.setState(Overdue, m.isDiskStalled)
+			m.tracker.StartIsolationCheck(m)
+		}
+	case d.getEarliestSuspicion() > d.clock.Now():
+		d.scheduleStep(d.step, min(d.getEarliestSuspicion()-d.clock.Now(), timeouts.ProbeStep))
 	default:
 		m.link.HandleSilence()
 	}
+}
+
+// shouldRepeatProbe sends further packets, which let TCP repair a loss before its timeout. Under load there is
+// only one: a probe gets no busy notice if it arrives just after a burst, when nothing has waited yet.
+func (d *Detector) shouldRepeatProbe() bool {
+	m := d.monitor
+	return m.tracker.GetNetworkDelay() == 0 && (d.step == 1 || !m.IsUnderLoad() && m.tracker.overdueCount <= maxOverdueCount)
+}
+
+// getEarliestSuspicion leaves TCP the time to repair one loss, unless another node has found the peer silent
+// too and losses are too rare to explain both.
+func (d *Detector) getEarliestSuspicion() time.Duration {
+	// The estimate rises if a queue in the network has shown since the probe.
+	rtt := d.monitor.link.EstimateResponseTime()
+	if !d.monitor.link.IsConnected() || d.reportedSilence > 0 && !d.monitor.link.MayLosePackets() {
+		return d.silentSince + rtt
+	}
+	path, _ := d.monitor.RTT.Estimate()
+	return d.probedAt + rtt + path + min(timeouts.TCPRetransmission, path+timeouts.ProbeStep) + timeouts.ProbeStep
 }

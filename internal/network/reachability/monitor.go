@@ -31,6 +31,8 @@ const (
 type Link interface {
 	Node() *wire.Node
 	IsConnected() bool
+	// MayLosePackets reports whether this link, or the node's links as a whole, often lose packets.
+	MayLosePackets() bool
 	// EstimateResponseTime returns how long a healthy peer may take to answer a probe.
 	EstimateResponseTime() time.Duration
 	// EstimateProbeTime returns how long it typically takes, with any dial.
@@ -60,7 +62,9 @@ type Monitor struct {
 	state         State
 	isDiskStalled bool
 	// busyDelay is from the peer's frame at reportedAt, and is 0 unless the peer was busy then.
-	busyDelay, reportedAt      time.Duration
+	busyDelay, reportedAt time.Duration
+	// busyAt is the time of the last such frame with a delay, or 0.
+	busyAt                     time.Duration
 	unavailableAt, suspectedAt time.Duration
 	// partition is nil unless the peer is overdue and witnesses were asked about it.
 	partition *partitionCheck
@@ -92,6 +96,17 @@ func (m *Monitor) IsAvailable() bool { return !m.IsSuspected() && !m.isDiskStall
 // IsUnderLoad reports that either end of the link was busy when last known, which can explain a silence.
 func (m *Monitor) IsUnderLoad() bool { return m.busyDelay > 0 || m.tracker.IsBusy() }
 
+func (m *Monitor) getTimeSinceLoad() time.Duration {
+	switch loadedAt := max(m.busyAt, m.tracker.busyUntil); {
+	case m.IsUnderLoad():
+		return 0
+	case loadedAt == 0:
+		return timeouts.LoadMemory
+	default:
+		return m.getTime() - loadedAt
+	}
+}
+
 // GetDelay returns what the load of both nodes and of the network adds to a round trip.
 func (m *Monitor) GetDelay() time.Duration { return m.busyDelay + m.tracker.GetDelay() }
 
@@ -116,6 +131,9 @@ func (m *Monitor) GetSuspicionTime() time.Duration { return m.suspectedAt }
 // no silence, because frames also arrive through a one-way partition.
 func (m *Monitor) RecordLoad(busyDelay time.Duration) {
 	m.busyDelay, m.reportedAt = busyDelay, m.getTime()
+	if busyDelay > 0 {
+		m.busyAt = m.reportedAt
+	}
 	if !m.IsOverdue() {
 		m.markAnswering()
 	}
