@@ -25,6 +25,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [network-congestion.md](network-congestion.md): backing off when the network is saturated.
 - [busy-peers.md](busy-peers.md): telling a busy peer from a failed one.
 - [uplink.md](uplink.md): ordering and pacing large messages at a measured rate.
+- [kernel-tcp.md](kernel-tcp.md): slow start and lost packets on long connections.
+- [faster-detection.md](faster-detection.md): how soon a silent site can be suspected.
 - [overlay-routing.md](overlay-routing.md): how the overlay chooses the next hop.
 - [overlay-upkeep.md](overlay-upkeep.md): lazy or periodic maintenance of the routing table.
 - [coordinates.md](coordinates.md): network coordinates that converge in seconds.

@@ -33,6 +33,10 @@ seeds had 27 to 119 failovers before, and none of 10 afterwards.
 **Setting the watchdog's next timer after its notices.** With a tenth of a core it was preempted while sending, and then waited for
 seconds like the rest: 69 false failovers on the second seed.
 
+**Taking a wait for a CPU core for a hang.** The kernel also keeps a whole process waiting. The watchdog now excuses that time, and has
+backup timers. The last run on 8 cores had no false failover, against 17 without the backup timers, and 3,743 and 4,492 at b45131c.
+Its recovery still took up to 42 s. A site that returns with old disks had none, against 3,581.
+
 ## The false failovers of a mass repair
 
 These had nothing to do with detection. With 120,000 closed documents on 4 cores, the crash of the busiest site caused 5,204 of them, and

@@ -52,7 +52,7 @@ func NewSystemPlatform() Platform {
 func describeNetworkLimit() string {
 	if err := nonblocking.CheckBBR(); err != nil {
 		return fmt.Sprintf("the kernel refuses BBR (%v), so distant opens and moves take several times longer; "+
-			"load the module tcp_bbr, install deploy/sysctl.conf and restart the node", err)
+			"load the module tcp_bbr, list bbr in net.ipv4.tcp_allowed_congestion_control, and restart the node", err)
 	}
 	return ""
 }
