@@ -22,6 +22,9 @@ Three attempts failed first.
 Every 50th of 1,000 moves now transfers 1.9 to 6.3 KB. The cost is that an import can no longer notice a command that its sender lacks among the holes.
 The list of former holders still grows with the number of different nodes, so in a large cluster it can exceed 8 KB.
 
+We also dropped all but 16 of the epochs before a snapshot, and reverted that. A retry that was still in its client's window then got epoch 0 instead of
+its original ack, which the independent check found. An epoch may go only when no window has an edit in it.
+
 ## Disk space
 
 Pebble compacts only under the pressure of writes, so a quiet node kept 302 MB of replaced edits for ever. Its estimate of garbage omits level 0, where all of

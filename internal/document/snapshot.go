@@ -103,6 +103,5 @@ func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
 	for _, large := range s.state.LargeEdits {
 		firstNeededIndex = min(firstNeededIndex, large.PartIndexes[0])
 	}
-	s.dropCompactedEpochs()
 	s.log.TruncateLog(firstNeededIndex - 1)
 }

@@ -153,19 +153,6 @@ func makeEpochName(firstSeq uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(epochPrefix), ^firstSeq))
 }
 
-// dropCompactedEpochs forgets the epochs before the snapshot, except the last few, whose edits may still be retried.
-func (s *Split) dropCompactedEpochs() {
-	const keptCount = 16
-	var names []string
-	s.log.Values().Scan(makeEpochName(s.state.SnapshotSeq), makeEpochName(0), func(name, _ []byte) bool {
-		names = append(names, string(name))
-		return true
-	})
-	for _, name := range names[min(keptCount, len(names)):] {
-		s.log.Values().Delete(name)
-	}
-}
-
 // findEpoch returns the epoch that ordered the applied edit seq, and that epoch's first seq.
 func (s *Split) findEpoch(seq uint64) (epoch *wire.EpochStart, firstSeq uint64) {
 	if s.pipeline != nil && seq >= s.pipeline.firstSeq {
@@ -176,7 +163,6 @@ func (s *Split) findEpoch(seq uint64) (epoch *wire.EpochStart, firstSeq uint64) 
 
 // readEpoch is apart from findEpoch because its closure moves the results to the heap.
 func (s *Split) readEpoch(seq uint64) (epoch *wire.EpochStart, firstSeq uint64) {
-	epoch = &wire.EpochStart{} // The epoch of a long compacted edit is unknown.
 	s.log.Values().Scan(makeEpochName(seq), makeEpochName(0), func(name, value []byte) bool {
 		epoch, firstSeq = disk.Decode[wire.EpochStart](value), ^binary.BigEndian.Uint64(name[len(epochPrefix):])
 		return false

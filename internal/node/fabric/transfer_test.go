@@ -178,14 +178,19 @@ func TestStateOfANewReplicaDoesNotGrowWithMoves(t *testing.T) {
 		require.Less(t, max(measureMove(targetSiteIndex), measureMove(0)), 3<<10)
 	}
 	c.requireEdits(edits)
+}
 
-	var sizes []int
-	for seq := uint64(len(edits) + 1); seq < 60; seq++ {
-		require.Nil(t, c.submitAppend(0, &wire.Append{ClientId: "other", FirstClientSeq: seq - uint64(len(edits)), Edits: [][]byte{{1}}}).Error)
-		c.startSnapshots(0, &wire.Snapshot{Seq: seq})()
-		sizes = append(sizes, max(measureMove(targetSiteIndex), measureMove(0)))
+func TestRetryGetsItsOriginalEpochAfterManyMovesAndASnapshot(t *testing.T) {
+	const moveCount = 40
+	c := newCluster(t)
+	original := c.appendEdits(0, 1, "a")[0]
+	for index := range uint64(moveCount) {
+		c.moveDocument(1 + int(index%2))
+		require.Nil(t, c.submitAppend(0, &wire.Append{ClientId: "other", FirstClientSeq: index + 1, Edits: [][]byte{{1}}}).Error)
 	}
-	// Only the client's window grows, by under 16 bytes for each edit.
-	require.Less(t, sizes[50]-sizes[20], 30*16)
-	require.Equal(t, uint64(1), c.appendEdits(0, 1, edits[0])[0].FirstSeq)
+	c.startSnapshots(0, &wire.Snapshot{Seq: moveCount})()
+	retried := c.appendEdits(0, 1, "a")
+	require.Equal(t, original.Epoch, retried[0].Epoch)
+	require.Equal(t, original.Owner, retried[0].Owner)
+	require.Equal(t, original.FirstSeq, retried[0].FirstSeq)
 }
