@@ -10,6 +10,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -89,6 +90,7 @@ func newLocalCommand(o *options) *cobra.Command {
 	command.Flags().IntVar(&plan.RoundCount, "rounds", 4, "number of rounds of faults")
 	command.Flags().DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of the faults of one round")
 	command.Flags().IntVar(&plan.RemovalCount, "removals", 0, "number of rounds that remove a site")
+	command.Flags().BoolVar(&plan.HasOverload, "overload", false, "give the nodes the smallest memory_mb, and throttle their CPU during the rounds")
 	command.Flags().BoolVar(&o.mustRevive, "revive", false, "after the rounds, destroy a majority of sites of some documents and revive them")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		plan.Seed = o.Seed
@@ -112,8 +114,15 @@ func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) err
 		return err
 	}
 	defer cluster.Close()
+	var nodeFlags []string
 	if o.ReplicaCount != defaultReplicaCount {
-		if err := cluster.SetReplicaCount(o.ReplicaCount); err != nil {
+		nodeFlags = append(nodeFlags, "--replicas", strconv.Itoa(o.ReplicaCount))
+	}
+	if plan.HasOverload {
+		nodeFlags = append(nodeFlags, "--memory-mb", "200", "--cache-mb", "8")
+	}
+	if nodeFlags != nil {
+		if err := cluster.AddNodeFlags(nodeFlags); err != nil {
 			return err
 		}
 	}

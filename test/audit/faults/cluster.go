@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -65,10 +64,10 @@ func StartCluster(binary, directory string, arguments []string, logger *log.Logg
 	return c, nil
 }
 
-// SetReplicaCount restarts the nodes with another `replicas` setting, for which `bivane dev` has no flag.
-func (c *Cluster) SetReplicaCount(count int) error {
+// AddNodeFlags restarts the nodes with settings for which `bivane dev` has no flag.
+func (c *Cluster) AddNodeFlags(flags []string) error {
 	for _, node := range c.Nodes {
-		node.Argv = append(node.Argv, "--replicas", strconv.Itoa(count))
+		node.Argv = append(node.Argv, flags...)
 	}
 	return errors.Join(c.crashNodes("crash", c.Nodes, 0, (*Node).keepDisk), waitUntilSuccess(c.checkRepaired))
 }

@@ -74,18 +74,23 @@ func (n *Node) pauseAndStartClone() (*Node, error) {
 	}
 	clone := &Node{Name: n.Name + " (clone)", DataDirectory: n.DataDirectory + ".clone", diskCopies: n.diskCopies}
 	clone.Argv = append(slices.Clone(n.Argv), "--data-dir", clone.DataDirectory)
-	for _, flag := range []string{"--client-listen", "--peer-listen", "--admin-listen"} {
-		listener, err := net.Listen("tcp", cloneHost+":0")
-		if err != nil {
-			return nil, err
-		}
-		clone.Argv = append(clone.Argv, flag, listener.Addr().String())
-		listener.Close()
-	}
-	if err := clone.restoreDisk(0); err != nil {
+	if err := errors.Join(clone.addListenFlags(), clone.restoreDisk(0)); err != nil {
 		return nil, err
 	}
 	return clone, clone.startProcess()
+}
+
+// addListenFlags holds each free port until it has all three, because the kernel may offer a closed one again.
+func (n *Node) addListenFlags() error {
+	for _, flag := range []string{"--client-listen", "--peer-listen", "--admin-listen"} {
+		listener, err := net.Listen("tcp", cloneHost+":0")
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		n.Argv = append(n.Argv, flag, listener.Addr().String())
+	}
+	return nil
 }
 
 // damageTables restarts the node with flipped bits, and flips them back after duration. Damage that the

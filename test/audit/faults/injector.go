@@ -151,12 +151,8 @@ func (c *Cluster) drainSite(node *Node, duration time.Duration) error {
 
 func (c *Cluster) pauseNodes(nodes []*Node, duration time.Duration) error {
 	return runConcurrently(nodes, func(node *Node) error {
-		node.faultMutex.Lock()
-		defer node.faultMutex.Unlock()
-		c.logger.Printf("%s: pause for %v", node.Name, duration)
-		err := node.sendSignal(syscall.SIGSTOP)
-		time.Sleep(duration)
-		return errors.Join(err, node.sendSignal(syscall.SIGCONT))
+		defer c.logger.Printf("%s: end of a pause of %v", node.Name, duration)
+		return node.pauseProcess(duration)
 	})
 }
 

@@ -21,6 +21,8 @@ type Plan struct {
 	RoundDuration time.Duration
 	// RemovalCount is the number of rounds, from the first on, that remove a site.
 	RemovalCount int
+	// HasOverload adds periods in which nodes are short of CPU.
+	HasOverload bool
 }
 
 // InjectFaults runs rounds of overlapping faults. A round loses the disks of one failure domain, and the
@@ -41,6 +43,9 @@ func (c *Cluster) InjectFaults(plan Plan, reportHeal func(isLast bool)) error {
 		}
 		if round <= plan.RemovalCount {
 			sequences = append(sequences, func() error { return removalInjector.removeSite(damaged[0]) })
+		}
+		if plan.HasOverload {
+			sequences = append(sequences, newInjector().repeatThrottling, newInjector().repeatThrottling)
 		}
 		err := errors.Join(runConcurrently(sequences, func(run func() error) error { return run() }), c.stopRemovedNodes())
 		if (uint64(round)+plan.Seed)%3 == 0 {
@@ -82,7 +87,7 @@ func (c *Cluster) checkRepaired() error {
 	if err := json.Unmarshal(body, &status); err != nil {
 		return err
 	}
-	isUnhealthy := func(node nodeStatus) bool { return node.State != "healthy" }
+	isUnhealthy := func(node nodeStatus) bool { return node.State != "healthy" && node.State != "overloaded" }
 	if status.UnderReplicatedCount > 0 || len(status.Nodes) != len(c.Nodes) || slices.ContainsFunc(status.Nodes, isUnhealthy) {
 		time.Sleep(time.Second) // A status scans every node's store.
 		return fmt.Errorf("the cluster is not repaired: %+v", status)
