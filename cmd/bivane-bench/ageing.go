@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +26,6 @@ func newAgeingCommand() *cobra.Command {
 			if config.Sites, err = geography.LoadBuiltIn().Sample(sample); err != nil {
 				return err
 			}
-			debug.SetGCPercent(simulationGCPercent)
 			result := simulation.RunAgeing(command.Context(), config)
 			fmt.Fprintln(command.OutOrStdout(), result)
 			if result.Violation != nil {
