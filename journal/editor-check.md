@@ -54,7 +54,7 @@ Each existing test of these layers is as strict as before, or differs by behavio
 | `TestFragmentsMaySplitAMessageAnywhere`, the prefix in `auth_test.go` | No unknown fields; a prefix ends at a boundary | Demanded |
 | `TestReviveAfterTwoDisksAreLost` | The session ends although nothing was lost | Follows from histories, and is in the changelog |
 | `TestEveryFabricErrorHasItsStatus`, `TestPageSchemasMatch` | New codes; reserved fields are skipped | As strict |
-| `TestPresenceIsRateLimitedAndBounded` | This check raised its bound from 1 to 4 MiB, and made it require that each state is visible or refused | Needs another reviewer |
+| `TestPresenceIsRateLimitedAndBounded` | This check raised its bound from 1 to 4 MiB, and made it require that each state is visible or refused | As strict for the new limit, according to [the independent check](independent-check.md) |
 
 ## What remains
 

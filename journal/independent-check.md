@@ -56,7 +56,7 @@ evidence for each fix is its regression test.
 | A restore may be interrupted, serves no partial document, and keeps the client windows | 13,372 reads, 21,116 edits sent again | held |
 | After the loss of a majority under load, `revive` keeps the seq that it reports, loses at most the last second, and restores service | 705 documents in 4 runs | held |
 
-The brief's P5 has no limit on the number of documents. [Guarantees](../docs/guarantees.md) now states one: of tens of
+P5 as first written has no limit on the number of documents. [Guarantees](../docs/guarantees.md) now states one: of tens of
 thousands that are written at once on one node, the last wait longer. The audit does not reach that scale.
 
 ### On separate machines
