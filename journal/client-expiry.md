@@ -50,3 +50,4 @@ Halving the expiry step would also have met the aim of 10 MB, but `client_expire
 
 These runs trimmed every window to its last edits. That broke the released Go library, which ends a session on `already_applied`. A permanent window
 now keeps all its seqs, as runs, and drops hashes instead. It keeps the first hash, because a program that reuses an ID starts again at 1.
+The move with 20,000 clients then sent 8 MB.

@@ -41,7 +41,7 @@ change by itself could not be measured, because the speed of the virtual machine
 interval of `PaceStart` made no clear difference in three pairs of runs, and was dropped. So was a minimum of 16 accepts a second in
 place of 50, which the runs below had: in the simulator, released clients then made 9,957 connections instead of 1,188.
 
-These are all 18 finished runs of the last three builds and their variants. The preload is limited by the CPU, so its time shows the host's speed.
+These are all 18 finished runs of the next three builds and their variants. The preload is limited by the CPU, so its time shows the host's speed.
 
 | preload | runs | runs that met P5 | slowest recovery |
 |---|---|---|---|
@@ -50,6 +50,30 @@ These are all 18 finished runs of the last three builds and their variants. The 
 | 36 to 50 s | 7 | 0 | 15.9 to 52.5 s in the six whose summary was read |
 
 Those 17 summaries show every edit acknowledged, and one false failover in all. Without the storm, hosts from all three rows used
-1.8 to 2.0 of their three cores, which is the intended load. So the fabric no longer collapses, but it does not reliably meet P5 at that load.
-The remaining profile is flat. The largest parts that could wait are the scans of recovery and repair after the heal (5%), hints
-(2%) and TLS handshakes (3%). Each read also asks both followers for its confirmation, where the nearer one would do.
+1.8 to 2.0 of their three cores, which is the intended load.
+
+## Priority after the heal
+
+The profile was then flat, so the next step was to count each node's events second by second. That found three more causes.
+
+| cause | evidence | change |
+|---|---|---|
+| A busy node took the heal for a partial partition, because its witnesses reconnected before it did | It sent its clients away with `site_isolated`, and their writes took 26 s | A busy node needs 5 s of such evidence |
+| An open was refused as a read, and its edit with it | About 30,000 opens in 20 s, for about 18,000 sessions | `Open.has_edits` admits it as an edit. Its read then follows the ack, in the class of reads |
+| Each document with a queued move was reviewed every 250 ms | Reviews took 3% of all CPU time | The end of the move schedules the review |
+
+Two changes were dropped. Running placement reviews in the class of moves led to false failovers in the simulator's `downloads` load, for a
+reason that was not found. Pacing the skipping of abandoned connections showed no gain in six runs.
+
+The final build ran twice on each of three hosts, whose load without the storm was 1.9 to 2.2 cores:
+
+| measure | result |
+|---|---|
+| Slowest recovery | 6.7, 7.7, 7.9, 8.3, 12.0 and 12.4 s |
+| Documents that missed P5, of 7,661 | 0 in four runs, and 45 and 47 in the others |
+| False failovers | 3 in one run, and 0 in five |
+| Edits waiting 12 s after the heal | 14,000 to 39,000. All were acknowledged in the end |
+
+So the fabric no longer collapses, but it meets P5 at this load with no margin. The backlog probably belongs to clients that are still
+waiting to be accepted. The largest costs that could still wait are the scans of recovery and repair after the heal (4%) and hints (2%). Each
+read also asks both followers for its confirmation, where the nearer one would do.
