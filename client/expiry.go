@@ -10,6 +10,9 @@ type authorship struct {
 	// mayRepeatEdits is set until the first ack if the application continues a client ID without a
 	// Checkpoint. An earlier session may then have sent the same edits at any time.
 	mayRepeatEdits bool
+	// omitsKnownSeq is set until the first ack if the application starts a client ID of its own. The document
+	// then never forgets the client, so the application may repeat the session at any time.
+	omitsKnownSeq bool
 	// ownsClientSeqs is set if no other edits can have the client_seqs of the queued ones.
 	ownsClientSeqs bool
 }

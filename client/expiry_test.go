@@ -41,16 +41,25 @@ func TestKnownSeqOfAnEditSurvivesCheckpoint(t *testing.T) {
 	})
 }
 
-func TestContinuedClientIDClaimsNoRecentSeq(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, dials := startScriptedClient(t)
-		conn := acceptConnection(dials)
-		session := openSession(t, c, "notes", client.SessionOptions{ClientID: "worker", NextClientSeq: 1})
-		sendFrame(conn, newOpened(takeLastMessage(conn).Id, 9000))
-		synctest.Wait()
-		submitEdit(t, session, "x")
-		require.EqualValues(t, 1, takeLastMessage(conn).GetAppend().GetKnownSeq())
-	})
+func TestOnlyAGeneratedClientIDClaimsARecentSeq(t *testing.T) {
+	for _, test := range []struct {
+		options  client.SessionOptions
+		expected *uint64
+	}{
+		{client.SessionOptions{NextClientSeq: 1}, new(uint64(9000))},
+		{client.SessionOptions{ClientID: "worker"}, nil},
+		{client.SessionOptions{ClientID: "worker", NextClientSeq: 1}, new(uint64(1))},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, dials := startScriptedClient(t)
+			conn := acceptConnection(dials)
+			session := openSession(t, c, "notes", test.options)
+			sendFrame(conn, newOpened(takeLastMessage(conn).Id, 9000))
+			synctest.Wait()
+			submitEdit(t, session, "x")
+			require.Equal(t, test.expected, takeLastMessage(conn).GetAppend().KnownSeq)
+		})
+	}
 }
 
 func TestAlreadyAppliedConfirmsOnlyTheSessionsOwnEdits(t *testing.T) {

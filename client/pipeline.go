@@ -59,6 +59,9 @@ func (s *Session) sendAppend() {
 		ExpectedSeq:    s.queue.edits[s.sentCount].ExpectedSeq,
 		KnownSeq:       &s.appendKnownSeq, IsFirstUnacknowledged: s.sentCount == 0,
 	}
+	if s.omitsKnownSeq {
+		request.KnownSeq = nil
+	}
 	if s.sentCount == 0 {
 		s.leadingClientSeq = request.FirstClientSeq
 	}

@@ -93,7 +93,10 @@ type attachment struct {
 // Open starts a session and returns at once. Edits may be submitted before it is connected. Unless
 // options.ReadOnly is set, a missing document is created.
 func (c *Client) Open(documentID string, options SessionOptions) (*Session, error) {
-	author := authorship{mayRepeatEdits: options.NextClientSeq != 0, ownsClientSeqs: options.ClientID == ""}
+	isNamed := options.ClientID != ""
+	author := authorship{
+		mayRepeatEdits: isNamed && options.NextClientSeq != 0, omitsKnownSeq: isNamed && options.NextClientSeq == 0, ownsClientSeqs: !isNamed,
+	}
 	return c.openSession(documentID, options, editQueue{}, author)
 }
 

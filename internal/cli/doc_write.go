@@ -89,6 +89,9 @@ func (f *appendFlags) appendEdits(c *docCall) error {
 	}
 	defer input.Close()
 	options := client.SessionOptions{ClientID: f.clientID, NextClientSeq: f.clientSeq, HistoryID: f.historyID, SkipHistory: true}
+	if f.clientSeq == 1 {
+		options.NextClientSeq = 0 // This starts the client ID instead of continuing it.
+	}
 	if f.lines {
 		return c.appendLines(input, options)
 	}

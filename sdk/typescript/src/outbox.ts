@@ -59,6 +59,8 @@ export interface OutboxListener {
 export interface OutboxPolicy {
   /** Returns the Append.knownSeq of an edit that is first sent now. */
   getKnownSeq(): number;
+  /** The document then never forgets the client, so the application may repeat the session at any time. */
+  omitsKnownSeq?: boolean;
   isNodeBusy(): boolean;
   /** No other edits can have the client_seqs of the pending ones, so "already_applied" confirms these. */
   ownsClientSeqs: boolean;
@@ -284,7 +286,7 @@ export class Outbox {
       firstClientSeq,
       edits,
       expectedSeq: first.expectedSeq,
-      knownSeq,
+      knownSeq: this.policy.omitsKnownSeq ? undefined : knownSeq,
       isFirstUnacknowledged,
     };
   }

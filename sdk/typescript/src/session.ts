@@ -57,8 +57,15 @@ export class Session extends StateEmitter<SessionEvents> {
     this.readOnly = options.readOnly ?? false;
     this.subject = context.subject;
     this.subscription = new Subscription(after, options.skipHistory ?? false, historyId);
-    if (options.nextClientSeq) this.inheritedKnownSeq = Math.max(1, context.knownSeq ?? 0);
-    this.outbox = this.createOutbox(nextClientSeq, !options.clientId && !context.source);
+    if (options.clientId && options.nextClientSeq) {
+      this.inheritedKnownSeq = Math.max(1, context.knownSeq ?? 0);
+    }
+    const omitsKnownSeq = !!options.clientId && !options.nextClientSeq && !context.source;
+    this.outbox = this.createOutbox(
+      nextClientSeq,
+      !options.clientId && !context.source,
+      omitsKnownSeq,
+    );
     this.stream = this.createStream();
     if (context.storedEdits && !this.readOnly) {
       this.persistence = this.createPersistence(context.storedEdits);
@@ -152,7 +159,11 @@ export class Session extends StateEmitter<SessionEvents> {
     return edit.clientSeq;
   }
 
-  private createOutbox(nextClientSeq: number, ownsClientSeqs: boolean): Outbox {
+  private createOutbox(
+    nextClientSeq: number,
+    ownsClientSeqs: boolean,
+    omitsKnownSeq = false,
+  ): Outbox {
     const listener: OutboxListener = {
       handleAck: (ack) => {
         this.inheritedKnownSeq = undefined;
@@ -165,7 +176,12 @@ export class Session extends StateEmitter<SessionEvents> {
     };
     const getKnownSeq = () => this.inheritedKnownSeq ?? this.subscription.recentSeq;
     const { isNodeBusy } = this;
-    return new Outbox(nextClientSeq, listener, { getKnownSeq, isNodeBusy, ownsClientSeqs });
+    return new Outbox(nextClientSeq, listener, {
+      getKnownSeq,
+      isNodeBusy,
+      ownsClientSeqs,
+      omitsKnownSeq,
+    });
   }
 
   private createStream(): SessionStream {

@@ -4,6 +4,24 @@ import { Opened } from "../src/protocol.ts";
 import { createClient } from "./fixtures.ts";
 import { MockNode } from "./mock-node.ts";
 
+test.each([
+  [{ nextClientSeq: 1 }, 9000],
+  [{ clientId: "worker" }, undefined],
+  [{ clientId: "worker", nextClientSeq: 1 }, 1],
+])("a session with the options %o sends the known_seq %s", async (options, expected) => {
+  const node = await MockNode.start("paris");
+  const knownSeqs: (number | undefined)[] = [];
+  node.answerMessage = ({ open, append }) => {
+    if (append) knownSeqs.push(append.knownSeq);
+    return open ? [{ opened: { ...Opened.decode(new Uint8Array()), seq: 9000 } }] : [];
+  };
+  const client = createClient({ sites: [node.describeSite()] });
+  const session = client.open("notes", { ...options, skipHistory: true });
+  await session.waitSynced();
+  session.submit(Buffer.from("x"));
+  await expect.poll(() => knownSeqs).toEqual([expected]);
+});
+
 test("a stored edit of an expired client causes a warning, and stays in the store", async () => {
   const node = await MockNode.start("paris");
   const error = new BivaneError("client_expired", "the document has forgotten the client");
