@@ -99,7 +99,7 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 
 // checkNewEdit returns why clientSeq, which is beyond the window of author, cannot be its next edit.
 func (s *Split) checkNewEdit(author *client, clientSeq uint64, request *wire.Append) *wire.Error {
-	failure, nextClientSeq := s.checkKnownSeq(request), author.getNextClientSeq()
+	failure, nextClientSeq := s.checkKnownSeq(author, request), author.getNextClientSeq()
 	if failure == nil && clientSeq > nextClientSeq && !s.canResumeWindow(author, request) {
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
 	}

@@ -10,7 +10,8 @@ import (
 // Behind the other it expires, if each of its edits came with a known_seq.
 //
 // Expiry keeps I4. If an edit was applied before, its seq is above its known_seq. So if known_seq has
-// reached the watermark, the edit's window still exists, and any other new edit is refused.
+// reached the watermark, the edit's window still exists. An older known_seq is refused unless the client has
+// a window, which knows its last client_seq even if it was resumed after an expiry.
 //
 // Safety does not depend on when the watermarks advance (I1). They do so through the log, and a window is
 // compared with them whenever it is read, so all replicas agree however far each has swept its store.
@@ -76,7 +77,7 @@ func (s *Split) getKnownSeq(request *wire.Append) uint64 {
 //
 // A client may replace a known_seq of 0 when it repeats an edit. That is safe because an edit which is applied
 // with 0 makes its window permanent, and because a late attempt with 0 is refused once any window can have expired.
-func (s *Split) checkKnownSeq(request *wire.Append) *wire.Error {
+func (s *Split) checkKnownSeq(author *client, request *wire.Append) *wire.Error {
 	switch knownSeq, expired := s.getKnownSeq(request), s.state.ClientRetention.GetExpired(); {
 	case expired == nil || request.KnownSeq == nil:
 		return nil
@@ -85,7 +86,7 @@ func (s *Split) checkKnownSeq(request *wire.Append) *wire.Error {
 			"known_seq is %d, and a document with this many clients needs a recent one, such as %d", *request.KnownSeq, s.state.Seq)
 		failure.RetryAfterMs = 1
 		return failure
-	case knownSeq < expired.Seq:
+	case knownSeq < expired.Seq && author.getNextClientSeq() == 1:
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED,
 			"known_seq is %d, and the document has forgotten its clients up to seq %d; the edit may have been applied", knownSeq, expired.Seq)
 	default:

@@ -98,6 +98,8 @@ func TestExpiredClientsEditIsNeverAppliedTwice(t *testing.T) {
 	c.requireSeq(1, newAppend(1, "without known_seq"))
 	c.requireSeq(3, newKnowingAppend("unopened", 1, c.readSeq()))
 	c.requireSeq(6, aliased)
+	c.requireCode(gap, newKnowingAppend("unopened", 4, 1))
+	c.requireSeq(c.readSeq()+1, newKnowingAppend("unopened", 3, 1))
 
 	c.copyThroughBackup()
 	submitToCopy := func(edits *wire.Append) *wire.Response {
