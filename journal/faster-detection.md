@@ -8,23 +8,24 @@ documents, and one lost packet silences a connection for over 200 ms.
 ## Changes
 
 - A client pinged only after 600 ms for 30 s after any busy notice. It now remembers notices for five times as long as they lasted.
-- A client that connected during overload kept an RTT of seconds, and took its later correction for a new queue. Some failovers took 3 to 6 s.
+- A client that connected during overload kept an RTT of seconds, and took its later correction for a new queue.
   The latency of an append now bounds the RTT, and a correction counts as of the previous sample.
+- The Go library halved its queueing delay only after 2 s without a sample, so pings every 1.4 s kept it forever. Some failovers took 3 to 6 s.
 - Clients and nodes repeat an unanswered ping or probe, which lets TCP repair a loss in one RTT. That made room for shorter timeouts.
 - The silence of an active link counts toward the suspicion from its last frame.
 - A node leaves time for one retransmission, unless somebody else reports the same silence and its links lose no packets.
 
 ## Result
 
-The busiest site is paused, on one 8-core host. Each figure is one run, and a range covers several. The runs afterwards had the rejected pong timeout of 50 ms.
+The busiest of 33 sites is paused, with 87 nodes and about 740 edits a second on one 8-core host. Each row is one pair of runs, with 21 to 38 documents.
 
-| Site | Failover p50 before, ms | after | p99 before, ms | after |
+| Site and seed | Mean failover before, ms | after | Longest before, ms | after |
 |---|---|---|---|---|
-| Tokyo, with its quorum 67 ms away | 692 to 792 | 491 | 1,284 to 1,780 | 1,112 |
-| Mexico City, with the next site 27 ms away | 540 | 337 | 907 | about 1,080 |
+| Seoul, 1 | 558 | 422 | 1,423 | 920 |
+| New York, 2 | 356 | 158 | 3,806 | 465 |
+| New York, 3 | 522 | 213 | 2,593 | 639 |
 
-The goal is missed. The slowest edits belong to distant editors, to documents that are moving, and to clients whose RTT estimate
-includes a queue. With 1% loss and doubled jitter there was no false failover, and the p50 was 342 ms.
+The goal is missed. With 2.5 and 4 times that load, the hosts were saturated, and the longest failovers of three runs took 0.8, 5.6 and 11 s.
 
 ## Rejected
 
