@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -35,6 +36,8 @@ type Gate struct {
 	// Tasks runs the short work of all connections and rooms.
 	Tasks   nonblocking.TaskQueue
 	readers readerQueue
+	// uploadBytes and outputBytes are the parts of the memory budget that transfers hold.
+	uploadBytes, outputBytes atomic.Int64
 
 	mutex sync.Mutex
 	// holderCounts has the number of holders of each shared buffer.

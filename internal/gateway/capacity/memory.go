@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -15,6 +16,10 @@ const (
 	maxHeadroomBytes = 128 << 20
 )
 
+// minTransferBytes is the minimum of all uploads, and that of all output. Below it, one more transfer of any
+// size needs at most this much free memory. The cache uses up the minimum of the class Read.
+const minTransferBytes = 4 << 20
+
 // ErrNoMemory refuses more memory to work that has been admitted.
 var ErrNoMemory = newRefusal("the node's memory budget (memory_mb) is in use", admission.MaxDelay/2)
 
@@ -25,6 +30,7 @@ type Reservation struct {
 	gate      *Gate
 	class     admission.Class
 	sizeBytes int
+	isUpload  bool
 }
 
 // NewReservation returns an empty reservation.
@@ -36,7 +42,7 @@ func (g *Gate) NewReservation(class admission.Class) *Reservation {
 // of it from the minimum of the class Edit. The others start with what is read before admission, in the class
 // Read, so that typing keeps the rest of that minimum however slow they are.
 func (g *Gate) NewUploadReservation(sizeBytes int) *Reservation {
-	reservation := g.NewReservation(admission.Edit)
+	reservation := &Reservation{gate: g, class: admission.Edit, isUpload: true}
 	if g.GetReservedBytes(admission.Edit)+sizeBytes > 2*protocol.MaxEditBytes {
 		reservation.class, sizeBytes = admission.Read, min(sizeBytes, MaxSmallInputBytes)
 	}
@@ -56,12 +62,33 @@ func (r *Reservation) TryResize(sizeBytes int) *protocol.Error {
 	// The whole size is requested again, so that the only holder of a class has that class's minimum.
 	previousBytes := r.sizeBytes
 	r.Release()
-	if !r.gate.TryReserve(r.class, sizeBytes, getHeadroom(sizeBytes)) {
+	if !r.tryReserve(sizeBytes) {
 		r.Resize(previousBytes)
 		return ErrNoMemory
 	}
 	r.sizeBytes = sizeBytes
 	return nil
+}
+
+func (r *Reservation) tryReserve(sizeBytes int) bool {
+	if r.isUpload {
+		return r.gate.tryReserveTransfer(&r.gate.uploadBytes, r.class, sizeBytes)
+	}
+	return r.gate.TryReserve(r.class, sizeBytes, getHeadroom(sizeBytes))
+}
+
+// tryReserveTransfer adds sizeBytes to totalBytes, the size of all transfers of one direction, if it succeeds.
+func (g *Gate) tryReserveTransfer(totalBytes *atomic.Int64, class admission.Class, sizeBytes int) bool {
+	previousBytes := totalBytes.Add(int64(sizeBytes)) - int64(sizeBytes)
+	if g.TryReserve(class, sizeBytes, getHeadroom(sizeBytes)) {
+		return true
+	}
+	if previousBytes < minTransferBytes && g.GetFreeBytes(admission.Read) >= min(sizeBytes, minTransferBytes) {
+		g.Reserve(class, sizeBytes)
+		return true
+	}
+	totalBytes.Add(-int64(sizeBytes))
+	return false
 }
 
 // WaitToResize repeats TryResize until it succeeds, ctx ends or service.RequestTimeout has passed.
@@ -73,6 +100,9 @@ func (r *Reservation) WaitToResize(ctx context.Context, sizeBytes int) *protocol
 func (r *Reservation) Resize(sizeBytes int) {
 	if sizeBytes != r.sizeBytes {
 		r.gate.Reserve(r.class, sizeBytes-r.sizeBytes)
+		if r.isUpload {
+			r.gate.uploadBytes.Add(int64(sizeBytes - r.sizeBytes))
+		}
 		r.sizeBytes = sizeBytes
 	}
 }
@@ -122,11 +152,15 @@ func (g *Gate) countHolder(buffers [][]byte, delta int) (sizeBytes int) {
 
 // ReserveOutput counts output that exists already, and reports whether the budget had room for it.
 func (g *Gate) ReserveOutput(sizeBytes int) (hadRoom bool) {
-	if hadRoom = g.TryReserve(admission.Read, sizeBytes, getHeadroom(sizeBytes)); !hadRoom {
+	if hadRoom = g.tryReserveTransfer(&g.outputBytes, admission.Read, sizeBytes); !hadRoom {
+		g.outputBytes.Add(int64(sizeBytes))
 		g.Reserve(admission.Read, sizeBytes)
 	}
 	return hadRoom
 }
 
 // ReleaseOutput ends a ReserveOutput.
-func (g *Gate) ReleaseOutput(sizeBytes int) { g.Release(admission.Read, sizeBytes) }
+func (g *Gate) ReleaseOutput(sizeBytes int) {
+	g.outputBytes.Add(-int64(sizeBytes))
+	g.Release(admission.Read, sizeBytes)
+}
