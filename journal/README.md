@@ -82,6 +82,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 - [gateway-io.md](gateway-io.md): serving 100,000 connections with bounded memory.
 - [client-admission.md](client-admission.md): keeping floods, crowds and slow clients within a node's CPU time and memory.
+- [idle-connections.md](idle-connections.md): connections without goroutines, large Yjs rooms, and the distance to Hocuspocus.
 - [subjects-and-tokens.md](subjects-and-tokens.md): what a token's subject owns, and which clock checks its expiry.
 - [client-failover.md](client-failover.md): when a client library leaves a silent node.
 - [nearest-site.md](nearest-site.md): finding the nearest of 303 sites with 11 probes, and staying there through an outage.
