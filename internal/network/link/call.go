@@ -108,6 +108,10 @@ func (q *SendQueue) Call(request *wire.Message, timeout time.Duration, done func
 	p, t := q.peer, &q.peer.calls
 	t.lastID++
 	call := &Call{peer: p, id: t.lastID, done: done}
+	if t.byID == nil {
+		t.byID = map[uint64]*Call{}
+	}
+	t.byID[call.id] = call
 	if !p.IsSuspected() {
 		call.connection = q.enqueueMessage(&wire.Message{Key: request.Key, CallId: call.id, Body: request.Body})
 	}
@@ -117,10 +121,6 @@ func (q *SendQueue) Call(request *wire.Message, timeout time.Duration, done func
 		call.fail(ErrSuspected)
 		return call
 	}
-	if t.byID == nil {
-		t.byID = map[uint64]*Call{}
-	}
-	t.byID[call.id] = call
 	extendedDeadline := t.env.Clock.Now() + maxExtensionFactor*timeout
 	call.timer = t.env.Clock.AfterFunc(timeout, func() {
 		if call.isExtended && p.IsUnderLoad() && t.env.Clock.Now() < extendedDeadline {

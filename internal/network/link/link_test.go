@@ -195,3 +195,17 @@ func TestMutualSeedDialsWithEqualRanksLeaveOneConnection(t *testing.T) {
 	require.NoError(t, a.runCall(b))
 	require.Zero(t, a.resetCount+b.resetCount)
 }
+
+func TestQueuedRequestOfACancelledCallIsNotSent(t *testing.T) {
+	n, a, b := startPair(t)
+	var last callResult
+	a.runTurn(func() {
+		request := newMessage("notes", strings.Repeat("x", 256<<10))
+		for range 100 {
+			a.getLink(b).Call(request, time.Minute, last.recordReply).Cancel()
+		}
+		a.getLink(b).Call(request, time.Minute, last.recordReply)
+	})
+	n.waitUntil(time.Minute, last.isDone)
+	require.Less(t, len(b.describeMessages()), 20, "only the first window leaves before its cancellation")
+}

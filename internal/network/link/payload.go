@@ -28,7 +28,7 @@ func (q *SendQueue) pushPayload(message *wire.Message) *wire.Message {
 		fragment := &wire.Message{PayloadQueue: uint32(q.class) + 1, Body: &wire.Message_PayloadFragment{
 			PayloadFragment: &wire.PayloadFragment{Offset: uint32(offset), TotalBytes: uint32(len(data)), Data: piece},
 		}}
-		q.appendMessage(fragment, fragment.SizeVT())
+		q.appendMessage(fragment, fragment.SizeVT(), message.CallId)
 		offset += len(piece)
 	}
 	detached := replacePayload(message, nil)

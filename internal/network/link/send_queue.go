@@ -33,6 +33,8 @@ type queuedMessage struct {
 	connection *connection
 	// stream is nil for a message without a key.
 	stream *orderedStream
+	// callID is that of the call which the message or fragment belongs to, or 0.
+	callID uint64
 }
 
 type capacityWaiter struct {
@@ -143,15 +145,15 @@ func (q *SendQueue) pushMessage(message *wire.Message, sizeBytes int) *connectio
 		message = q.pushPayload(message)
 		sizeBytes = message.SizeVT()
 	}
-	c := q.appendMessage(message, sizeBytes)
+	c := q.appendMessage(message, sizeBytes, message.CallId)
 	q.peer.manager.uplink.addQueue(q)
 	q.peer.manager.uplink.sendMessages()
 	return c
 }
 
-func (q *SendQueue) appendMessage(message *wire.Message, sizeBytes int) *connection {
+func (q *SendQueue) appendMessage(message *wire.Message, sizeBytes int, callID uint64) *connection {
 	m, c := q.peer.manager, q.peer.bulk.ensureConnection()
-	q.messages = append(q.messages, queuedMessage{message, sizeBytes, c, c.joinStream(message, q.class)})
+	q.messages = append(q.messages, queuedMessage{message, sizeBytes, c, c.joinStream(message, q.class), callID})
 	q.queuedBytes += sizeBytes
 	c.queuedCount++
 	m.env.Admission.Reserve(q.class, sizeBytes)
@@ -173,11 +175,17 @@ func (q *SendQueue) canSend() bool {
 	return len(q.messages) > 0 && q.peer.bulk.hasWindow(q.class)
 }
 
-// sendMessage moves the oldest message to its connection, and returns its size.
+// sendMessage moves the oldest message to its connection, and returns its size. It drops the request of a
+// call that has ended, because the caller has queued its next attempt behind that (I10).
 func (q *SendQueue) sendMessage() int {
 	next := q.popMessage()
 	if next.stream != nil {
 		next.stream.queuedCount--
+	}
+	if next.callID != 0 && q.peer.calls.byID[next.callID] == nil {
+		return 0
+	}
+	if next.stream != nil {
 		next.stream.lastNumber = next.connection.sentNumber + 1
 	}
 	q.peer.manager.addToFrame(next.connection, next.message, next.sizeBytes)
