@@ -1,11 +1,12 @@
 package operations
 
 import (
+	"slices"
+
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/placement/repair"
-	"slices"
 )
 
 // auditStepSize is the number of records that one event reads.

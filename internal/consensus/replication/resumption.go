@@ -10,8 +10,13 @@ import "github.com/bivane/fabric/internal/format/wire"
 
 // recordClosedTerm notes in the state what resumeTerm needs, if the log is committed and synced.
 func (r *Replica) recordClosedTerm() {
-	if r.IsOwner() && r.core.Leader().CanSuspend() {
-		r.state.ClosedTerm = &wire.ClosedTerm{BootId: r.engine.env.BootID, Term: r.Term(), StoredMask: r.leadership.lastCommit.memberMask}
+	if !r.IsOwner() || !r.core.Leader().CanSuspend() {
+		return
+	}
+	// If the last entry was a configuration, its commit was by the previous voters.
+	commit := &r.leadership.lastCommit
+	if commit.updateVoters(r); 2*len(commit.sites) > r.endpoints.countOldVoters() {
+		r.state.ClosedTerm = &wire.ClosedTerm{BootId: r.engine.env.BootID, Term: r.Term(), StoredMask: commit.memberMask}
 	}
 }
 

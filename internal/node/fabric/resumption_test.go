@@ -47,7 +47,7 @@ func TestClosedDocumentOpensAndCommitsInOneRoundTrip(t *testing.T) {
 	require.Equal(t, previous.Epoch, ack.Epoch)
 
 	c.waitUntilClosed(replicas[0])
-	require.Equal(t, ack.StoredAt, c.appendEdits(0, 3, "c")[0].StoredAt, "the ack of a retry")
+	require.Subset(t, c.appendEdits(0, 3, "c")[0].StoredAt, ack.StoredAt, "the ack of a retry")
 }
 
 func TestOwnerWithAnOldDiskDoesNotResumeItsTerm(t *testing.T) {
@@ -85,4 +85,14 @@ func TestIdleDocumentClosesEarlyWhileMemoryIsShort(t *testing.T) {
 	owner.Environment().Admission.SetMemory(100<<20, 80<<20)
 	c.RunFor(3 * time.Second)
 	require.Nil(t, getFabric(owner).Engine().Find(key))
+}
+
+func TestRetryNamesItsSitesAfterARepairAndAClose(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	replicas := c.listRankedReplicas()
+	replicas[2].Crash()
+	c.RunFor(time.Minute)
+	c.waitUntilClosed(replicas[0])
+	require.GreaterOrEqual(t, len(c.appendEdits(0, 1, "a")[0].StoredAt), 2)
 }
