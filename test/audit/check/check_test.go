@@ -219,3 +219,28 @@ func TestSnapshotWithoutAFinalAnswerMayApplyLater(t *testing.T) {
 	r["final"].Snapshot.Digest = "r"
 	require.Empty(t, r.verifyEvents().Violations)
 }
+
+func TestOnlyThePartsOfOneYjsUpdateMayArriveLastFirst(t *testing.T) {
+	hasGap := func(sentLengths []uint64, secondClock uint64) bool {
+		var events []*h.Event
+		addEvent := func(kind h.Kind, subscriber string, clock, length uint64) {
+			span := h.Span{Author: 7, Clock: clock, Length: length}
+			span.Digest = h.ComputeDigest(span.GenerateText())
+			event := &h.Event{Kind: kind, Protocol: h.Yjs, End: time.Duration(len(events))}
+			event.Document, event.Subscriber, event.Spans = "text.yjs", subscriber, []h.Span{span}
+			events = append(events, event)
+		}
+		var clock uint64
+		for _, length := range sentLengths {
+			addEvent(h.YjsSend, "author", clock, length)
+			clock += length
+		}
+		addEvent(h.YjsDelivery, "peer", 2, 2)
+		addEvent(h.YjsDelivery, "peer", secondClock, 2)
+		violations := VerifyRecord(events, Timeouts{}).Violations
+		return slices.ContainsFunc(violations, func(violation Violation) bool { return violation.Rule == "Yjs gapless" })
+	}
+	require.False(t, hasGap([]uint64{4}, 0))
+	require.True(t, hasGap([]uint64{2, 2}, 0), "two updates are swapped")
+	require.True(t, hasGap([]uint64{6}, 4), "the first part is missing")
+}

@@ -33,14 +33,19 @@ type yjsDocument struct {
 	// firstPositions has where each connection's updates began. They may overtake those of an earlier
 	// connection, which the client resends only in sync step 2.
 	firstPositions map[yjsPosition]bool
-	subscribers    map[string]yjsTimeline
+	// sentSpans has each update as it was first sent, without its digest.
+	sentSpans   map[history.Span]bool
+	subscribers map[string]yjsTimeline
 }
 
 func (d *document) checkYjs() {
 	if !history.IsYjsDocument(d.id) {
 		return
 	}
-	y := &yjsDocument{document: d, sent: history.YjsState{}, firstPositions: map[yjsPosition]bool{}, subscribers: map[string]yjsTimeline{}}
+	y := &yjsDocument{
+		document: d, sent: history.YjsState{}, firstPositions: map[yjsPosition]bool{},
+		sentSpans: map[history.Span]bool{}, subscribers: map[string]yjsTimeline{},
+	}
 	y.indexEvents()
 	for _, timeline := range y.subscribers {
 		y.checkSubscriber(timeline)
@@ -56,10 +61,10 @@ func (y *yjsDocument) indexEvents() {
 	for _, event := range y.events {
 		switch event.Kind {
 		case history.Append:
-			y.sent.ApplySpans(event.Spans...)
+			y.addSentSpans(event.Spans...)
 		case history.YjsSend:
 			span := event.Spans[0]
-			y.sent.ApplySpans(span)
+			y.addSentSpans(span)
 			authors[event.Subscriber] = span.Author
 			y.firstPositions[yjsPosition{span.GetKey(), span.Clock}] = !hasStarted[stream{span.GetKey(), event.Connection}]
 			hasStarted[stream{span.GetKey(), event.Connection}] = true
@@ -75,9 +80,17 @@ func (y *yjsDocument) indexEvents() {
 	}
 }
 
+func (y *yjsDocument) addSentSpans(spans ...history.Span) {
+	y.sent.ApplySpans(spans...)
+	for _, span := range spans {
+		span.Digest = ""
+		y.sentSpans[span] = true
+	}
+}
+
 func (y *yjsDocument) checkSubscriber(timeline yjsTimeline) {
 	state := history.YjsState{}
-	for _, event := range timeline {
+	for index, event := range timeline {
 		state.ApplySpans(event.Spans...)
 		switch event.Kind {
 		case history.Drain:
@@ -85,9 +98,9 @@ func (y *yjsDocument) checkSubscriber(timeline yjsTimeline) {
 				return timeline.getStateBefore(receivedAt).Contains(y.stored.getStateBefore(storedAt))
 			})
 		case history.YjsDelivery:
-			y.checkContent(event, state)
+			y.checkContent(event, state, timeline[index+1:])
 		case history.YjsSync:
-			y.checkContent(event, state)
+			y.checkContent(event, state, timeline[index+1:])
 			expected := y.stored.getStateBefore(event.Start)
 			y.expectTrue(state.Contains(expected), "Yjs synced", event,
 				"the state is %v, but %v was stored before the connection", state, expected)
@@ -99,14 +112,29 @@ func (y *yjsDocument) checkSubscriber(timeline yjsTimeline) {
 	}
 }
 
-func (y *yjsDocument) checkContent(event *history.Event, state history.YjsState) {
+func (y *yjsDocument) checkContent(event *history.Event, state history.YjsState, later yjsTimeline) {
 	for _, span := range event.Spans {
 		hasText := span.Digest != ""
 		isSent := y.sent.FindFirstMissingClock(history.YjsKey{Author: span.Author, IsDeletion: !hasText}, span.Clock) >= span.Clock+span.Length
 		y.expectTrue(isSent && (!hasText || span.Digest == history.ComputeDigest(span.GenerateText())),
 			"Yjs content", event, "no client wrote %+v", span)
 		isFirst := span.Clock == 0 || y.firstPositions[yjsPosition{span.GetKey(), span.Clock}]
-		y.expectTrue(isFirst || state.FindFirstMissingClock(span.GetKey(), span.Clock-1) >= span.Clock, "Yjs gapless", event,
+		isInOrder := isFirst || state.FindFirstMissingClock(span.GetKey(), span.Clock-1) >= span.Clock
+		y.expectTrue(isInOrder || y.isPartOfLargeUpdate(span, event.Connection, later), "Yjs gapless", event,
 			"%+v overtook an earlier update of its connection", span)
 	}
+}
+
+// isPartOfLargeUpdate reports whether a gateway has cut span from a sync step 2. It sends those parts last
+// first, so that Yjs applies them together. The preceding part must follow, unless the connection ends at once.
+func (y *yjsDocument) isPartOfLargeUpdate(span history.Span, connection uint64, later yjsTimeline) bool {
+	if span.Digest = ""; span.IsDeletion || y.sentSpans[span] || len(later) == 0 {
+		return false
+	}
+	precedesSpan := func(other history.Span) bool {
+		return other.GetKey() == span.GetKey() && other.Clock+other.Length == span.Clock
+	}
+	return later[0].Connection != connection || slices.ContainsFunc(later, func(event *history.Event) bool {
+		return event.Connection == connection && slices.ContainsFunc(event.Spans, precedesSpan)
+	})
 }
