@@ -67,3 +67,9 @@ only scripted tests find.
 Seed 6006601 reported that C1 had recovered a home shard in a superseded configuration. C1 and B1 had missed the shard's move, B1 because it was rolled back,
 and an operator declared the third voter lost at B1. That is a majority of damaged voters without the shard's index, which the fault model excludes. The
 monitor had kept only the disk of the first declarer, which knew of the move but whose command had failed. It now keeps the disk of every declarer.
+
+## Empty disks that accept each other
+
+In seed 11300409 a client waited over 10 s at a site whose three nodes had all been wiped. They joined after 5 to 7 s and acknowledged each other's frames before an
+intact node refused them. Each therefore took itself for an accepted process that a clone had superseded, and waited 3 s more before its restart. The first boot of
+a disk now counts no acknowledgement for 3 s after it joins.

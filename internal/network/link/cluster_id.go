@@ -46,6 +46,7 @@ func (m *Manager) ClusterID() uint64 { return m.clusterID }
 // peers, each of which must decide from its own seeds.
 func (m *Manager) JoinCluster(clusterID uint64) {
 	m.clusterID = clusterID
+	m.localBoot.handleJoin()
 	reason := fmt.Errorf("node %q now belongs to %s", m.env.Self.Name, describeCluster(clusterID))
 	for _, id := range slices.Sorted(maps.Keys(m.connections)) {
 		if c := m.connections[id]; c != nil {

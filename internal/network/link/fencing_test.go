@@ -80,6 +80,22 @@ func TestEmptyDiskRestartsAtOnceAboveTheKnownCounter(t *testing.T) {
 	require.NoError(t, n.listeners["b:1"].runCall(a))
 }
 
+func TestEmptyDisksThatAcceptEachOtherRestartAtOnce(t *testing.T) {
+	n, a, b := startPair(t)
+	b.crash()
+	b = b.startCopyAt("b:1")
+	require.NoError(t, b.runCall(a))
+	b.cutPower()
+	a.runTurn(func() { a.FoundCluster(1) })
+	wiped, sibling := n.startNode("b"), n.startNode("c")
+	for _, joining := range []*process{wiped, sibling} {
+		joining.runTurn(func() { joining.JoinCluster(1) })
+	}
+	require.NoError(t, wiped.runCall(sibling))
+	wiped.startCall(a, "")
+	n.waitUntil(time.Second, func() bool { return wiped.isDead })
+}
+
 func TestStalledDiskDoesNotHoldMessagesBehindAFence(t *testing.T) {
 	n, a, _ := startPair(t)
 	a.isDiskHung = true

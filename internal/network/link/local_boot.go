@@ -29,6 +29,8 @@ type localBoot struct {
 	// exclusion is why the cluster refuses this boot, or nil.
 	exclusion              *ExclusionError
 	excludedAt, takeoverAt time.Duration
+	// acceptableAt is the earliest end of bootStarting.
+	acceptableAt time.Duration
 }
 
 type bootPhase uint8
@@ -52,10 +54,18 @@ func (m *Manager) CheckOwnAdmission() error {
 // admitFrame reports whether this boot may handle a frame. A superseded one may not, because the sender means
 // the other process: it could count a vote that was given to that one.
 func (b *localBoot) admitFrame(frame *wire.Frame) bool {
-	if frame.Acknowledged > 0 {
-		b.phase = max(b.phase, bootAccepted)
+	if b.phase == bootStarting && frame.Acknowledged > 0 && b.env.Clock.Now() >= b.acceptableAt {
+		b.phase = bootAccepted
 	}
 	return b.phase < bootSuperseded
+}
+
+// handleJoin makes the first boot of a disk ignore acknowledgements until the cluster has had the time to refuse it.
+// They may come from other nodes with empty disks, which know of no earlier boot either.
+func (b *localBoot) handleJoin() {
+	if b.phase < bootSuperseded && b.bootEntry.Version == 1 {
+		b.phase, b.acceptableAt = bootStarting, b.env.Clock.Now()+takeoverDelay
+	}
 }
 
 func (b *localBoot) applyEntry(entry *wire.ClusterEntry) {
