@@ -24,3 +24,6 @@ A comparison with Hocuspocus showed two costs in the gateway. An idle y-websocke
 - The gateway takes about a third of the owner's CPU time for a keystroke, and the followers add 170 to 250 µs.
 - At 3,000 keystrokes a second in 5,000 documents, the p99 fell from over 260 ms to 20, 35 and 86 ms on three virtual machines.
   In the two slower runs, the generator itself was 6 ms late. Collections on the owner's single core are the suspected cause of the rest.
+- `large-audience` has not improved. In single runs on 20 cores of a busy machine, its delivery p99 was 31 ms above the path, against
+  26 ms for a build without admission control. With 2 processors a node it was 48 against 45 ms.
+- While 6,000 clients redial a one-core node over TLS, its Yjs clients stay connected, but their delivery p99 is 305 ms.
