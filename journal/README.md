@@ -117,5 +117,6 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [emulation.md](emulation.md): giving real processes wide-area delays without root.
 - [tcp-emulation.md](tcp-emulation.md): packet loss and congestion windows, compared with the kernel.
 - [bench-design.md](bench-design.md): how the bench measures and checks 45 million edits.
+- [workday.md](workday.md): an eleventh of the workday and the bad day, and what to fix before the full size.
 - [baseline.md](baseline.md): the first build that later versions are measured against.
 - [past-runs.md](past-runs.md): the benchmark results of earlier builds.

@@ -123,4 +123,4 @@ Small runs of the two new scenarios found this:
 |---|---|---|
 | Clients that knew only a seed were still on another continent after a minute | They searched 5 s after the cluster's start, before the coordinates had converged, and trusted the result for 5 to 10 minutes | A node marks its sites as provisional for 30 s. Excess p90 fell from 86 to 13 ms at 9 sites, and from 52 to 21 at 43 |
 | Four false failovers with seed 12 of `bad-day` | A restarted replica had waited 40 s for an isolated site, as the guarantees allow | The bench now allows for that |
-| A first visit moves its document to the seed and back | The session opens there while the search runs | None. It costs two moves, once for each browser |
+| A first visit moves its document to the seed and back | The session opens there while the search runs | A session at a distant seed has no weight for 3 s |
