@@ -22,6 +22,19 @@ with 584 outages each. Times are summed over the documents.
 
 A later repair saves bytes at the cost of availability and durability, and lost disks still displace documents for good. A return alone more than doubles the bytes.
 
+Those runs preceded the compaction of configuration entries. With it:
+
+| seeds 3 and 5 | fast opens of 160 | MB transferred | MB of all messages for groups | stored bytes, against the first day | seconds without a quorum |
+|---|---|---|---|---|---|
+| Repair only | 12, 10 | 616, 557 | 1,315, 1,165 | 1.4, 1.5 | 0, 0 |
+| Returns and copies | 160, 150 | 76, 94 | 1,097, 1,090 | 1.9, 2.0 | 20,418, 1,780 |
+
+No run lost an edit. Transfers fall to a sixth or less, but with documents this small all messages fall by only 6 to 17%. The 10 slow opens of seed 5 miss the goal
+of 95%, and have not been explained. With 3 nodes at each of 8 sites, the fullest node had 1.14 and 1.15 times its share after 5 days.
+
+The time without a quorum is higher. In each of the three cases that were examined, two of a document's sites failed within 25 s of each other, before any repair. Documents that
+have drifted to a few sites meet such a pair less often, and then all at once. The expected time should be the same, but these runs are too few to show it.
+
 ## Design
 
 [Transfers](../docs/transfers.md#after-an-outage) has the rules.

@@ -63,8 +63,9 @@ func (b *bootHistory) mayLackSyncedKeys(key string) bool {
 func (b *bootHistory) noteQuarantine(storeKey []byte, state *wire.ReplicaState) {
 	m, key := b.monitor, string(storeKey[len(disk.TableQuarantined.NumericKey(0)):])
 	history, held := m.nodes[b.env.Self.Name], b.replicas[getReplicaName(state)]
-	// A node also quarantines a registered replica that it does not hold, if its catalog entry was damaged.
-	if held == nil && history.mayLackSyncedKeys(key, nil) {
+	// A node also quarantines a registered replica that it does not hold, if its catalog entry or its forwarding pointer was damaged.
+	lacksPointer := slices.ContainsFunc(history.damagedRanges, disk.NewPointRange(disk.TableForwarding.Key(key)).Overlaps)
+	if held == nil && (lacksPointer || history.mayLackSyncedKeys(key, nil)) {
 		return
 	}
 	if !slices.ContainsFunc(history.damagedRanges, getStorageRange(state).Overlaps) {
