@@ -34,8 +34,8 @@ seeds had 27 to 119 failovers before, and none of 10 afterwards.
 seconds like the rest: 69 false failovers on the second seed.
 
 **Taking a wait for a CPU core for a hang.** The kernel also keeps a whole process waiting. The watchdog now excuses that time, and has
-backup timers. The last run on 8 cores had no false failover, against 17 without the backup timers, and 3,743 and 4,492 at b45131c.
-Its recovery still took up to 42 s. A site that returns with old disks had none, against 3,581.
+backup timers. Two runs on 8 cores then had no false failover, against 17 without the backup timers, and 3,743 and 4,492 at b45131c.
+Their recovery still took up to 42 and 33 s. A site that returns with old disks had none, against 3,581.
 
 ## The false failovers of a mass repair
 

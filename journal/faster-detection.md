@@ -25,7 +25,8 @@ The busiest of 33 sites is paused, with 87 nodes and about 740 edits a second on
 | New York, 2 | 356 | 158 | 3,806 | 465 |
 | New York, 3 | 522 | 213 | 2,593 | 639 |
 
-The goal is missed. With 2.5 and 4 times that load, the hosts were saturated, and the longest failovers of three runs took 0.8, 5.6 and 11 s.
+The goal is missed. With 2.5 and 4 times that load, the hosts were short of CPU, and the longest failovers of three runs took 0.8, 5.6 and 11 s.
+At twice the load, it took 4.4 s with 15% of the CPU time stolen by the hypervisor. With 43% stolen and no short keepalives it took 35 s. No run had a false failover.
 
 ## Rejected
 
