@@ -61,6 +61,13 @@ func (c *Controller) Reserve(class Class, sizeBytes int) {
 // Release returns bytes that Admit or Reserve took for class.
 func (c *Controller) Release(class Class, sizeBytes int) { c.Reserve(class, -sizeBytes) }
 
+// GetCapacityBytes returns the live memory that the node may have.
+func (c *Controller) GetCapacityBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.memory.capacityBytes
+}
+
 // GetReservedBytes returns the bytes that class holds.
 func (c *Controller) GetReservedBytes(class Class) int {
 	c.mutex.Lock()

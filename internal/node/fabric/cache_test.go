@@ -303,4 +303,5 @@ func TestCacheStaysWithinTheMemoryBudget(t *testing.T) {
 	refused := startRead(node, &wire.Read{})
 	c.RunFor(time.Second)
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_OVERLOADED, refused.GetError().GetCode())
+	require.LessOrEqual(t, getFabric(node).Statistics().Cache.SizeBytes, capacityBytes/16)
 }

@@ -15,9 +15,10 @@ const (
 	// deleted document stays in the memory of a node that has not heard of the deletion.
 	lifetime = time.Minute
 	// minCapacityBytes stay cached when memory is short, because the concurrent readers of a document
-	// would otherwise each load a copy of their own.
-	minCapacityBytes = 2 * readAheadBytes
-	evictionInterval = time.Second
+	// would otherwise each load a copy of their own. A small budget keeps 1/minCapacityDivisor instead.
+	minCapacityBytes   = 2 * readAheadBytes
+	minCapacityDivisor = 16
+	evictionInterval   = time.Second
 )
 
 // memory charges the segments to the node's budget, and evicts the least recently used.
@@ -57,9 +58,10 @@ func (m *memory) reserveBytes(sizeBytes int) *wire.Error {
 // evictSegments leaves as much of the budget free as the cache holds with addedBytes more, so that a
 // burst of other work needs no eviction first.
 func (m *memory) evictSegments(addedBytes int) {
+	floorBytes := min(minCapacityBytes, m.env.Admission.GetCapacityBytes()/minCapacityDivisor)
 	for element := m.segments.Front(); element != nil; {
 		oldest, _ := element.Value.(*segment)
-		capacityBytes := max(minCapacityBytes, m.env.Admission.GetFreeBytes(admission.Background)-addedBytes)
+		capacityBytes := max(floorBytes, m.env.Admission.GetFreeBytes(admission.Background)-addedBytes)
 		if m.sizeBytes+addedBytes <= capacityBytes && m.env.Clock.Now() < oldest.usedAt+lifetime {
 			return
 		}
