@@ -8,6 +8,8 @@
 
 | observation | evidence | next step |
 |---|---|---|
+| One node stayed overloaded, which ended the loading of `bad-day` | `amsterdam-1` refused reads for 30 s, and its own delay was near 2 s for over a minute more. No other node of its host logged a delay of 1 s. The same loading had passed for `workday` | Repeat the loading, and profile any node that stays busy |
+| Ack p99 rises to 1.6 to 2.4 s, 11 to 14 s after every heal | The bench runs `bivane status` at 10 s. With an eighth of the documents, sweeps and audits then took 13 to 25% of the nodes' CPU for a second, without such a rise. That points to the unpaced census, but does not prove it | Pace the census and the shard audit |
 | The hosts are short of CPU, and the nodes are not | Median excess was 66 ms on the host with 45% steal, and 5 to 29 ms on the others. Six hosts peaked near 90% CPU. The busiest node averaged 37% of a core during the crash | Use about twice the hosts, and replace those with high steal before loading |
 | Failover from the busiest site takes up to 6 s | A thirtieth of the sites failed, and most of its documents went to one neighbour. In the 12 busiest nodes, TLS writes took 14% of the CPU, storage scans 11%, TLS handshakes 6% and move chunks 5% | Trace where those edits wait |
 | Even a host with 1% steal has a median excess of 9 ms | It ran 44 nodes at 64% CPU | The excess goals of 10 and 20 ms cannot be tested at this density |
@@ -15,6 +17,12 @@
 | A user in Paris was still connected to Cape Town after 70 s | One sample, not traced. Its search ran while 68,000 connections were opening | Count seed clients that are away from their nearest site |
 
 Since that run, a first visitor no longer pulls its document to a distant seed. In one pair of local runs, 113 first visits caused 28 moves instead of 66.
+
+## The bad day
+
+After that failed loading, the eleventh ran with a tenth of its stored documents and seed 1, on hosts with 2 to 49% steal. Its random continent
+was a single site, so it tested little of a continent's return. The longest recovery took 5.7 s. Ack p99 also rose to 5 s twice with no fault in force,
+which is not explained. One sync took 20 s.
 
 ## The bad day at a small scale
 
