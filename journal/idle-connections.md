@@ -1,7 +1,7 @@
 # Idle connections and large rooms
 
 A comparison with Hocuspocus showed two costs in the gateway. An idle y-websocket connection took 27 KiB, and cursors in a room of
-200 clients had a p99 of 455 ms. [Performance](../docs/performance.md) has the current figures.
+200 clients had a p99 of 455 ms. [Performance](../docs/performance.md#yjs) has the current figures.
 
 ## What changed
 

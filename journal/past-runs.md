@@ -1,6 +1,6 @@
 # Past runs
 
-These are the measurements up to the first release (4039bb0), each with its commit. [Performance](../docs/performance.md) has the current figures.
+These are earlier measurements, each with its commit. All but the last two sections lead up to the first release (4039bb0). [Performance](../docs/performance.md) has the current figures.
 
 Unless a section says otherwise, a figure is from one run of `bivane-bench run scenarios/NAME.toml` with real syncs and
 TLS. Hosts are 8-core AMD EPYC virtual machines, whose speed differs by up to a third. `--sites-file` is a map of 300 of
@@ -375,9 +375,38 @@ reconnects added 0 bytes to every document.
 
 ## After the changes to recovery and fencing
 
-These are the commits behind the figures in Performance: the peak ran at 609c76c, the fault, move and routing scenarios at e29817b, and the recoveries
+These are the commits behind the figures that Performance marks with ‡: the peak ran at 609c76c, the fault, move and routing scenarios at e29817b, and the recoveries
 of a whole cluster at 454eb88.
 
 The peak's p99 rose from 155 to 162 ms and its excess p99 from 24 to 47 ms. The seed and the hosts differ, and each is one run, so the cause is not
 established. In `steady`, `travel` and `handover`, two alternating runs of b6f67ad and 4039bb0 on the same hosts showed the same CPU time for an edit, within 7%.
 Registration made a document follow its editor 40 to 100 ms later at the median. In `crash` and `wipe`, CPU time for an edit was 6 to 22% higher.
+
+The fault scenarios at e29817b ran on one host each, with seeds 191 to 193. Every edit was acknowledged, no run had a violation, and one run of `isolate` had one false failover.
+
+| Scenario | Failover p99, ms | Longest recovery, s |
+|---|---|---|
+| `crash` | 170, 407, 187 | 0.3 |
+| `pause` | 554, 554, 604 | 0.6 |
+| `isolate` | 616, 780, 825 | 1.0 |
+| `partial-partition` | 614, 587, 528 | 0.8 |
+| `hung-disk` | 534, 402, 261 | 0.3 |
+| `disk-full` | 169, 404, 152 | 0.3 |
+| `restart` | 260, 481, 483 | 0.6 |
+| `rollback` | 180, 408, 198 | 0.3 |
+| `wipe` | 214, 416, 156 | 0.3 |
+| `destroy` | 179, 217, 242 | 0.4 |
+| `cores-down` | 222, 202, 363 | 0.7 |
+| `region-cut` | 125, 108, 129 | 0.3 |
+| `reconnect-storm` | 834, 600, 662 | 0.3 |
+| `clock-skew` | 216, 268, 246 | 0.6 |
+
+Repair after `wipe` and `destroy` took 7.2 to 9.1 s, and the recovery from `power-loss` 8.4, 7.2 and 6.7 s.
+
+At saturation with 1,000 documents on an idle machine, that version acknowledged 131,000 to 164,000 edits/s in six runs of 6 s, and the first release 140,000 to 157,000
+in alternating runs. When both shared the same cores, which removes that noise, an edit took 9% more CPU time.
+
+## After overload control and the site cache
+
+The fault scenarios with seed 77 ran at 799625d, the comparison of creations and opens at 5a4ec30, and saturation, the workday and the four placements at 3ce8265. The other figures without a mark in
+Performance are of commits between b45131c and this one, each measured when its subject was changed.
