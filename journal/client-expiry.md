@@ -51,3 +51,8 @@ Halving the expiry step would also have met the aim of 10 MB, but `client_expire
 These runs trimmed every window to its last edits. That broke the released Go library, which ends a session on `already_applied`. A permanent window
 now keeps all its seqs, as runs, and drops hashes instead. It keeps the first hash, because a program that reuses an ID starts again at 1.
 The move with 20,000 clients then sent 8 MB.
+
+The independent check then sent other bytes under a `client_seq` without a hash, and got an ack for an edit that was not stored. Such an edit is now acknowledged
+only in a request that also repeats the two hashed edits after it, as a library's retry does. Other requests get `already_applied`. One gap remains: a request
+that changes an edit without a hash and keeps those two is still acknowledged. Closing it needs every hash (2 KB for each client), or `already_applied`
+for every such retry, which ends a session of the released Go library.

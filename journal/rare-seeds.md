@@ -73,3 +73,8 @@ monitor had kept only the disk of the first declarer, which knew of the move but
 In seed 11300409 a client waited over 10 s at a site whose three nodes had all been wiped. They joined after 5 to 7 s and acknowledged each other's frames before an
 intact node refused them. Each therefore took itself for an accepted process that a clone had superseded, and waited 3 s more before its restart. The first boot of
 a disk now counts no acknowledgement for 3 s after it joins.
+
+## Seeds that still fail
+
+Of 200,000 seeds at 8e8620d, two failed, and neither lost or reordered an edit. Seed 11413202 crashed a monitor, which is fixed. In seed 11011657 a subscriber
+behind an uplink of 88 KB/s stays silent for too long. Seed 6300292, from an earlier sweep, has a silence of 15 s after a pause at a CPU slowdown of 75. Neither is fixed.

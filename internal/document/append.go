@@ -35,15 +35,16 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		return
 	}
 	pending := &pendingReply{split: s, reply: reply}
-	response := &pending.response
-	for offset, data := range request.Edits {
-		seq, failure := s.orderEdit(author, request.FirstClientSeq+uint64(offset), data, arrival)
-		if failure != nil {
-			failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, author.getNextClientSeq()
-			response.Error = failure
-			break
+	response, failure := &pending.response, author.checkTrimmedRetry(request)
+	for offset := 0; failure == nil && offset < len(request.Edits); offset++ {
+		var seq uint64
+		if seq, failure = s.orderEdit(author, request.FirstClientSeq+uint64(offset), request.Edits[offset], arrival); failure == nil {
+			pending.addAck(seq)
 		}
-		pending.addAck(seq)
+	}
+	if failure != nil {
+		failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, author.getNextClientSeq()
+		response.Error = failure
 	}
 	s.recordOutcome(arrival, response.Error)
 	s.awaitReply(pending)

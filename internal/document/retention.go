@@ -65,6 +65,33 @@ func (c *client) trimWindow() (hasChanged bool) {
 	return hasChanged
 }
 
+// checkTrimmedRetry refuses a request that repeats edits without a hash, unless it also repeats the lastHashCount
+// edits after them. A library repeats all its unacknowledged edits together. Any other request may have other bytes.
+func (c *client) checkTrimmedRetry(request *wire.Append) *wire.Error {
+	missingHashCount := 0
+	for offset, data := range request.Edits {
+		clientSeq := request.FirstClientSeq + uint64(offset)
+		if clientSeq >= c.getNextClientSeq() {
+			break
+		}
+		if _, failure := findRetriedSeq(c, clientSeq, data); failure != nil {
+			if missingHashCount == 0 {
+				return nil
+			}
+			return failure
+		}
+		missingHashCount = max(missingHashCount-1, 0)
+		if first, _ := c.findReceipt(clientSeq); first.hash == 0 {
+			missingHashCount = lastHashCount
+		}
+	}
+	if missingHashCount == 0 {
+		return nil
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
+		"client_seq %d was applied, and the document can no longer compare the request with the applied edits", request.FirstClientSeq)
+}
+
 // getKnownSeq returns 0 also for a seq that the document has not reached, which proves nothing.
 func (s *Split) getKnownSeq(request *wire.Append) uint64 {
 	if request.GetKnownSeq() > s.pipeline.state.Seq {

@@ -152,6 +152,17 @@ func TestWindowsOfPastClientsAreTrimmed(t *testing.T) {
 	}
 	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, newAppend(1, "other bytes"))
 	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, newAppend(2*runLength, "other bytes"))
+	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, newAppend(1, "other bytes", "other bytes"))
+	for _, reuse := range []*wire.Append{
+		newAppend(5, "other bytes"),
+		newAppend(2*runLength-2, "other bytes", ""),
+		newAppend(2*runLength-2, "other bytes", "", "other bytes"),
+	} {
+		response := c.submitAppend(0, reuse)
+		require.NotNil(t, response.Error)
+		require.Empty(t, response.Acks, "an edit without a hash is acknowledged only in a verified retry")
+	}
+	require.Nil(t, c.submitAppend(0, newAppend(2*runLength-2, "", "", "")).Error)
 	c.requireSeq(c.readSeq()+1, newAppend(2*runLength+1, ""))
 }
 
