@@ -77,3 +77,9 @@ The final build ran twice on each of three hosts, whose load without the storm w
 So the fabric no longer collapses, but it meets P5 at this load with no margin. The backlog probably belongs to clients that are still
 waiting to be accepted. The largest costs that could still wait are the scans of recovery and repair after the heal (4%) and hints (2%). Each
 read also asks both followers for its confirmation, where the nearer one would do.
+
+## The storm on a later build
+
+At 26f7313, the longest recoveries of six runs were 6.7, 7.7, 7.9, 8.3, 12.0 and 12.4 s, and at most 47 documents missed P5. At fab43f6, those of four runs
+were 7.2, 11.9, 13.5 and 19.4 s, and up to 2,915 documents missed it. Each run had its own machine. The builds were not alternated, and the commits
+between them have not been bisected.
