@@ -4,8 +4,8 @@ The simulator, the bench's checker and the client libraries share assumptions wi
 were checked again from outside, with [`test/audit`](../docs/audit.md): a recorder and checker written from the
 documentation alone, by a model that wrote none of the product and fixed none of it.
 
-The sections up to [Wrong guesses](#wrong-guesses) are about the first release. The last one is about
-[the recovery and fencing rules](#the-recovery-and-fencing-rules) that followed it.
+The sections up to [Wrong guesses](#wrong-guesses) are about the first release. The later ones are about
+[the recovery and fencing rules](#the-recovery-and-fencing-rules) that followed it, and about [overload, the cache and retained copies](#overload-the-cache-and-retained-copies).
 
 ## Result
 
@@ -336,3 +336,63 @@ The 24 passed again on `e9f6b65`, with the three sequences of late requests, and
 
 - A node's own failure domain outranks the routing tables at the upgrade, so omitting it then looked able to give acks from one domain. The node refuses to start.
 - The lists of endpoints and of progress now hold values, so a pointer into them could outlive a change of members. The reading found no caller that keeps one.
+
+## Overload, the cache and retained copies
+
+This round covers the changes from `b45131c` to `a9adf6a`. No audit lost or duplicated an edit, or had a stale read. **Findings 40 to 43 are open.**
+
+### The audit
+
+The runs had 3 to 8 sites of one or two nodes, at scales of 0.3 to 3, mostly on virtual machines of 8 cores. They included removals, revivals,
+five replicas, the TypeScript library and the new `--overload`. `fab43f6` and `a9adf6a` have the same code.
+
+| commit | runs | without a violation | the others, by seed |
+|---|---|---|---|
+| `3ce8265` to `40d7920` | 17 | 8 | Finding 37 or 38: 105, 106, 108, 109, 110, 112, 130 and 132. A wrong rule of the audit: 134. |
+| `b28eda4` | 11 | 9 | 108: an edit took 44 s after a heal, and 49 requests over 7 s (38). 130: findings 40 and 41. |
+| `fab43f6`, `a9adf6a` | 13 | 10 | 104: finding 40. 106: finding 43. 130: findings 40 and 41. |
+
+Seed 108 (`--overload --scale 3`, 4 sites) passed twice on the last code, with at most 7.6 s after a heal. The author's run of it on a busy
+machine had 94 violations: 67 slow answers, 12 late subscribers and 15 presence states.
+
+These other checks passed on the first and on the last code:
+
+- The first release's audit ran its own Go and TypeScript libraries against new nodes.
+- The first release wrote 150 documents and a backup, and lost power. Both opened with every byte, and retries got their original seqs.
+- All nodes lost power eight times, 0.8 to 2.5 s after deletions. No other document was damaged, and no file kept the deleted bytes that were sampled.
+- 223 random sequences of 60 steps, 24 of them on the last code, compared one document in the testbed with a model. They mixed outages, old disks, interrupted
+  moves, snapshots, restores and revivals. In 103 of them, closed owners were also cut off, replaced and then read.
+
+### Findings
+
+| | finding | state |
+|---|---|---|
+| 36 | An import of another history kept the control indexes of a retained copy, and deleted acknowledged edits at those indexes. It was found by reading, and reproduced with a restore and four moves. | Fixed. An import still cannot detect a missing command below its sparse index. |
+| 37 | The retry of an edit from more than 16 epochs before the snapshot got epoch 0 and no owner. | Fixed. Epochs are kept again. |
+| 38 | An idle node with a `memory_mb` of 200 or 256 stored 5 MB of edits, and then refused every read of them. Under load, the cache's minimum also took 38% of the capacity. | Both fixed |
+| 39 | After 20,250 anonymous appends, every `bivane doc append` got `client_expired`. So did the next edit of a client that the document still knew. | Fixed |
+| 40 | A read is sometimes refused only after 7.5 s, where I10 promises 5 s. One of the two cases on the last code had no overload. | **Open.** The cause is unknown. |
+| 41 | The cancellation of a site's drain succeeded, but left one of two nodes draining. The node that took it had just started on an empty disk, and probably knew only itself. Two runs of seed 130 (`--overload`, 4 sites of 2 nodes) ended so. | **Open.** That code is older than this round. |
+| 42 | Once a window without `known_seq` is trimmed, a reused `client_seq` with other bytes gets the first edit's ack instead of `client_seq_reused`. The new bytes are not stored. | **Open.** It needs a client that reuses its ID, and `docs/requests.md` states it. |
+| 43 | A deletion got 204, although it began after another request had been told that the document was deleted. The HTTP API promises 410. The document stayed deleted. | **Open.** The likely cause is the older rule of `ResolveRetry`, which takes `deleted` after an abandoned attempt for a success. |
+
+### Tests that changed after `b45131c`
+
+The changes that are not listed follow a new interface or rule, and are as strict or stricter.
+
+| change | verdict |
+|---|---|
+| `TestCreationReplacesAMemberWhoseDiskHangs` was overwritten | It still passed, and is restored. |
+| The test of a full Yjs document allows refusals for memory | **Weaker.** Reopening 128 MiB is now refused a few times with the default budget. |
+| The bench excuses a failover after a crash until every overlapping fault has ended | Looser than it needs to be: only faults of that document's replicas should count. |
+| The I10 monitor allows an answer 6 s, and the audit 7 s | Both are looser than the promised 5 s. The monitor's loads were also reduced while the code failed them. |
+| `TestWaitInOpenQueueCountsTowardRequestTimeout` was deleted with that queue | The mailbox's unit tests cover the elapsed time and the expiry, but not the whole path. |
+| The TypeScript test of the nearest site allows a repeated search | Weaker. It no longer requires one change of site. |
+| Long turns may cause 5 moves, and a closed-loop editor is outvoted by 3 others instead of 2 | Looser, as the new placement rules require |
+| The I8 monitor excuses promises after the last acceptance; the fault bound counts every declarer's disk; a damaged forwarding pointer excuses a quarantine; starved nodes may have silent subscribers | Looser, but right |
+| The audit's rule `Yjs gapless` accepts the parts of a large update, which arrive last first | The rule was wrong. Swapped updates and a missing part still fail. A second reviewer accepted it. |
+
+### Not checked
+
+This round had no cluster across separate machines, no browser, no torn block on a real disk, and no run of the models or the planted bugs.
+Founding terms, relayed moves, merged appends and the mailbox were read and ran under the audit, but had no constructed sequence of their own.
