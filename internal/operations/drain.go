@@ -85,6 +85,10 @@ func (m *Manager) SetDraining(target *wire.Target, isDraining bool, done func(*w
 		done(target, err)
 		return
 	}
+	if !m.Overlay.IsJoined() {
+		done(target, fmt.Errorf("this node is still joining, so it may not know all of %s: repeat the command, or run it at another node", DescribeTarget(target)))
+		return
+	}
 	m.attemptDrainCommand(target, isDraining, 0, done)
 }
 

@@ -52,6 +52,23 @@ func TestCommandThatMatchesAnOldDiskIsKept(t *testing.T) {
 	c.requireDraining(node, false)
 }
 
+func TestStartingNodeDoesNotCancelOnlyPartOfASiteDrain(t *testing.T) {
+	c := newSizedCluster(t, 4, 3)
+	operator, target := c.getOperatorNode(), &wire.Target{Site: getSiteName(3)}
+	require.NoError(t, c.setDraining(target, true))
+	c.RunFor(time.Second)
+	operator.Disk.Wipe()
+	operator.Start()
+	for attemptCount := 0; c.setDraining(target, false) != nil; attemptCount++ {
+		require.Less(t, attemptCount, 1000)
+		c.RunFor(10 * time.Millisecond)
+	}
+	c.RunFor(10 * time.Second)
+	for _, node := range c.getSiteNodes(3) {
+		c.requireDraining(node, false)
+	}
+}
+
 func TestOneOfTwoConcurrentDrainsIsRefusedIfBothLeaveTooFewFailureDomains(t *testing.T) {
 	c := newSizedCluster(t, 4, 3)
 	results := map[int]error{}
