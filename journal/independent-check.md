@@ -339,7 +339,7 @@ The 24 passed again on `e9f6b65`, with the three sequences of late requests, and
 
 ## Overload, the cache and retained copies
 
-This round covers the changes from `b45131c` to `a9adf6a`. No audit lost or duplicated an edit, or had a stale read. **Findings 40, 41 and 43 are open.**
+This round covers the changes from `b45131c` to `a9adf6a`. No audit lost or duplicated an edit, or had a stale read. **Findings 40 and 43 are open.**
 
 ### The audit
 
@@ -372,7 +372,7 @@ These other checks passed on the first and on the last code:
 | 38 | An idle node with a `memory_mb` of 200 or 256 stored 5 MB of edits, and then refused every read of them. Under load, the cache's minimum also took 38% of the capacity. | Both fixed |
 | 39 | After 20,250 anonymous appends, every `bivane doc append` got `client_expired`. So did the next edit of a client that the document still knew. | Fixed |
 | 40 | A read is sometimes refused only after 7.5 s, where I10 promises 5 s. One of the two cases on the last code had no overload. | **Open.** The cause is unknown. |
-| 41 | The cancellation of a site's drain succeeded, but left one of two nodes draining. The node that took it had just started on an empty disk, and probably knew only itself. Two runs of seed 130 (`--overload`, 4 sites of 2 nodes) ended so. | **Open.** That code is older than this round. |
+| 41 | The cancellation of a site's drain succeeded, but left one of two nodes draining. The node that took it had just started on an empty disk, and probably knew only itself. Two runs of seed 130 (`--overload`, 4 sites of 2 nodes) ended so. | Reproduced in the testbed. Since `906c636`, which this round did not check, a node refuses drain commands until it has joined. |
 | 42 | Once a window without `known_seq` is trimmed, a reused `client_seq` with other bytes gets the first edit's ack instead of `client_seq_reused`. The new bytes are not stored. | Since `e9a6cc9`, which no audit ran on, it gets `already_applied`. The first release's Go library still repeats 8 small edits in such a window. With edits of 300 kB it needs several requests, and its session ends with that error. |
 | 43 | A deletion got 204, although it began after another request had been told that the document was deleted. The HTTP API promises 410. The document stayed deleted. | **Open.** The likely cause is the older rule of `ResolveRetry`, which takes `deleted` after an abandoned attempt for a success. |
 
