@@ -1,12 +1,16 @@
+import { once } from "node:events";
 import { rm } from "node:fs/promises";
+import { gunzipSync } from "node:zlib";
 import { Client } from "@bivane/client";
 import { YjsProvider } from "@bivane/client/yjs";
 import { WebSocket } from "ws";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
+import { ServerFrame, SiteMap, SUBPROTOCOL } from "../../../sdk/typescript/src/protocol.ts";
 import { DevCluster, type ClusterNode } from "../../../web/testing/cluster.ts";
 import { FaultProxy } from "../../../web/testing/proxy.ts";
 import { getTokenFlags, signToken } from "../../../web/testing/token-server.ts";
+import { waitUntil } from "../../../web/testing/wait.ts";
 
 const getAdminToken = () => signToken({ prefix: "", permissions: ["admin"] });
 
@@ -23,6 +27,10 @@ export class Deployment {
       this.proxies.push(await FaultProxy.start(node.client_url));
     const configureCluster = async (cluster: DevCluster) => {
       for (const node of cluster.nodes) await this.restartNode(cluster, node);
+      // A site map lags behind a restart. An editor that learned a direct URL would bypass the faults.
+      for (const node of cluster.nodes) {
+        await waitUntil(`${node.name} lists only proxies`, () => this.listsOnlyProxies(node));
+      }
     };
     await Promise.all(this.clusters.map(configureCluster));
   }
@@ -95,6 +103,18 @@ export class Deployment {
 
   private get cluster(): DevCluster {
     return this.clusters[0]!;
+  }
+
+  private async listsOnlyProxies(node: ClusterNode): Promise<boolean> {
+    const url = `${node.client_url.replace("http", "ws")}/v1/ws?map=1`;
+    const socket = new WebSocket(url, SUBPROTOCOL);
+    const [frame] = (await once(socket, "message")) as [Buffer];
+    socket.close();
+    const hello = ServerFrame.decode(frame).messages[0]?.hello;
+    if (!hello?.siteMap) return false;
+    return [...hello.sites, ...SiteMap.decode(gunzipSync(hello.siteMap)).sites]
+      .flatMap((site) => site.urls)
+      .every((listedUrl) => this.proxies.some((proxy) => proxy.url === listedUrl));
   }
 
   private async restartNode(
