@@ -104,3 +104,17 @@ disabled; the two ran side by side. Times are from a keystroke to its confirmati
 
 Without reservations the distant editor's first keystroke was confirmed only when the others stopped.
 Fairness costs the nearby editors about 50 ms at the median. The example's test fails on the plain variant.
+
+## Faults and turns in Chromium
+
+One run each, on six sites of a busy machine. A `YjsProvider` in Chromium typed five times a second, and was given its site. Each fault at Paris lasted 40 s,
+and a flapping one changed every 2 s. Without a fault, the ack p50 was 10 ms.
+
+| case | owners | ack p50 / p99 in the fault, ms | back after |
+|---|---|---|---|
+| Links 100 ms slower | Paris | 110 / 111 | |
+| The same, flapping | Paris | 11 / 111 | |
+| A hung disk | Paris, London, Paris | 18 / 19 | 45 s |
+| The same, flapping | Paris, London, Paris | 18 / 51 | 40 s |
+| Turns of 20 s with Tokyo for 4 minutes, also with links that flap every 5 s | Paris, Amsterdam | | |
+| Turns of 60 s for 4 minutes | Paris, Tokyo, Amsterdam | | |
