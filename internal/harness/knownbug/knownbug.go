@@ -1,0 +1,24 @@
+// Package knownbug marks tests that show an open bug. The README's known issues list each of them.
+package knownbug
+
+import "testing"
+
+// ExpectFailure takes the result of a check for a bug's symptom, and fails the test if that is nil, so
+// that a fix also removes the mark. A failed set-up is no symptom: report it through t.
+func ExpectFailure(t testing.TB, symptom error) {
+	t.Helper()
+	if symptom == nil {
+		t.Fatal("the known bug did not appear: make this a regression test, and remove the bug from the README's known issues")
+	}
+	t.Logf("expected failure: %v", symptom)
+}
+
+// AllowFailure is ExpectFailure for a symptom that depends on timing, where a pass proves no fix.
+func AllowFailure(t testing.TB, symptom error) {
+	t.Helper()
+	if symptom == nil {
+		t.Log("the known bug did not appear in this run")
+		return
+	}
+	ExpectFailure(t, symptom)
+}
