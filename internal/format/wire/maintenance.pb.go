@@ -200,10 +200,12 @@ func (*MaintenanceCall_ListSites) isMaintenanceCall_Operation() {}
 
 // MaintenanceResult answers a MaintenanceCall.
 type MaintenanceResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Response      *Response              `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
-	Diagnosis     *Diagnosis             `protobuf:"bytes,2,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
-	Sites         []string               `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Response  *Response              `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Diagnosis *Diagnosis             `protobuf:"bytes,2,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	Sites     []string               `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	// The node's wire format, which determines the fields of a backup that it stores. Formats 1 and 2 omit it.
+	WireVersion   uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *MaintenanceResult) GetSites() []string {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *MaintenanceResult) GetWireVersion() uint32 {
+	if x != nil {
+		return x.WireVersion
+	}
+	return 0
 }
 
 // Inspection finds out whether a group has lost its quorum permanently.
@@ -506,11 +515,12 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"list_sites\x18\x04 \x01(\bH\x00R\tlistSites\x12\x1d\n" +
 	"\n" +
 	"entry_site\x18\x05 \x01(\tR\tentrySiteB\v\n" +
-	"\toperation\"\x98\x01\n" +
+	"\toperation\"\xbb\x01\n" +
 	"\x11MaintenanceResult\x124\n" +
 	"\bresponse\x18\x01 \x01(\v2\x18.bivane.wire.v1.ResponseR\bresponse\x127\n" +
 	"\tdiagnosis\x18\x02 \x01(\v2\x19.bivane.wire.v1.DiagnosisR\tdiagnosis\x12\x14\n" +
-	"\x05sites\x18\x03 \x03(\tR\x05sites\"T\n" +
+	"\x05sites\x18\x03 \x03(\tR\x05sites\x12!\n" +
+	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\"T\n" +
 	"\n" +
 	"Inspection\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x16\n" +

@@ -77,6 +77,7 @@ func (m *MaintenanceResult) CloneVT() *MaintenanceResult {
 	r := new(MaintenanceResult)
 	r.Response = m.Response.CloneVT()
 	r.Diagnosis = m.Diagnosis.CloneVT()
+	r.WireVersion = m.WireVersion
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -299,6 +300,11 @@ func (m *MaintenanceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WireVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WireVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Sites) > 0 {
 		for iNdEx := len(m.Sites) - 1; iNdEx >= 0; iNdEx-- {
@@ -593,6 +599,9 @@ func (m *MaintenanceResult) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WireVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WireVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1027,6 +1036,25 @@ func (m *MaintenanceResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sites = append(m.Sites, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WireVersion", wireType)
+			}
+			m.WireVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WireVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

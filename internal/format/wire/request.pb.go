@@ -2314,11 +2314,13 @@ type Response struct {
 	// For ShardList.
 	Listing *ShardListing `protobuf:"bytes,50,opt,name=listing,proto3" json:"listing,omitempty"`
 	// For Backup.
-	Clients       []*ClientHistory `protobuf:"bytes,51,rep,name=clients,proto3" json:"clients,omitempty"`
-	MoreClients   bool             `protobuf:"varint,52,opt,name=more_clients,json=moreClients,proto3" json:"more_clients,omitempty"`
-	ExpiredSeq    uint64           `protobuf:"varint,53,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Clients     []*ClientHistory `protobuf:"bytes,51,rep,name=clients,proto3" json:"clients,omitempty"`
+	MoreClients bool             `protobuf:"varint,52,opt,name=more_clients,json=moreClients,proto3" json:"more_clients,omitempty"`
+	ExpiredSeq  uint64           `protobuf:"varint,53,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
+	// For Restore: an earlier request has written the part.
+	IsPartRepeated bool `protobuf:"varint,59,opt,name=is_part_repeated,json=isPartRepeated,proto3" json:"is_part_repeated,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -2510,6 +2512,13 @@ func (x *Response) GetExpiredSeq() uint64 {
 		return x.ExpiredSeq
 	}
 	return 0
+}
+
+func (x *Response) GetIsPartRepeated() bool {
+	if x != nil {
+		return x.IsPartRepeated
+	}
+	return false
 }
 
 // Ack acknowledges count consecutive edits with consecutive seqs.
@@ -3323,7 +3332,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xa3\a\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xcd\a\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3357,7 +3366,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\x12\x1f\n" +
 	"\vexpired_seq\x185 \x01(\x04R\n" +
-	"expiredSeq\"\xa0\x01\n" +
+	"expiredSeq\x12(\n" +
+	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +

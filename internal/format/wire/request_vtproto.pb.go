@@ -735,6 +735,7 @@ func (m *Response) CloneVT() *Response {
 	r.Listing = m.Listing.CloneVT()
 	r.MoreClients = m.MoreClients
 	r.ExpiredSeq = m.ExpiredSeq
+	r.IsPartRepeated = m.IsPartRepeated
 	if rhs := m.Acks; rhs != nil {
 		tmpContainer := make([]*Ack, len(rhs))
 		for k, v := range rhs {
@@ -2932,6 +2933,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.IsPartRepeated {
+		i--
+		if m.IsPartRepeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ExpiredSeq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredSeq))
 		i--
@@ -4478,6 +4491,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.ExpiredSeq != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredSeq))
+	}
+	if m.IsPartRepeated {
+		n += 3
 	}
 	if m.SnapshotSeq != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotSeq))
@@ -9545,6 +9561,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartRepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartRepeated = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotSeq", wireType)

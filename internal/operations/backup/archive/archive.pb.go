@@ -197,8 +197,12 @@ type Summary struct {
 	// Documents that the cluster had lost, so that only an earlier backup has them, and their first IDs.
 	LostCount       uint64   `protobuf:"varint,5,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
 	LostDocumentIds []string `protobuf:"bytes,6,rep,name=lost_document_ids,json=lostDocumentIds,proto3" json:"lost_document_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The file has the home shards whose index modulo partition_count is partition_index. The count is 0
+	// in the files of releases that did not record it.
+	PartitionIndex uint32 `protobuf:"varint,7,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
+	PartitionCount uint32 `protobuf:"varint,8,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -273,6 +277,20 @@ func (x *Summary) GetLostDocumentIds() []string {
 	return nil
 }
 
+func (x *Summary) GetPartitionIndex() uint32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *Summary) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
 var File_bivane_backup_v1_archive_proto protoreflect.FileDescriptor
 
 const file_bivane_backup_v1_archive_proto_rawDesc = "" +
@@ -288,7 +306,7 @@ const file_bivane_backup_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"owner_site\x18\x03 \x01(\tR\townerSite\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05parts\x18\x05 \x03(\fR\x05parts\"\xdb\x01\n" +
+	"\x05parts\x18\x05 \x03(\fR\x05parts\"\xad\x02\n" +
 	"\aSummary\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\tR\tstartedAt\x12%\n" +
@@ -297,7 +315,9 @@ const file_bivane_backup_v1_archive_proto_rawDesc = "" +
 	"\bfailures\x18\x04 \x03(\tR\bfailures\x12\x1d\n" +
 	"\n" +
 	"lost_count\x18\x05 \x01(\x04R\tlostCount\x12*\n" +
-	"\x11lost_document_ids\x18\x06 \x03(\tR\x0flostDocumentIdsB=Z;github.com/bivane/fabric/internal/operations/backup/archiveb\x06proto3"
+	"\x11lost_document_ids\x18\x06 \x03(\tR\x0flostDocumentIds\x12'\n" +
+	"\x0fpartition_index\x18\a \x01(\rR\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\b \x01(\rR\x0epartitionCountB=Z;github.com/bivane/fabric/internal/operations/backup/archiveb\x06proto3"
 
 var (
 	file_bivane_backup_v1_archive_proto_rawDescOnce sync.Once
