@@ -40,25 +40,25 @@ func newBackupCommand() *cobra.Command {
 				return err
 			}
 		}
-		summary, err := scanBackupFile(command.Context(), path, func(*archive.Document) {})
+		file, err := scanBackupFile(command.Context(), path, func(*archive.Document) {})
 		if err != nil {
 			return err
 		}
-		warnOfLostDocuments(command, summary)
-		outcome := bulkOutcome{
-			summary.StartedAt, summary.DocumentCount, summary.FailureCount, summary.Failures, summary.LostCount, summary.LostDocumentIds,
+		if expected := formatPartition(partition); command.Flags().Changed("part") && file.formatPart() != expected {
+			return fmt.Errorf("--part is %s, but %s records the part %q", expected, path, file.formatPart())
 		}
-		return flags.printOutcome(command, outcome, fmt.Sprintf("Verified %s: %d documents as of %s.",
-			path, summary.DocumentCount, summary.StartedAt))
+		file.printWarnings(command)
+		outcome := file.newOutcome()
+		outcome.DocumentCount, outcome.FailureCount, outcome.Failures = file.DocumentCount, file.FailureCount, file.Failures
+		outcome.LostCount, outcome.LostDocumentIDs = file.LostCount, file.LostDocumentIds
+		return flags.printOutcome(command, outcome, fmt.Sprintf("Verified %s: %d documents as of %s.%s",
+			path, file.DocumentCount, file.StartedAt, file.describePart()))
 	}
 	return command
 }
 
-func warnOfLostDocuments(command *cobra.Command, summary *archive.Summary) {
-	if documentIDs := summary.LostDocumentIds; summary.LostCount > 0 {
-		command.PrintErrf("Warning: the cluster had lost %d documents, among them %q. Only an earlier backup has them, so keep it.\n",
-			summary.LostCount, documentIDs[:min(len(documentIDs), maxPrintedFailures)])
-	}
+func formatPartition(partition backup.Partition) string {
+	return fmt.Sprintf("%d/%d", partition.Index+1, partition.Count)
 }
 
 // parsePartition parses I/N, in which I counts from 1.
@@ -100,20 +100,4 @@ func checkAbsent(path string) error {
 		return fmt.Errorf("%s already exists", path)
 	}
 	return nil
-}
-
-func scanBackupFile(ctx context.Context, path string, visit func(*archive.Document)) (*archive.Summary, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	summary, err := archive.Scan(file, func(document *archive.Document) error {
-		visit(document)
-		return ctx.Err()
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return summary, nil
 }

@@ -35,6 +35,9 @@ type bulkOutcome struct {
 	Failures        []string `json:"failures,omitempty"`
 	LostCount       uint64   `json:"lost_count,omitempty"`
 	LostDocumentIDs []string `json:"lost_document_ids,omitempty"`
+	// Part is empty if the file does not record it.
+	Part                string `json:"part,omitempty"`
+	MissingWindowsCount uint64 `json:"missing_windows_count,omitempty"`
 }
 
 func addBulkFlags(command *cobra.Command) *bulkFlags {

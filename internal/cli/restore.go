@@ -43,16 +43,16 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		if len(missingIDs) > 0 {
-			return fmt.Errorf("--document: the backup does not hold %q", missingIDs)
+			return fmt.Errorf("--document: the backup does not hold %q.%s", missingIDs, summary.describePart())
 		}
 		if len(missingPrefixes) > 0 {
-			return fmt.Errorf("--prefix: the backup holds no document under %q", missingPrefixes)
+			return fmt.Errorf("--prefix: the backup holds no document under %q.%s", missingPrefixes, summary.describePart())
 		}
 		if options.AddedPrefix != "" && options.SelectsAll() && !*isAllIntended {
 			return fmt.Errorf("--add-prefix would let every token that covers %q read all %d documents of the backup: "+
 				"select documents with --prefix or --document, or confirm with --all", options.AddedPrefix, summary.DocumentCount)
 		}
-		warnOfLostDocuments(command, summary)
+		summary.printWarnings(command)
 		if summary.FailureCount > 0 {
 			command.PrintErrf("Warning: the backup lacks %d documents or home shards; `bivane backup --verify` lists them.\n",
 				summary.FailureCount)
@@ -70,12 +70,11 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		outcome := bulkOutcome{
-			BackupStartedAt: summary.StartedAt, DocumentCount: cluster.Progress.DocumentCount.Load(),
-			FailureCount: cluster.Progress.FailureCount.Load(), Failures: cluster.ListFailures(),
-		}
-		return flags.printOutcome(command, outcome, fmt.Sprintf("Restored and verified %d documents as of %s.",
-			outcome.DocumentCount, summary.StartedAt))
+		outcome := summary.newOutcome()
+		outcome.DocumentCount = cluster.Progress.DocumentCount.Load()
+		outcome.FailureCount, outcome.Failures = cluster.Progress.FailureCount.Load(), cluster.ListFailures()
+		return flags.printOutcome(command, outcome, fmt.Sprintf("Restored and verified %d documents as of %s.%s",
+			outcome.DocumentCount, summary.StartedAt, summary.describePart()))
 	}
 	return command
 }

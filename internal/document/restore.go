@@ -29,9 +29,18 @@ func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
 		data: data, reply: reply,
 		isCurrent: func() bool { return s.pipeline.state.Seq == previousSeq },
 		finish: func(partIndexes []uint64) {
-			s.replyWhenApplied(reply, s.acceptPart(request, partIndexes))
+			isRepeated := request.PartIndex < getNextPartIndex(s.pipeline.state)
+			failure := s.acceptPart(request, partIndexes)
+			s.awaitReply(&pendingReply{split: s, reply: reply, response: wire.Response{Error: failure, IsPartRepeated: isRepeated}})
 		},
 	})
+}
+
+func getNextPartIndex(state *wire.DocumentState) uint32 {
+	if state.Restore == nil {
+		return 0
+	}
+	return state.Restore.PartIndex + 1
 }
 
 func hasStagedEdit(part *wire.DocumentPart) bool {
@@ -40,10 +49,7 @@ func hasStagedEdit(part *wire.DocumentPart) bool {
 
 func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Error {
 	pipeline, part := s.getPipeline(), cmp.Or(request.Part, &wire.DocumentPart{})
-	state, nextIndex := pipeline.state, uint32(0)
-	if state.Restore != nil {
-		nextIndex = state.Restore.PartIndex + 1
-	}
+	state, nextIndex := pipeline.state, getNextPartIndex(pipeline.state)
 	switch {
 	case state.Restore == nil && state.Seq > 0, state.Restore != nil && state.Restore.RestoreId != request.RestoreId:
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH,

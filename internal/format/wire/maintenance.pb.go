@@ -204,7 +204,7 @@ type MaintenanceResult struct {
 	Response  *Response              `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
 	Diagnosis *Diagnosis             `protobuf:"bytes,2,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	Sites     []string               `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
-	// The node's wire format, which determines the fields of a backup that it stores. Formats 1 and 2 omit it.
+	// For list_sites: the node's wire format, which determines the fields of a document. Earlier releases omit it.
 	WireVersion   uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

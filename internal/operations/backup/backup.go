@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/operations/backup/archive"
 )
 
@@ -22,15 +24,26 @@ const (
 	maxCopyAttempts       = 5
 )
 
-var errCompacted = errors.New("the document was compacted during each attempt to copy it")
+var errReplaced = errors.New("a snapshot, restore or revival replaced the document's edits during each attempt to copy it")
 
 // WriteBackup copies the documents of partition to output. Each is a consistent prefix with every
 // edit that was acknowledged before the call. The summary lists those that could not be read.
 func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, partition Partition) error {
-	summary := &archive.Summary{StartedAt: time.Now().UTC().Format(time.RFC3339)}
+	summary := &archive.Summary{
+		StartedAt:      time.Now().UTC().Format(time.RFC3339),
+		PartitionIndex: uint32(partition.Index), PartitionCount: uint32(partition.Count),
+	}
+	listed, err := c.listSites(ctx)
+	if err != nil {
+		return err
+	}
+	// Of the releases that state no format, readPage recognizes the one whose reads have no client windows.
+	if listed.WireVersion != 0 && listed.WireVersion != link.WireVersion {
+		return errOtherRelease
+	}
 	largeDocuments := semaphore.NewWeighted(maxPendingBytes)
 	var outputMutex sync.Mutex
-	err := c.visitDocuments(ctx, partition, func(ctx context.Context, listed *wire.KeyedRecord) error {
+	err = c.visitDocuments(ctx, partition, func(ctx context.Context, listed *wire.KeyedRecord) error {
 		document, err := c.copyDocument(ctx, listed, largeDocuments)
 		outputMutex.Lock()
 		defer outputMutex.Unlock()
@@ -66,7 +79,7 @@ func (c *Cluster) copyDocument(
 		if client.GetErrorCode(err) == protocol.CodeDeleted {
 			break
 		}
-		if !errors.Is(err, errCompacted) || attemptCount == maxCopyAttempts {
+		if !errors.Is(err, errReplaced) || attemptCount == maxCopyAttempts {
 			return attempt.document, err
 		}
 	}
@@ -85,32 +98,52 @@ type documentCopy struct {
 	largeDocuments *semaphore.Weighted
 	// heldBytes is the document's part of largeDocuments.
 	heldBytes int64
+	// historyID is that of the first page, and 0 before it.
+	historyID uint64
 }
 
 func (d *documentCopy) readParts(ctx context.Context) error {
 	defer func() { d.largeDocuments.Release(d.heldBytes) }()
-	response, err := d.submitRequest(ctx, newRead(0, &wire.Backup{}))
+	response, err := d.readPage(ctx, newRead(0, &wire.Backup{}))
 	firstSeq := response.GetPage().GetSeq()
 	for err == nil && response.MoreClients {
 		d.addPart(response)
 		next := &wire.Backup{AfterClientId: &response.Clients[len(response.Clients)-1].ClientId}
-		response, err = d.submitRequest(ctx, newRead(0, next))
+		response, err = d.readPage(ctx, newRead(0, next))
 	}
 	if response.GetExpiredSeq() > firstSeq {
 		// A client that arrived after its part of the windows was read may be behind the watermark.
-		return errCompacted
+		return errReplaced
 	}
 	for endSeq := response.GetPage().GetSeq(); err == nil; {
 		if snapshot := response.Page.Snapshot; snapshot != nil && (snapshot.Seq > firstSeq || d.document.Seq > 0) {
-			return errCompacted
+			return errReplaced
 		}
 		d.addPart(response)
 		if d.document.Seq >= endSeq {
 			break
 		}
-		response, err = d.submitRequest(ctx, newRead(d.document.Seq, nil))
+		response, err = d.readPage(ctx, newRead(d.document.Seq, nil))
 	}
 	return err
+}
+
+// readPage returns errReplaced unless the page belongs to the history of the first one.
+func (d *documentCopy) readPage(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	response, err := d.submitRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	d.historyID = cmp.Or(d.historyID, response.Page.GetHistoryId())
+	switch response.Page.GetHistoryId() {
+	case 0:
+		// A node without history IDs ignores Read.backup, and answers an ordinary read.
+		return nil, callError{errOtherRelease}
+	case d.historyID:
+		return response, nil
+	default:
+		return nil, errReplaced
+	}
 }
 
 func newRead(after uint64, windows *wire.Backup) *wire.Request {
@@ -145,4 +178,12 @@ func (d *documentCopy) addPart(response *wire.Response) {
 	d.document.Parts, d.document.OwnerSite = append(d.document.Parts, part), page.Owner
 	d.document.Seq += page.Snapshot.GetSeq() + uint64(len(page.Edits))
 	d.cluster.Progress.ByteCount.Add(uint64(len(part)))
+}
+
+// LacksClientWindows reports whether document has a snapshot but no window, which its edits cannot rebuild.
+// Windows and the watermark are in the first part, and a document with edits has at least one of them.
+func LacksClientWindows(document *archive.Document) bool {
+	first := &wire.DocumentPart{}
+	return len(document.Parts) > 0 && first.UnmarshalVT(document.Parts[0]) == nil &&
+		first.Snapshot != nil && len(first.Clients) == 0 && first.ExpiredSeq == 0
 }

@@ -32,7 +32,7 @@ func TestLargeDocumentsAreReadWithinTheLimitAndOutlastAnOverload(t *testing.T) {
 				assert.LessOrEqual(t, readingBytes.Add(sizeBytes), int64(maxPendingBytes))
 				time.Sleep(time.Second)
 				readingBytes.Add(-sizeBytes)
-				response.Page = &wire.Page{Seq: 1, Snapshot: &wire.Snapshot{Seq: 1}}
+				response.Page = &wire.Page{HistoryId: 1, Seq: 1, Snapshot: &wire.Snapshot{Seq: 1}}
 			}
 			return &wire.MaintenanceResult{Response: response}, nil
 		}}

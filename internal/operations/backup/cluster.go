@@ -20,7 +20,9 @@ import (
 const (
 	// retryTimeout is how long a step is repeated after retryable errors. It covers a failover and P5.
 	retryTimeout = 15 * time.Second
-	retryDelay   = 250 * time.Millisecond
+	// overloadTimeout replaces retryTimeout while the errors say that a node is overloaded.
+	overloadTimeout = 5 * time.Minute
+	retryDelay      = 250 * time.Millisecond
 	// maxListedFailures bounds the errors that are kept; all are counted.
 	maxListedFailures = 1000
 	shardConcurrency  = 128
@@ -28,7 +30,12 @@ const (
 	maxPendingBytes = 32 << 20
 )
 
-var errLost = errors.New("it is lost, because the nodes of all its replicas were removed")
+var (
+	errLost = errors.New("it is lost, because the nodes of all its replicas were removed")
+	// A node ignores the fields that it does not know, and so does the command.
+	errOtherRelease = errors.New("the node runs a release with another wire format, so a part of each document " +
+		"would be omitted: run the command with that node's own binary")
+)
 
 // Cluster is the target of one command.
 type Cluster struct {
@@ -47,7 +54,7 @@ type Progress struct {
 	ShardCount, DocumentCount, ByteCount, FailureCount atomic.Uint64
 }
 
-// callError is an error of Cluster.Call.
+// callError says that the node cannot be used, and ends the command.
 type callError struct{ error }
 
 func (e callError) Unwrap() error { return e.error }
@@ -58,9 +65,15 @@ type sizeError struct {
 	sizeBytes uint64
 }
 
+// listSites returns the sites that can take documents, and the node's wire format.
+func (c *Cluster) listSites(ctx context.Context) (*wire.MaintenanceResult, error) {
+	return c.Call(ctx, &wire.MaintenanceCall{Operation: &wire.MaintenanceCall_ListSites{ListSites: true}})
+}
+
 // submitRequest runs request at the owner of key. A refusal is a *protocol.Error.
 func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, request *wire.Request) (*wire.Response, error) {
 	call := &wire.MaintenanceCall{Key: key, EntrySite: entrySite, Operation: &wire.MaintenanceCall_Request{Request: request}}
+	overloadDeadline := time.Now().Add(overloadTimeout)
 	for deadline := time.Now().Add(retryTimeout); ; {
 		result, err := c.Call(ctx, call)
 		if err != nil {
@@ -76,11 +89,10 @@ func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, requ
 		if failure.SizeBytes > 0 {
 			return nil, sizeError{problem.FromWire(failure), failure.SizeBytes}
 		}
-		// Overload only makes the command slower.
 		if failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED && failure.RetryAfterMs > 0 {
 			deadline = time.Now().Add(retryTimeout)
 		}
-		if !failure.IsRetryable() || time.Now().After(deadline) {
+		if !failure.IsRetryable() || time.Now().After(deadline) || time.Now().After(overloadDeadline) {
 			return nil, problem.FromWire(failure)
 		}
 		select {

@@ -16,6 +16,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/operations/backup/archive"
 	"github.com/bivane/fabric/internal/security/auth"
 )
@@ -38,9 +39,12 @@ func (o RestoreOptions) selectsDocument(documentID string) bool {
 // RestoreBackup writes the documents of a backup to the cluster, and reads each back to verify it. It
 // never changes a document that has other content, and may be repeated.
 func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options RestoreOptions) error {
-	listed, err := c.Call(ctx, &wire.MaintenanceCall{Operation: &wire.MaintenanceCall_ListSites{ListSites: true}})
+	listed, err := c.listSites(ctx)
 	if err != nil {
 		return err
+	}
+	if listed.WireVersion != link.WireVersion {
+		return errOtherRelease
 	}
 	if len(listed.Sites) == 0 {
 		return errors.New("no site can take documents: all are draining or full")
@@ -81,6 +85,8 @@ type documentRestore struct {
 	cluster   *Cluster
 	document  *archive.Document
 	key, site string
+	// isRepeated is true if an earlier request had written the last part.
+	isRepeated bool
 }
 
 func (c *Cluster) restoreDocument(ctx context.Context, document *archive.Document, site string) error {
@@ -136,32 +142,42 @@ func (r *documentRestore) writeParts(ctx context.Context, parts [][]byte) (*cont
 			return nil, fmt.Errorf("part %d is malformed: %w", index, err)
 		}
 		content.addContent(request.Part.Snapshot, request.Part.Edits, r.document.Seq)
-		if _, err := r.cluster.submitRequest(ctx, r.site, r.key,
-			&wire.Request{Operation: &wire.Request_Restore{Restore: request}}); err != nil {
+		response, err := r.cluster.submitRequest(ctx, r.site, r.key, &wire.Request{Operation: &wire.Request_Restore{Restore: request}})
+		if err != nil {
 			return nil, err
 		}
+		r.isRepeated = response.IsPartRepeated
 		r.cluster.Progress.ByteCount.Add(uint64(len(encoded)))
 	}
 	return content, nil
 }
 
+// verifyContent reads the document back. It accepts later edits only if this command has written the
+// document, because otherwise it found a document with other content.
 func (r *documentRestore) verifyContent(ctx context.Context, expected *contentDigest) error {
 	actual := newContentDigest()
-	for hasMore := true; hasMore && actual.seq < expected.seq; {
+	for hasMore := true; hasMore; {
 		response, err := r.cluster.submitRequest(ctx, r.site, r.key, newRead(actual.seq, nil))
 		if err != nil {
 			return err
 		}
-		if response.Page.Snapshot.GetSeq() > expected.snapshotSeq {
-			return nil // A client has compacted the restored document.
+		page := response.Page
+		if r.isRepeated && page.Seq > expected.seq {
+			return fmt.Errorf("it was restored earlier up to seq %d, and now has other content, up to seq %d", expected.seq, page.Seq)
 		}
-		actual.addContent(response.Page.Snapshot, response.Page.Edits, expected.seq)
-		hasMore = actual.seq < response.Page.Seq
+		actual.addContent(page.Snapshot, page.Edits, expected.seq)
+		hasMore = actual.seq < min(page.Seq, expected.seq)
 	}
-	if actual.hash.Sum64() != expected.hash.Sum64() {
+	switch {
+	case actual.hash.Sum64() == expected.hash.Sum64():
+		return nil
+	case r.isRepeated:
+		return fmt.Errorf("it was restored earlier, and now has other content up to seq %d", expected.seq)
+	case actual.snapshotSeq > expected.snapshotSeq:
+		return fmt.Errorf("it was written, but a snapshot at seq %d replaced its content before that could be verified", actual.snapshotSeq)
+	default:
 		return fmt.Errorf("the content up to seq %d differs from the backup", expected.seq)
 	}
-	return nil
 }
 
 // contentDigest hashes a snapshot and edits, however they are divided into pages.

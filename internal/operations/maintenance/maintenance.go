@@ -110,7 +110,7 @@ func isAllowed(request *wire.Request) bool {
 
 func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
 	e.Overlay.CrawlSites(func(sites, _ []*overlay.Site) {
-		result := &wire.MaintenanceResult{}
+		result := &wire.MaintenanceResult{WireVersion: link.WireVersion}
 		for _, site := range sites {
 			if site.CanHost() {
 				result.Sites = append(result.Sites, site.Name())
