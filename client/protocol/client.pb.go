@@ -1338,18 +1338,21 @@ type Append struct {
 	// sends no later edit before the result. "expected_seq_mismatch" does not consume the client_seq.
 	ExpectedSeq *uint64 `protobuf:"varint,3,opt,name=expected_seq,json=expectedSeq,proto3,oneof" json:"expected_seq,omitempty"`
 	// A seq that the document had reached before the client first sent any of these edits with a known_seq
-	// above 0. It lets the document forget the client once over 8,000 others have written since. The edits
-	// then get "client_expired", which means that they may have been applied.
+	// above 0, or 0 if the client knows no recent seq yet. The field also says that the client handles
+	// "already_applied", so the document may trim its window once many other clients have written.
 	//
-	// 0 means that the client knows no recent seq yet. A document that has forgotten clients answers that
-	// with a retryable error. An edit that is applied with 0, or without the field, makes the document
-	// keep a small record of the client permanently.
+	// Its value matters only for a client that a document with forgotten clients does not know. An old
+	// one then gets "client_expired", which means that the edits may have been applied, and 0 gets a
+	// retryable error.
 	KnownSeq *uint64 `protobuf:"varint,4,opt,name=known_seq,json=knownSeq,proto3,oneof" json:"known_seq,omitempty"`
 	// Every earlier edit of the client has been acknowledged. With this and a recent known_seq, a client
 	// that the document has forgotten continues at first_client_seq.
 	IsFirstUnacknowledged bool `protobuf:"varint,5,opt,name=is_first_unacknowledged,json=isFirstUnacknowledged,proto3" json:"is_first_unacknowledged,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If client_id belongs to another subject, the edits get "client_id_taken" instead of an alias. Set it
+	// for edits that another subject may have sent already, which an alias would apply again.
+	RefusesAlias  *bool `protobuf:"varint,6,opt,name=refuses_alias,json=refusesAlias,proto3,oneof" json:"refuses_alias,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
@@ -1413,6 +1416,13 @@ func (x *Append) GetKnownSeq() uint64 {
 func (x *Append) GetIsFirstUnacknowledged() bool {
 	if x != nil {
 		return x.IsFirstUnacknowledged
+	}
+	return false
+}
+
+func (x *Append) GetRefusesAlias() bool {
+	if x != nil && x.RefusesAlias != nil {
+		return *x.RefusesAlias
 	}
 	return false
 }
@@ -3356,16 +3366,18 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rforward_count\x18\x01 \x01(\rR\fforwardCount\x12\x1f\n" +
 	"\vlookup_hops\x18\x02 \x01(\rR\n" +
 	"lookupHops\x12%\n" +
-	"\x0eredirect_count\x18\x03 \x01(\rR\rredirectCount\"\xe9\x01\n" +
+	"\x0eredirect_count\x18\x03 \x01(\rR\rredirectCount\"\xa5\x02\n" +
 	"\x06Append\x12(\n" +
 	"\x10first_client_seq\x18\x01 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
 	"\x05edits\x18\x02 \x03(\fR\x05edits\x12&\n" +
 	"\fexpected_seq\x18\x03 \x01(\x04H\x00R\vexpectedSeq\x88\x01\x01\x12 \n" +
 	"\tknown_seq\x18\x04 \x01(\x04H\x01R\bknownSeq\x88\x01\x01\x126\n" +
-	"\x17is_first_unacknowledged\x18\x05 \x01(\bR\x15isFirstUnacknowledgedB\x0f\n" +
+	"\x17is_first_unacknowledged\x18\x05 \x01(\bR\x15isFirstUnacknowledged\x12(\n" +
+	"\rrefuses_alias\x18\x06 \x01(\bH\x02R\frefusesAlias\x88\x01\x01B\x0f\n" +
 	"\r_expected_seqB\f\n" +
 	"\n" +
-	"_known_seq\"\xc1\x01\n" +
+	"_known_seqB\x10\n" +
+	"\x0e_refuses_alias\"\xc1\x01\n" +
 	"\fAppendResult\x12(\n" +
 	"\x10first_client_seq\x18\x01 \x01(\x04R\x0efirstClientSeq\x12)\n" +
 	"\x04acks\x18\x02 \x03(\v2\x15.bivane.client.v1.AckR\x04acks\x12-\n" +

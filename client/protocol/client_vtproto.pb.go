@@ -579,6 +579,10 @@ func (m *Append) CloneVT() *Append {
 		tmpVal := *rhs
 		r.KnownSeq = &tmpVal
 	}
+	if rhs := m.RefusesAlias; rhs != nil {
+		tmpVal := *rhs
+		r.RefusesAlias = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2495,6 +2499,16 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusesAlias != nil {
+		i--
+		if *m.RefusesAlias {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsFirstUnacknowledged {
 		i--
@@ -4730,6 +4744,9 @@ func (m *Append) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.KnownSeq))
 	}
 	if m.IsFirstUnacknowledged {
+		n += 2
+	}
+	if m.RefusesAlias != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8317,6 +8334,27 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFirstUnacknowledged = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesAlias", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.RefusesAlias = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

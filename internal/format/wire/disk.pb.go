@@ -361,12 +361,16 @@ type DocumentCommand struct {
 	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
 	// If set, the command has one edit, whose data is only a digest.
 	LargeEdit *LargeEdit `protobuf:"bytes,21,opt,name=large_edit,json=largeEdit,proto3" json:"large_edit,omitempty"`
-	// Bit n % 8 of byte n / 8 is set if edit n came with a known_seq above 0. Missing bytes are 0.
+	// Bit n % 8 of byte n / 8 is set if edit n keeps ClientWindow.is_expirable set. Missing bytes are 0.
 	ExpirableMask []byte `protobuf:"bytes,6,opt,name=expirable_mask,json=expirableMask,proto3" json:"expirable_mask,omitempty"`
 	// If set, it replaces DocumentState.client_retention.
 	ClientRetention *ClientRetention `protobuf:"bytes,25,opt,name=client_retention,json=clientRetention,proto3" json:"client_retention,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of edits that came from an Append with is_anonymous.
+	AnonymousCount uint32 `protobuf:"varint,26,opt,name=anonymous_count,json=anonymousCount,proto3" json:"anonymous_count,omitempty"`
+	// Windows that the owner has rebuilt from the edits by which client_retention lowers its expired watermark.
+	RebuiltClients []*ClientHistory `protobuf:"bytes,27,rep,name=rebuilt_clients,json=rebuiltClients,proto3" json:"rebuilt_clients,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DocumentCommand) Reset() {
@@ -497,16 +501,33 @@ func (x *DocumentCommand) GetClientRetention() *ClientRetention {
 	return nil
 }
 
+func (x *DocumentCommand) GetAnonymousCount() uint32 {
+	if x != nil {
+		return x.AnonymousCount
+	}
+	return 0
+}
+
+func (x *DocumentCommand) GetRebuiltClients() []*ClientHistory {
+	if x != nil {
+		return x.RebuiltClients
+	}
+	return nil
+}
+
 // ClientRetention says what a document still remembers of each client, by the seq of the client's last
 // edit. It is immutable.
 type ClientRetention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At or before this watermark, an expirable window has only its last few edits, and another only a few hashes.
+	// At or before this watermark, an expirable window has only its last few edits.
 	Trimmed *Watermark `protobuf:"bytes,1,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	// At or before this watermark, an expirable client has no window.
-	Expired       *Watermark `protobuf:"bytes,2,opt,name=expired,proto3" json:"expired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// At or before this watermark, an expirable client has no window. Only disk format 3 raises it, and it
+	// falls as windows are rebuilt from the log.
+	Expired *Watermark `protobuf:"bytes,2,opt,name=expired,proto3" json:"expired,omitempty"`
+	// It takes the role of expired for the client IDs that a gateway generates for one request.
+	ExpiredRequests *Watermark `protobuf:"bytes,3,opt,name=expired_requests,json=expiredRequests,proto3" json:"expired_requests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClientRetention) Reset() {
@@ -549,6 +570,13 @@ func (x *ClientRetention) GetTrimmed() *Watermark {
 func (x *ClientRetention) GetExpired() *Watermark {
 	if x != nil {
 		return x.Expired
+	}
+	return nil
+}
+
+func (x *ClientRetention) GetExpiredRequests() *Watermark {
+	if x != nil {
+		return x.ExpiredRequests
 	}
 	return nil
 }
@@ -612,9 +640,9 @@ type ClientCounts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Edits that made a window longer than a trimmed one since the last step of ClientRetention.trimmed.
 	UntrimmedCount uint32 `protobuf:"varint,1,opt,name=untrimmed_count,json=untrimmedCount,proto3" json:"untrimmed_count,omitempty"`
-	// Windows that were started since the last step of ClientRetention.expired.
+	// Anonymous appends since the last step of ClientRetention.expired_requests.
 	StartedCount uint32 `protobuf:"varint,2,opt,name=started_count,json=startedCount,proto3" json:"started_count,omitempty"`
-	// Size of the trimmed windows of all clients that are not expirable.
+	// Estimated size of the windows that never expire, once they are trimmed.
 	PermanentBytes uint64 `protobuf:"varint,3,opt,name=permanent_bytes,json=permanentBytes,proto3" json:"permanent_bytes,omitempty"`
 	// A watermark has advanced since this replica last started to sweep its stored windows.
 	NeedsSweep bool `protobuf:"varint,4,opt,name=needs_sweep,json=needsSweep,proto3" json:"needs_sweep,omitempty"`
@@ -1021,15 +1049,17 @@ type ClientWindow struct {
 	Hashes        []uint64               `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	// Empty until an edit with a subject continues the window.
 	Subject string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
-	// Every edit since the start of the window came with a known_seq above 0.
+	// The watermarks of ClientRetention apply to the window.
 	IsExpirable bool `protobuf:"varint,5,opt,name=is_expirable,json=isExpirable,proto3" json:"is_expirable,omitempty"`
-	// The edits before those in seqs, which have no hash, as runs of consecutive seqs. Each run has two
-	// numbers: its first seq less the last seq of the run before it, and its length.
+	// The edits before those in seqs, whose hashes disk format 3 has dropped, as runs of consecutive seqs.
+	// Each run has two numbers: its first seq less the last seq of the run before it, and its length.
 	OlderRuns []uint64 `protobuf:"varint,6,rep,packed,name=older_runs,json=olderRuns,proto3" json:"older_runs,omitempty"`
 	// The hash of the first edit in older_runs, or 0.
-	FirstHash     uint64 `protobuf:"fixed64,7,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstHash uint64 `protobuf:"fixed64,7,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	// The last client_seq that was applied without a subject, if subject is set.
+	SharedClientSeq uint64 `protobuf:"varint,8,opt,name=shared_client_seq,json=sharedClientSeq,proto3" json:"shared_client_seq,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClientWindow) Reset() {
@@ -1107,6 +1137,13 @@ func (x *ClientWindow) GetOlderRuns() []uint64 {
 func (x *ClientWindow) GetFirstHash() uint64 {
 	if x != nil {
 		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *ClientWindow) GetSharedClientSeq() uint64 {
+	if x != nil {
+		return x.SharedClientSeq
 	}
 	return 0
 }
@@ -1280,7 +1317,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\tCleanStop\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xf9\x04\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xea\x05\n" +
 	"\x0fDocumentCommand\x12!\n" +
 	"\fprevious_seq\x18\x01 \x01(\x04R\vpreviousSeq\x12*\n" +
 	"\x05edits\x18\x02 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x124\n" +
@@ -1298,10 +1335,13 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
 	"large_edit\x18\x15 \x01(\v2\x19.bivane.disk.v1.LargeEditR\tlargeEdit\x12%\n" +
 	"\x0eexpirable_mask\x18\x06 \x01(\fR\rexpirableMask\x12J\n" +
-	"\x10client_retention\x18\x19 \x01(\v2\x1f.bivane.disk.v1.ClientRetentionR\x0fclientRetention\"{\n" +
+	"\x10client_retention\x18\x19 \x01(\v2\x1f.bivane.disk.v1.ClientRetentionR\x0fclientRetention\x12'\n" +
+	"\x0fanonymous_count\x18\x1a \x01(\rR\x0eanonymousCount\x12F\n" +
+	"\x0frebuilt_clients\x18\x1b \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\x0erebuiltClients\"\xc1\x01\n" +
 	"\x0fClientRetention\x123\n" +
 	"\atrimmed\x18\x01 \x01(\v2\x19.bivane.disk.v1.WatermarkR\atrimmed\x123\n" +
-	"\aexpired\x18\x02 \x01(\v2\x19.bivane.disk.v1.WatermarkR\aexpired\"8\n" +
+	"\aexpired\x18\x02 \x01(\v2\x19.bivane.disk.v1.WatermarkR\aexpired\x12D\n" +
+	"\x10expired_requests\x18\x03 \x01(\v2\x19.bivane.disk.v1.WatermarkR\x0fexpiredRequests\"8\n" +
 	"\tWatermark\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x19\n" +
 	"\bnext_seq\x18\x02 \x01(\x04R\anextSeq\"\xc9\x01\n" +
@@ -1341,7 +1381,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"owner_site\x18\x02 \x01(\tR\townerSite\"\xdd\x01\n" +
+	"owner_site\x18\x02 \x01(\tR\townerSite\"\x89\x02\n" +
 	"\fClientWindow\x12&\n" +
 	"\x0flast_client_seq\x18\x01 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x02 \x03(\x04R\x04seqs\x12\x16\n" +
@@ -1351,7 +1391,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
 	"older_runs\x18\x06 \x03(\x04R\tolderRuns\x12\x1d\n" +
 	"\n" +
-	"first_hash\x18\a \x01(\x06R\tfirstHash\"D\n" +
+	"first_hash\x18\a \x01(\x06R\tfirstHash\x12*\n" +
+	"\x11shared_client_seq\x18\b \x01(\x04R\x0fsharedClientSeq\"D\n" +
 	"\rInitialShards\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shards\"\xe0\x01\n" +
 	"\fRetainedCopy\x12\x1d\n" +
@@ -1397,7 +1438,8 @@ var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*Edit)(nil),            // 15: bivane.wire.v1.Edit
 	(*Snapshot)(nil),        // 16: bivane.wire.v1.Snapshot
 	(*Restore)(nil),         // 17: bivane.wire.v1.Restore
-	(*KeyedRecord)(nil),     // 18: bivane.wire.v1.KeyedRecord
+	(*ClientHistory)(nil),   // 18: bivane.wire.v1.ClientHistory
+	(*KeyedRecord)(nil),     // 19: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
 	14, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
@@ -1408,19 +1450,21 @@ var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
 	17, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
 	7,  // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
 	4,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	5,  // 8: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
-	5,  // 9: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
-	9,  // 10: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	17, // 11: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	7,  // 12: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
-	4,  // 13: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	6,  // 14: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
-	18, // 15: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
+	5,  // 9: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
+	5,  // 10: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
+	5,  // 11: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
+	9,  // 12: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	17, // 13: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	7,  // 14: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
+	4,  // 15: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	6,  // 16: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
+	19, // 17: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }

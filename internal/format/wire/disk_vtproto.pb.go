@@ -120,6 +120,7 @@ func (m *DocumentCommand) CloneVT() *DocumentCommand {
 	r.Flags = m.Flags
 	r.LargeEdit = m.LargeEdit.CloneVT()
 	r.ClientRetention = m.ClientRetention.CloneVT()
+	r.AnonymousCount = m.AnonymousCount
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([]*Edit, len(rhs))
 		for k, v := range rhs {
@@ -160,6 +161,17 @@ func (m *DocumentCommand) CloneVT() *DocumentCommand {
 		copy(tmpBytes, rhs)
 		r.ExpirableMask = tmpBytes
 	}
+	if rhs := m.RebuiltClients; rhs != nil {
+		tmpContainer := make([]*ClientHistory, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *ClientHistory }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*ClientHistory)
+			}
+		}
+		r.RebuiltClients = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -178,6 +190,7 @@ func (m *ClientRetention) CloneVT() *ClientRetention {
 	r := new(ClientRetention)
 	r.Trimmed = m.Trimmed.CloneVT()
 	r.Expired = m.Expired.CloneVT()
+	r.ExpiredRequests = m.ExpiredRequests.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -342,6 +355,7 @@ func (m *ClientWindow) CloneVT() *ClientWindow {
 	r.Subject = m.Subject
 	r.IsExpirable = m.IsExpirable
 	r.FirstHash = m.FirstHash
+	r.SharedClientSeq = m.SharedClientSeq
 	if rhs := m.Seqs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -727,6 +741,39 @@ func (m *DocumentCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RebuiltClients) > 0 {
+		for iNdEx := len(m.RebuiltClients) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.RebuiltClients[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.RebuiltClients[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.AnonymousCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnonymousCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ClientRetention != nil {
 		size, err := m.ClientRetention.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -926,6 +973,16 @@ func (m *ClientRetention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiredRequests != nil {
+		size, err := m.ExpiredRequests.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Expired != nil {
 		size, err := m.Expired.MarshalToSizedBufferVT(dAtA[:i])
@@ -1397,6 +1454,11 @@ func (m *ClientWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedClientSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedClientSeq))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FirstHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstHash))
@@ -1629,11 +1691,16 @@ func (m *DocumentCommand) ResetVT() {
 		f1 := m.ExpirableMask[:0]
 		f2 := m.SnapshotPart[:0]
 		f3 := m.PartIndexes[:0]
+		for _, mm := range m.RebuiltClients {
+			mm.Reset()
+		}
+		f4 := m.RebuiltClients[:0]
 		m.Reset()
 		m.Edits = f0
 		m.ExpirableMask = f1
 		m.SnapshotPart = f2
 		m.PartIndexes = f3
+		m.RebuiltClients = f4
 	}
 }
 func (m *DocumentCommand) ReturnToVTPool() {
@@ -1843,6 +1910,21 @@ func (m *DocumentCommand) SizeVT() (n int) {
 		l = m.ClientRetention.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AnonymousCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnonymousCount))
+	}
+	if len(m.RebuiltClients) > 0 {
+		for _, e := range m.RebuiltClients {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1859,6 +1941,10 @@ func (m *ClientRetention) SizeVT() (n int) {
 	}
 	if m.Expired != nil {
 		l = m.Expired.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiredRequests != nil {
+		l = m.ExpiredRequests.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2063,6 +2149,9 @@ func (m *ClientWindow) SizeVT() (n int) {
 	}
 	if m.FirstHash != 0 {
 		n += 9
+	}
+	if m.SharedClientSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedClientSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3325,6 +3414,74 @@ func (m *DocumentCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnonymousCount", wireType)
+			}
+			m.AnonymousCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnonymousCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuiltClients", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.RebuiltClients) == cap(m.RebuiltClients) {
+				m.RebuiltClients = append(m.RebuiltClients, &ClientHistory{})
+			} else {
+				m.RebuiltClients = m.RebuiltClients[:len(m.RebuiltClients)+1]
+				if m.RebuiltClients[len(m.RebuiltClients)-1] == nil {
+					m.RebuiltClients[len(m.RebuiltClients)-1] = &ClientHistory{}
+				}
+			}
+			if unmarshal, ok := interface{}(m.RebuiltClients[len(m.RebuiltClients)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RebuiltClients[len(m.RebuiltClients)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3445,6 +3602,42 @@ func (m *ClientRetention) UnmarshalVT(dAtA []byte) error {
 				m.Expired = &Watermark{}
 			}
 			if err := m.Expired.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExpiredRequests == nil {
+				m.ExpiredRequests = &Watermark{}
+			}
+			if err := m.ExpiredRequests.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4791,6 +4984,25 @@ func (m *ClientWindow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FirstHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedClientSeq", wireType)
+			}
+			m.SharedClientSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedClientSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

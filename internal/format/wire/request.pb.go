@@ -728,9 +728,10 @@ type Append struct {
 	PersonId uint32 `protobuf:"fixed32,14,opt,name=person_id,json=personId,proto3" json:"person_id,omitempty"`
 	// The client's token has the claim "placement": false.
 	IsBot bool `protobuf:"varint,15,opt,name=is_bot,json=isBot,proto3" json:"is_bot,omitempty"`
-	// See bivane.client.v1.Append for these two fields.
+	// See bivane.client.v1.Append for these three fields.
 	KnownSeq              *uint64 `protobuf:"varint,7,opt,name=known_seq,json=knownSeq,proto3,oneof" json:"known_seq,omitempty"`
 	IsFirstUnacknowledged bool    `protobuf:"varint,8,opt,name=is_first_unacknowledged,json=isFirstUnacknowledged,proto3" json:"is_first_unacknowledged,omitempty"`
+	RefusesAlias          bool    `protobuf:"varint,25,opt,name=refuses_alias,json=refusesAlias,proto3" json:"refuses_alias,omitempty"`
 	// The gateway has generated client_id for this one request, so it chooses known_seq itself.
 	IsAnonymous bool `protobuf:"varint,23,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
 	// For an append in a session: the initial Request.elapsed_ms.
@@ -856,6 +857,13 @@ func (x *Append) GetKnownSeq() uint64 {
 func (x *Append) GetIsFirstUnacknowledged() bool {
 	if x != nil {
 		return x.IsFirstUnacknowledged
+	}
+	return false
+}
+
+func (x *Append) GetRefusesAlias() bool {
+	if x != nil {
+		return x.RefusesAlias
 	}
 	return false
 }
@@ -2037,15 +2045,16 @@ func (x *Backup) GetMaxSizeBytes() uint64 {
 
 // ClientHistory is the window of one client (I4), oldest edit first.
 type ClientHistory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	LastClientSeq uint64                 `protobuf:"varint,2,opt,name=last_client_seq,json=lastClientSeq,proto3" json:"last_client_seq,omitempty"`
-	Seqs          []uint64               `protobuf:"varint,3,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
-	Hashes        []uint64               `protobuf:"fixed64,4,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	Subject       string                 `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
-	IsExpirable   bool                   `protobuf:"varint,6,opt,name=is_expirable,json=isExpirable,proto3" json:"is_expirable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ClientId        string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	LastClientSeq   uint64                 `protobuf:"varint,2,opt,name=last_client_seq,json=lastClientSeq,proto3" json:"last_client_seq,omitempty"`
+	Seqs            []uint64               `protobuf:"varint,3,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
+	Hashes          []uint64               `protobuf:"fixed64,4,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	Subject         string                 `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	IsExpirable     bool                   `protobuf:"varint,6,opt,name=is_expirable,json=isExpirable,proto3" json:"is_expirable,omitempty"`
+	SharedClientSeq uint64                 `protobuf:"varint,7,opt,name=shared_client_seq,json=sharedClientSeq,proto3" json:"shared_client_seq,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClientHistory) Reset() {
@@ -2120,6 +2129,13 @@ func (x *ClientHistory) GetIsExpirable() bool {
 	return false
 }
 
+func (x *ClientHistory) GetSharedClientSeq() uint64 {
+	if x != nil {
+		return x.SharedClientSeq
+	}
+	return 0
+}
+
 // DocumentPart is one part of a backed-up document. The windows come first, then the snapshot, then
 // the edits. A window includes every edit up to the snapshot, and may include later ones.
 type DocumentPart struct {
@@ -2130,9 +2146,11 @@ type DocumentPart struct {
 	// DocumentFlag bits.
 	Flags uint32 `protobuf:"varint,20,opt,name=flags,proto3" json:"flags,omitempty"`
 	// An expirable client whose last edit is at or before this seq may have no window.
-	ExpiredSeq    uint64 `protobuf:"varint,21,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiredSeq uint64 `protobuf:"varint,21,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
+	// It takes the role of expired_seq for the client IDs that a gateway generates for one request.
+	ExpiredRequestSeq uint64 `protobuf:"varint,22,opt,name=expired_request_seq,json=expiredRequestSeq,proto3" json:"expired_request_seq,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DocumentPart) Reset() {
@@ -2196,6 +2214,13 @@ func (x *DocumentPart) GetFlags() uint32 {
 func (x *DocumentPart) GetExpiredSeq() uint64 {
 	if x != nil {
 		return x.ExpiredSeq
+	}
+	return 0
+}
+
+func (x *DocumentPart) GetExpiredRequestSeq() uint64 {
+	if x != nil {
+		return x.ExpiredRequestSeq
 	}
 	return 0
 }
@@ -2314,9 +2339,10 @@ type Response struct {
 	// For ShardList.
 	Listing *ShardListing `protobuf:"bytes,50,opt,name=listing,proto3" json:"listing,omitempty"`
 	// For Backup.
-	Clients     []*ClientHistory `protobuf:"bytes,51,rep,name=clients,proto3" json:"clients,omitempty"`
-	MoreClients bool             `protobuf:"varint,52,opt,name=more_clients,json=moreClients,proto3" json:"more_clients,omitempty"`
-	ExpiredSeq  uint64           `protobuf:"varint,53,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
+	Clients           []*ClientHistory `protobuf:"bytes,51,rep,name=clients,proto3" json:"clients,omitempty"`
+	MoreClients       bool             `protobuf:"varint,52,opt,name=more_clients,json=moreClients,proto3" json:"more_clients,omitempty"`
+	ExpiredSeq        uint64           `protobuf:"varint,53,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
+	ExpiredRequestSeq uint64           `protobuf:"varint,58,opt,name=expired_request_seq,json=expiredRequestSeq,proto3" json:"expired_request_seq,omitempty"`
 	// For Restore: an earlier request has written the part.
 	IsPartRepeated bool `protobuf:"varint,59,opt,name=is_part_repeated,json=isPartRepeated,proto3" json:"is_part_repeated,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2510,6 +2536,13 @@ func (x *Response) GetMoreClients() bool {
 func (x *Response) GetExpiredSeq() uint64 {
 	if x != nil {
 		return x.ExpiredSeq
+	}
+	return 0
+}
+
+func (x *Response) GetExpiredRequestSeq() uint64 {
+	if x != nil {
+		return x.ExpiredRequestSeq
 	}
 	return 0
 }
@@ -3206,7 +3239,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.bivane.wire.v1.RequestR\arequest\x12 \n" +
 	"\fis_for_owner\x18\x04 \x01(\bR\n" +
-	"isForOwner\"\xc2\x04\n" +
+	"isForOwner\"\xe7\x04\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -3220,7 +3253,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tperson_id\x18\x0e \x01(\aR\bpersonId\x12\x15\n" +
 	"\x06is_bot\x18\x0f \x01(\bR\x05isBot\x12 \n" +
 	"\tknown_seq\x18\a \x01(\x04H\x01R\bknownSeq\x88\x01\x01\x126\n" +
-	"\x17is_first_unacknowledged\x18\b \x01(\bR\x15isFirstUnacknowledged\x12!\n" +
+	"\x17is_first_unacknowledged\x18\b \x01(\bR\x15isFirstUnacknowledged\x12#\n" +
+	"\rrefuses_alias\x18\x19 \x01(\bR\frefusesAlias\x12!\n" +
 	"\fis_anonymous\x18\x17 \x01(\bR\visAnonymous\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x18 \x01(\rR\telapsedMsB\x0f\n" +
@@ -3310,21 +3344,23 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06Backup\x12+\n" +
 	"\x0fafter_client_id\x18\x01 \x01(\tH\x00R\rafterClientId\x88\x01\x01\x12$\n" +
 	"\x0emax_size_bytes\x18\x02 \x01(\x04R\fmaxSizeBytesB\x12\n" +
-	"\x10_after_client_id\"\xbd\x01\n" +
+	"\x10_after_client_id\"\xe9\x01\n" +
 	"\rClientHistory\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12&\n" +
 	"\x0flast_client_seq\x18\x02 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x03 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\x06R\x06hashes\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\tR\asubject\x12!\n" +
-	"\fis_expirable\x18\x06 \x01(\bR\visExpirable\"\xe0\x01\n" +
+	"\fis_expirable\x18\x06 \x01(\bR\visExpirable\x12*\n" +
+	"\x11shared_client_seq\x18\a \x01(\x04R\x0fsharedClientSeq\"\x90\x02\n" +
 	"\fDocumentPart\x127\n" +
 	"\aclients\x18\x01 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x124\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12*\n" +
 	"\x05edits\x18\x03 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x12\x14\n" +
 	"\x05flags\x18\x14 \x01(\rR\x05flags\x12\x1f\n" +
 	"\vexpired_seq\x18\x15 \x01(\x04R\n" +
-	"expiredSeq\"\x98\x01\n" +
+	"expiredSeq\x12.\n" +
+	"\x13expired_request_seq\x18\x16 \x01(\x04R\x11expiredRequestSeq\"\x98\x01\n" +
 	"\aRestore\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
@@ -3332,7 +3368,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xcd\a\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xfd\a\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3366,7 +3402,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\aclients\x183 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x12!\n" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\x12\x1f\n" +
 	"\vexpired_seq\x185 \x01(\x04R\n" +
-	"expiredSeq\x12(\n" +
+	"expiredSeq\x12.\n" +
+	"\x13expired_request_seq\x18: \x01(\x04R\x11expiredRequestSeq\x12(\n" +
 	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +

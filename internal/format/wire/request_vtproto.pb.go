@@ -211,6 +211,7 @@ func (m *Append) CloneVT() *Append {
 	r.PersonId = m.PersonId
 	r.IsBot = m.IsBot
 	r.IsFirstUnacknowledged = m.IsFirstUnacknowledged
+	r.RefusesAlias = m.RefusesAlias
 	r.IsAnonymous = m.IsAnonymous
 	r.ElapsedMs = m.ElapsedMs
 	if rhs := m.Edits; rhs != nil {
@@ -635,6 +636,7 @@ func (m *ClientHistory) CloneVT() *ClientHistory {
 	r.LastClientSeq = m.LastClientSeq
 	r.Subject = m.Subject
 	r.IsExpirable = m.IsExpirable
+	r.SharedClientSeq = m.SharedClientSeq
 	if rhs := m.Seqs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -664,6 +666,7 @@ func (m *DocumentPart) CloneVT() *DocumentPart {
 	r.Snapshot = m.Snapshot.CloneVT()
 	r.Flags = m.Flags
 	r.ExpiredSeq = m.ExpiredSeq
+	r.ExpiredRequestSeq = m.ExpiredRequestSeq
 	if rhs := m.Clients; rhs != nil {
 		tmpContainer := make([]*ClientHistory, len(rhs))
 		for k, v := range rhs {
@@ -735,6 +738,7 @@ func (m *Response) CloneVT() *Response {
 	r.Listing = m.Listing.CloneVT()
 	r.MoreClients = m.MoreClients
 	r.ExpiredSeq = m.ExpiredSeq
+	r.ExpiredRequestSeq = m.ExpiredRequestSeq
 	r.IsPartRepeated = m.IsPartRepeated
 	if rhs := m.Acks; rhs != nil {
 		tmpContainer := make([]*Ack, len(rhs))
@@ -1454,6 +1458,18 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusesAlias {
+		i--
+		if m.RefusesAlias {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ElapsedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
@@ -2647,6 +2663,11 @@ func (m *ClientHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedClientSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedClientSeq))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsExpirable {
 		i--
 		if m.IsExpirable {
@@ -2737,6 +2758,13 @@ func (m *DocumentPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiredRequestSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredRequestSeq))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ExpiredSeq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredSeq))
@@ -2944,6 +2972,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xd8
+	}
+	if m.ExpiredRequestSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredRequestSeq))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ExpiredSeq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredSeq))
@@ -3955,6 +3990,9 @@ func (m *Append) SizeVT() (n int) {
 	if m.ElapsedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
+	if m.RefusesAlias {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4364,6 +4402,9 @@ func (m *ClientHistory) SizeVT() (n int) {
 	if m.IsExpirable {
 		n += 2
 	}
+	if m.SharedClientSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedClientSeq))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4395,6 +4436,9 @@ func (m *DocumentPart) SizeVT() (n int) {
 	}
 	if m.ExpiredSeq != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredSeq))
+	}
+	if m.ExpiredRequestSeq != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredRequestSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4491,6 +4535,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.ExpiredSeq != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredSeq))
+	}
+	if m.ExpiredRequestSeq != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredRequestSeq))
 	}
 	if m.IsPartRepeated {
 		n += 3
@@ -6142,6 +6189,26 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesAlias", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesAlias = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8723,6 +8790,25 @@ func (m *ClientHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExpirable = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedClientSeq", wireType)
+			}
+			m.SharedClientSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedClientSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8912,6 +8998,25 @@ func (m *DocumentPart) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiredSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredRequestSeq", wireType)
+			}
+			m.ExpiredRequestSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredRequestSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9557,6 +9662,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiredSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredRequestSeq", wireType)
+			}
+			m.ExpiredRequestSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredRequestSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

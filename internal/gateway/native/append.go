@@ -38,7 +38,7 @@ func (c *connection) handleAppend(sessionID uint32, request *protocol.Append, si
 		c.busy.awaitedCount.Add(1)
 		edits := &wire.Append{
 			ClientId: s.clientID, FirstClientSeq: firstClientSeq, Edits: request.Edits, ExpectedSeq: request.ExpectedSeq,
-			KnownSeq: request.KnownSeq, IsFirstUnacknowledged: request.IsFirstUnacknowledged,
+			KnownSeq: request.KnownSeq, IsFirstUnacknowledged: request.IsFirstUnacknowledged, RefusesAlias: request.GetRefusesAlias(),
 		}
 		lastClientSeq := firstClientSeq + uint64(len(request.Edits)) - 1
 		s.echo.submittedClientSeq.Store(lastClientSeq)

@@ -19,8 +19,12 @@ func MakeAlias(clientID, subject string) string {
 	return clientID + aliasMarker + hex.EncodeToString(digest[:aliasDigestBytes])
 }
 
+// IsAlias reports whether clientID has the form of an alias.
+func IsAlias(clientID string) bool {
+	return len(clientID) >= aliasSuffixBytes && strings.HasPrefix(clientID[len(clientID)-aliasSuffixBytes:], aliasMarker)
+}
+
 // IsForeignAlias reports whether clientID has the form of an alias, and is not one of subject.
 func IsForeignAlias(clientID, subject string) bool {
-	suffix := clientID[max(0, len(clientID)-aliasSuffixBytes):]
-	return len(suffix) == aliasSuffixBytes && strings.HasPrefix(suffix, aliasMarker) && suffix != MakeAlias("", subject)
+	return IsAlias(clientID) && !strings.HasSuffix(clientID, MakeAlias("", subject))
 }

@@ -199,7 +199,7 @@ func (s *session) handleError(failure *wire.Error) {
 
 // Append implements service.Session.
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
-	edits.Subject, edits.AllowsAlias = s.options.Subject, true
+	edits.Subject, edits.AllowsAlias = s.options.Subject, !edits.RefusesAlias
 	edits.PersonId, edits.IsBot = s.personID, s.options.IsBot || s.options.IsProvisional
 	s.appends.addAppend(edits, done)
 }

@@ -277,12 +277,12 @@ export interface Append {
     | undefined;
   /**
    * A seq that the document had reached before the client first sent any of these edits with a known_seq
-   * above 0. It lets the document forget the client once over 8,000 others have written since. The edits
-   * then get "client_expired", which means that they may have been applied.
+   * above 0, or 0 if the client knows no recent seq yet. The field also says that the client handles
+   * "already_applied", so the document may trim its window once many other clients have written.
    *
-   * 0 means that the client knows no recent seq yet. A document that has forgotten clients answers that
-   * with a retryable error. An edit that is applied with 0, or without the field, makes the document
-   * keep a small record of the client permanently.
+   * Its value matters only for a client that a document with forgotten clients does not know. An old
+   * one then gets "client_expired", which means that the edits may have been applied, and 0 gets a
+   * retryable error.
    */
   knownSeq?:
     | number
@@ -292,6 +292,11 @@ export interface Append {
    * that the document has forgotten continues at first_client_seq.
    */
   isFirstUnacknowledged: boolean;
+  /**
+   * If client_id belongs to another subject, the edits get "client_id_taken" instead of an alias. Set it
+   * for edits that another subject may have sent already, which an alias would apply again.
+   */
+  refusesAlias?: boolean | undefined;
 }
 
 /**
@@ -1885,7 +1890,14 @@ export const Route: MessageFns<Route> = {
 };
 
 function createBaseAppend(): Append {
-  return { firstClientSeq: 0, edits: [], expectedSeq: undefined, knownSeq: undefined, isFirstUnacknowledged: false };
+  return {
+    firstClientSeq: 0,
+    edits: [],
+    expectedSeq: undefined,
+    knownSeq: undefined,
+    isFirstUnacknowledged: false,
+    refusesAlias: undefined,
+  };
 }
 
 export const Append: MessageFns<Append> = {
@@ -1904,6 +1916,9 @@ export const Append: MessageFns<Append> = {
     }
     if (message.isFirstUnacknowledged !== false) {
       writer.uint32(40).bool(message.isFirstUnacknowledged);
+    }
+    if (message.refusesAlias !== undefined) {
+      writer.uint32(48).bool(message.refusesAlias);
     }
     return writer;
   },
@@ -1959,6 +1974,14 @@ export const Append: MessageFns<Append> = {
             }
 
             message.isFirstUnacknowledged = reader.bool();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.refusesAlias = reader.bool();
             continue;
           }
         }
