@@ -31,5 +31,4 @@ When the nodes of all of a document's replicas were destroyed and removed, its h
 
 ## Known gaps
 
-A home shard that has lost all five replicas cannot be replaced. Deleting a lost document erases old copies only at its last four owners, because the full list
-of former holders was part of the document.
+A home shard that has lost all five replicas cannot be replaced.

@@ -40,10 +40,5 @@ func (d *Directory) ReplaceLostDocument(loss Loss, done func(*wire.Record, *wire
 // DeleteLostDocument is ReplaceLostDocument with a tombstone in place of a group.
 func (d *Directory) DeleteLostDocument(loss Loss, done func(*wire.Record, *wire.Error)) {
 	tombstone := &wire.KeyedRecord{Key: loss.Key, Record: location.NewTombstone(loss.Newest)}
-	d.writeHomeShard(loss.Key, &wire.ShardCommand{Create: tombstone, Replaced: loss.Registered}, func(registered *wire.Record, failure *wire.Error) {
-		if registered.GetConfiguration().GetDeleted() {
-			d.engine.EraseAtFormerOwners(loss.Key, registered)
-		}
-		done(registered, failure)
-	})
+	d.writeHomeShard(loss.Key, &wire.ShardCommand{Create: tombstone, Replaced: loss.Registered}, done)
 }

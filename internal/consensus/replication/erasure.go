@@ -27,12 +27,9 @@ func (r *Replica) Erase() {
 	}
 }
 
-// EraseAtFormerOwners is Erase for a lost document. Its list of former holders is lost with it, and
-// only its record still names some.
-func (e *Engine) EraseAtFormerOwners(key string, tombstone *wire.Record) {
-	for _, node := range tombstone.Configuration.FormerOwners {
-		e.announceRemoval(key, tombstone, &wire.Member{Node: node})
-	}
+// EraseAtNode has node erase what it has of a deleted document. The home shard must have committed tombstone.
+func (e *Engine) EraseAtNode(key string, tombstone *wire.Record, node *wire.Node) {
+	e.announceRemoval(key, tombstone, &wire.Member{Node: node})
 }
 
 // recordFormerHolders notes the nodes that have left since previous. The notes are among the values, so

@@ -115,6 +115,7 @@ func (w wiring) HandleOwnershipStop(replica *replication.Replica) {
 // HandleOwnerChange implements replication.Handler.
 func (w wiring) HandleOwnerChange(replica *replication.Replica) {
 	if !location.IsShardKey(replica.Key()) {
+		w.maintenance.HandleOwnerChange(replica)
 		w.directory.HandleOwnerChange(replica)
 	} else if !replica.IsPublished() && !location.IsMoving(replica.Configuration()) {
 		w.router.PushRecord(replica.Key(), replica.Record())

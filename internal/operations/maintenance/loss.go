@@ -57,7 +57,7 @@ func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done 
 		case failure == nil:
 			refuse("no replica of the document survives on the nodes %q: bring back one of their disks, or remove all of them", diagnosis.LostNodes)
 		case request.GetDelete() != nil:
-			e.Directory.DeleteLostDocument(loss, done)
+			e.deleteLostDocument(loss, done)
 		case request.GetRestore() != nil:
 			e.Directory.ReplaceLostDocument(loss, done)
 		default:
