@@ -38,6 +38,8 @@ type pipeline struct {
 	// staging is nil unless a large snapshot or edit is being written.
 	staging *staging
 	pacer   proposalPacer
+	// isReservedForRestore is set from the proposal of the configuration that starts a restore's history.
+	isReservedForRestore bool
 }
 
 // batch is one log entry: the commands that arrived in one turn.

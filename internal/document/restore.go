@@ -6,17 +6,34 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// checkRestored returns an error until the last part of a restore is applied: from the document's
-// creation by that restore, or else from its first accepted part.
+// checkRestored returns an error until the last part of a restore is applied: from the start
+// of that restore's history, or else from its first accepted part.
 func (s *Split) checkRestored() *wire.Error {
 	applied := s.state.Restore
-	hasStarted := applied != nil || s.pipeline != nil && s.pipeline.state.Restore != nil || s.log.Configuration().CreatedByRestore
+	hasStarted := applied != nil || s.log.Configuration().CreatedByRestore ||
+		s.pipeline != nil && (s.pipeline.state.Restore != nil || s.pipeline.isReservedForRestore)
 	hasFinished := applied != nil && applied.PartIndex+1 == applied.PartCount
 	if !hasStarted || hasFinished {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the document is being restored; if `bivane restore` was interrupted, run it again")
+}
+
+// IsFirstPart reports whether Restore would accept request as the document's first content.
+func (s *Split) IsFirstPart(request *wire.Restore) bool {
+	state := s.getPipeline().state
+	return state.Restore == nil && state.Seq == 0 && request.PartIndex == 0 && request.PartCount > 0 &&
+		continuesState(cmp.Or(request.Part, &wire.DocumentPart{}), state)
+}
+
+// ReserveForRestore makes this owner refuse clients, until a restore has finished.
+func (s *Split) ReserveForRestore() {
+	pipeline := s.getPipeline()
+	contention := pipeline.contention
+	pipeline.isReservedForRestore, pipeline.contention = true, nil
+	// An append that is held has passed the check of its history_id.
+	contention.redirectHeld()
 }
 
 // Restore writes the next part of a backed-up document, and replies when it is committed.

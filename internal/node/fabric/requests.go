@@ -56,7 +56,7 @@ func (w wiring) serveDocument(
 	case *wire.Request_Snapshot:
 		split.WriteSnapshot(operation.Snapshot, reply)
 	case *wire.Request_Restore:
-		split.Restore(operation.Restore, reply)
+		w.restorePart(replica, split, operation.Restore, reply)
 	case *wire.Request_Create:
 		replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{} })
 	case *wire.Request_Locate, *wire.Request_Move:

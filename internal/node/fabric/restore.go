@@ -1,0 +1,38 @@
+package fabric
+
+import (
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// restorePart writes a part into a history that no client has seen. For an empty document that a client
+// has created, it first starts the next generation, and has the router repeat the request.
+func (w wiring) restorePart(replica *replication.Replica, split *document.Split, request *wire.Restore, reply func(*wire.Response)) {
+	switch configuration := replica.Configuration(); {
+	case !split.IsFirstPart(request):
+		split.Restore(request, reply)
+	case !configuration.CreatedByRestore:
+		w.startRestoredHistory(replica, split, reply)
+	case configuration.Generation > 0 && !replica.IsPublished():
+		// A revival that does not know of this generation would give its history_id to other content.
+		reply(replication.NewRedirect())
+	default:
+		split.Restore(request, reply)
+	}
+}
+
+func (w wiring) startRestoredHistory(replica *replication.Replica, split *document.Split, reply func(*wire.Response)) {
+	if !w.migrator.CanMove(replica) {
+		w.migrator.AwaitMoveEnd(replica, func() { reply(replication.NewRedirect()) })
+		return
+	}
+	split.ReserveForRestore()
+	replica.ProposeConfiguration(func(next *wire.Configuration) {
+		next.Generation++
+		next.CreatedByRestore = true
+	}, func(bool) {
+		w.sessions.ReleaseSites(replica.Key())
+		reply(replication.NewRedirect())
+	})
+}
