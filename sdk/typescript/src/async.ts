@@ -25,12 +25,12 @@ export async function raceAbort<T>(promise: Promise<T>, signal: AbortSignal): Pr
   }
 }
 
-/** Resolves after `durationMs`, or rejects when `signal` aborts. */
-export async function sleep(durationMs: number, signal: AbortSignal): Promise<void> {
+/** Resolves after `durationMs`, or rejects when one of `signals` aborts. */
+export async function sleep(durationMs: number, ...signals: AbortSignal[]): Promise<void> {
   const elapsed = new Deferred();
   const timer = setTimeout(elapsed.resolve, durationMs);
   try {
-    await raceAbort(elapsed.promise, signal);
+    await signals.reduce(raceAbort<void>, elapsed.promise);
   } finally {
     clearTimeout(timer);
   }

@@ -1,4 +1,6 @@
 import { createDefaultStore } from "#platform";
+import { raceAbort } from "./async.ts";
+import { fetchClusterUrls } from "./cluster-urls.ts";
 import type { Connection } from "./connection.ts";
 import { Connector } from "./connector.ts";
 import type { EditStore } from "./edit-store.ts";
@@ -24,6 +26,8 @@ import { fetchToken, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
 
 const MAX_UINT32 = 2 ** 32 - 1;
+/** Each stored batch of edits names its cluster by this many of the configured URLs. */
+const MAX_STORED_URL_COUNT = 8;
 
 /** The options of a Client. Exactly one of `urls` and `sites` is required. */
 export interface ClientOptions {
@@ -75,6 +79,7 @@ export interface ReadOptions extends RequestOptions {
 export class Client extends Emitter<ClientEvents> {
   private readonly context: SessionContext;
   private readonly ranking: SiteRanking;
+  private lastSubject?: string;
 
   /** Connects in the background. */
   constructor(options: ClientOptions) {
@@ -97,9 +102,11 @@ export class Client extends Emitter<ClientEvents> {
     this.context = {
       connector,
       fetchCredentials: (id) => this.fetchCredentials(getToken, id, subject),
+      readLastSubject: async () =>
+        this.lastSubject ?? this.context.storedEdits?.readSubject() ?? "",
       subject: subject ?? (getToken ? undefined : ""),
       storedEdits: store ? this.createStoredEdits(store) : undefined,
-      url: this.ranking.seedUrls[0],
+      urls: this.ranking.seedUrls.slice(0, MAX_STORED_URL_COUNT),
     };
     if (sites) this.setSites(sites);
   }
@@ -256,7 +263,10 @@ export class Client extends Emitter<ClientEvents> {
   /** Reconnects to `sites`, nearest first, and ends discovery. Empty takes the client offline. */
   setSites(sites: Site[]): void {
     this.context.connector.setSites(sites.map(validation.normalizeSite));
-    this.context.url ??= this.ranking.sites[0]?.urls[0];
+    if (this.context.urls.length > 0) return;
+    this.context.urls = this.ranking.sites
+      .flatMap(({ urls }) => urls)
+      .slice(0, MAX_STORED_URL_COUNT);
   }
 
   /** Reports that the device has woken or has another network. In a browser, the client notices that itself. */
@@ -283,6 +293,7 @@ export class Client extends Emitter<ClientEvents> {
   ): Promise<Credentials> {
     const token = await fetchToken(getToken, documentId);
     const subject = readSubject(token) || defaultSubject;
+    this.lastSubject = subject;
     this.context.storedEdits?.recordSubject(subject);
     return { token, subject };
   }
@@ -291,6 +302,8 @@ export class Client extends Emitter<ClientEvents> {
     return new StoredEdits(store, {
       fetchSubject: async (documentId) => (await this.context.fetchCredentials(documentId)).subject,
       listUrls: () => [...this.ranking.seedUrls, ...this.ranking.sites.flatMap(({ urls }) => urls)],
+      fetchClusterUrls: async (signal) =>
+        fetchClusterUrls((await this.context.connector.waitConnected(signal)).url, signal),
       openSession: (documentId, options, overrides) =>
         new Session({ ...this.context, ...overrides, storedEdits: undefined }, documentId, options),
       uploadYjsUpdate: (...parameters) => this.uploadYjsUpdate(...parameters),
@@ -327,7 +340,10 @@ export class Client extends Emitter<ClientEvents> {
     const attempt = async (signal: AbortSignal) => {
       connector.throwIfClosed();
       connector.expediteReconnect();
-      const credentials = await this.context.fetchCredentials(documentId);
+      const credentials = await raceAbort(
+        this.context.fetchCredentials(documentId),
+        connector.closeSignal,
+      );
       const connection = await connector.waitConnected(signal);
       return send(connection, credentials, signal).catch((error: BivaneError) => {
         // The next attempt uses another connection, so this node's retryAfterMs does not apply.
@@ -335,7 +351,8 @@ export class Client extends Emitter<ClientEvents> {
         throw hasLeftNode ? createRetryableError(error.code, error.message) : error;
       });
     };
-    return retryRequest(options, attempt, () => connector.connection?.isTransferring ?? false);
+    const isTransferring = () => connector.connection?.isTransferring ?? false;
+    return retryRequest(options, attempt, isTransferring, connector.closeSignal);
   }
 }
 

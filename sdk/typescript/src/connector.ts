@@ -1,3 +1,4 @@
+import { createSharedAbortController } from "#platform";
 import { Deferred, raceAbort, sleep } from "./async.ts";
 import { Backoff } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
@@ -39,6 +40,7 @@ export class Connector {
   private controller = new AbortController();
   private idleDelay?: AbortController;
   private closeReason?: BivaneError;
+  private readonly closeController = createSharedAbortController();
   private lastFailure = { site: "", time: -Infinity };
   private lastSilenceTime = -Infinity;
   /** Repeated silence indicates a slow link, so it extends the timeout. */
@@ -52,6 +54,11 @@ export class Connector {
   ) {
     if (ranking.seedUrls.length > 0) this.locator = new Locator(ranking, returnIntervalMs);
     this.restartLoop();
+  }
+
+  /** Aborts with the error "closed" when the connector closes. */
+  get closeSignal(): AbortSignal {
+    return this.closeController.signal;
   }
 
   /** Ends discovery, and reconnects to `sites`, which are nearest first. */
@@ -105,6 +112,7 @@ export class Connector {
     this.closeReason ??= new BivaneError("closed", "the client is closed");
     for (const waiter of this.waiters.keys()) waiter.resolve();
     this.restartLoop();
+    this.closeController.abort(this.closeReason);
   }
 
   private restartLoop(): void {

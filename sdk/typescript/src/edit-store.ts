@@ -4,7 +4,10 @@ import type { PendingEdit } from "./outbox.ts";
 export interface EditStore {
   /** Creates the queue of a new session, locked until its release. */
   createQueue(documentId: string, clientId: string): EditQueue;
-  /** Locks and returns the unlocked queues of `documentId` that have edits, oldest first. */
+  /**
+   * Locks and returns the queues of `documentId` that have edits and whose session has released them,
+   * oldest first. Several claims may share a queue. If they cannot, a second session overtakes its edits.
+   */
   claimQueues(documentId: string): Promise<ClaimedQueue[]>;
   /**
    * Lists the unlocked queues that have edits. A connected client calls it every few seconds, and
@@ -16,6 +19,8 @@ export interface EditStore {
    * QueueMetadata.subject to the last one.
    */
   recordSubject?(subject: string): Promise<void>;
+  /** Returns the last subject that recordSubject has received, or "". */
+  readSubject?(): Promise<string>;
 }
 
 /** The arguments with which a queue was created. */
@@ -26,8 +31,13 @@ export interface QueueName {
 
 /** The stored edits of one session. Operations take effect in the order of their calls. */
 export interface EditQueue {
-  /** Stores at least one edit, and replaces the queue's metadata. */
+  /**
+   * Stores at least one edit, and replaces the queue's metadata. It stores all or nothing. The next call
+   * waits for the result, and after a failure starts with the same edits, unless they have acks.
+   */
   addEdits(edits: PendingEdit[], metadata: QueueMetadata): Promise<void>;
+  /** Receives the edits that addEdits has not stored yet, so that it can save them if the page unloads. */
+  guardEdits?(edits: readonly PendingEdit[], metadata: QueueMetadata): void;
   /** Replaces the metadata of a queue that has edits. */
   setMetadata?(metadata: QueueMetadata): Promise<void>;
   /** Deletes the edits up to and including `clientSeq`. Keeping some of them is harmless. */
@@ -44,9 +54,19 @@ export interface QueueMetadata {
   yjs?: YjsSettings;
   /** The first URL that the client was configured with. */
   url?: string;
+  /** The next few of those URLs. */
+  otherUrls?: string[];
+  /**
+   * False while the application has chosen the client ID and no edit has an ack. An earlier session may
+   * then have applied other edits with the same client_seqs.
+   */
+  ownsClientSeqs?: boolean;
   /** The history that the session saw, if it was ever opened. */
   historyId?: number;
-  /** The seq at which it was first opened. It shows whether the document may have forgotten these edits. */
+  /**
+   * The seq at which it was first opened. It shows whether the document may have forgotten these edits.
+   * While it is being written, they are sent with a known_seq of 0, which no document forgets.
+   */
   knownSeq?: number;
 }
 

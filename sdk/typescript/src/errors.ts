@@ -10,7 +10,7 @@ export class BivaneError extends Error {
   readonly seq: number;
   /** For "client_seq_gap", "client_seq_reused" and "already_applied". */
   readonly nextClientSeq: number;
-  /** The error is terminal, but an earlier attempt got no final answer and may take effect. */
+  /** The operation has ended without a final answer to some attempt, and may take effect. */
   readonly isOutcomeUnknown: boolean;
 
   constructor(
@@ -40,6 +40,12 @@ export function markOutcomeUnknown(error: BivaneError): BivaneError {
 /** Creates an error that the library retries. */
 export function createRetryableError(code: string, message: string, cause?: unknown): BivaneError {
   return new BivaneError(code, message, { retryable: true, cause });
+}
+
+/** Describes the failure `cause` of an EditStore. */
+export function createStoreError(cause: unknown): BivaneError {
+  const message = `the store of pending edits failed: ${String(cause)}`;
+  return new BivaneError("store_failed", message, { cause });
 }
 
 /** Reports whether `error` is a BivaneError with one of `codes`. */

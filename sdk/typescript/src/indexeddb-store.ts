@@ -1,8 +1,14 @@
-import { openDB, type DBSchema, type IDBPDatabase } from "idb";
+import { openDB, type DBSchema, type IDBPDatabase, type IDBPTransaction } from "idb";
 import { Deferred } from "./async.ts";
 import type { ClaimedQueue, EditQueue, EditStore, QueueMetadata, QueueName } from "./edit-store.ts";
 import { BivaneError } from "./errors.ts";
-import type { PendingEdit } from "./outbox.ts";
+import {
+  attachMetadata,
+  mergeBatches,
+  type Batch,
+  type BatchKey,
+  type QueueKey,
+} from "./stored-batch.ts";
 import { UnloadBackup } from "./unload-backup.ts";
 
 /** An open tab blocks a change of version, so the schema only gains optional fields and keys. */
@@ -12,26 +18,27 @@ const LOCK_TIMEOUT_MS = 1000;
 /** The key of the last token's subject. A string sorts before every BatchKey. */
 const SUBJECT_KEY = "subject";
 
-type QueueKey = [documentId: string, createdAt: number, clientId: string];
-type BatchKey = [QueueKey, lastClientSeq: number];
-/** The last edit of a batch carries the metadata, and that of a queue's last batch is current. */
-type Batch = (PendingEdit & { metadata?: QueueMetadata })[];
+/** The createdAt of this page's last queue, before and after its comparison with the stored ones. */
+const lastCreationTimes = { provisional: 0, final: 0 };
 
 interface Schema extends DBSchema {
   edits: { key: BatchKey | typeof SUBJECT_KEY; value: Batch | string };
 }
 
 /**
- * An EditStore for browsers. A Web Lock marks each queue as in use, and the browser releases it
- * when the page closes or crashes.
+ * An EditStore for browsers. A session holds an exclusive Web Lock on its queue, which the browser
+ * releases when the page closes or crashes. A claim holds a shared one, so that every new session
+ * can send the queue before its own edits, whatever the other tabs do.
  */
 export class IndexedDbEditStore implements EditStore {
   private database?: Promise<IDBPDatabase<Schema>>;
   /** Settles when every released queue has finished its operations. */
   private releases: Promise<unknown> = Promise.resolve();
-  /** The lock names of the created queues that are not released. A claim need not wait for them. */
-  private readonly liveLockNames = new Set<string>();
-  private readonly backup: UnloadBackup<BatchKey>;
+  /** The keys of the created queues that are not released. A claim need not wait for them. */
+  private readonly liveKeys = new Set<QueueKey>();
+  /** The keys of the claimed queues that are not released. */
+  private readonly claimedKeys = new Set<QueueKey>();
+  private readonly backup: UnloadBackup;
 
   /** `name` names the database. Clusters that share document IDs need separate ones. */
   constructor(private readonly name = "bivane-edits") {
@@ -45,22 +52,33 @@ export class IndexedDbEditStore implements EditStore {
   }
 
   createQueue(documentId: string, clientId: string): EditQueue {
-    const key: QueueKey = [documentId, Date.now(), clientId];
+    lastCreationTimes.provisional = Math.max(Date.now(), lastCreationTimes.provisional + 1);
+    const key: QueueKey = [documentId, lastCreationTimes.provisional, clientId];
     const released = new Deferred();
-    this.liveLockNames.add(this.getLockName(key));
-    return this.openQueue(key, this.acquireLock(key, released.promise), released);
+    this.liveKeys.add(key);
+    const acquireLock = () => this.acquireLock(key, released.promise, {});
+    // If the database has failed, the queue's first write reports that.
+    return this.openQueue(key, this.orderQueue(key).then(acquireLock, acquireLock), released);
   }
 
   async claimQueues(documentId: string): Promise<ClaimedQueue[]> {
-    const keys = await this.listQueueKeys(IDBKeyRange.bound([[documentId]], [[documentId, []]]));
-    const claims = await Promise.all(keys.map((key) => this.claimQueue(key)));
-    return claims.filter((claim) => claim !== undefined);
+    const keys = await this.listQueueKeys(getDocumentRange(documentId));
+    const claims = keys.map((key) => this.claimQueue(key));
+    try {
+      return (await Promise.all(claims)).filter((claim) => claim !== undefined);
+    } catch (error) {
+      for (const claim of claims) claim.then((claimed) => claimed?.queue.release()).catch(() => {});
+      throw error;
+    }
   }
 
   async listQueues(): Promise<QueueName[]> {
     const keys = await this.listQueueKeys(IDBKeyRange.lowerBound([]));
     const { held = [] } = await navigator.locks.query();
-    const lockNames = new Set(held.map(({ name }) => name));
+    const lockNames = new Set([
+      ...held.filter(({ mode }) => mode === "exclusive").map(({ name }) => name),
+      ...Array.from(this.claimedKeys, (key) => this.getLockName(key)),
+    ]);
     return keys
       .filter((key) => !lockNames.has(this.getLockName(key)))
       .map(([documentId, , clientId]) => ({ documentId, clientId }));
@@ -69,46 +87,76 @@ export class IndexedDbEditStore implements EditStore {
   async recordSubject(subject: string): Promise<void> {
     if (subject === (await this.readSubject())) return;
     // A copy without a subject belongs to the previous user.
-    await this.restoreCopies();
-    await this.writeRecord(SUBJECT_KEY, subject);
+    for (const [key, batch] of this.backup.readCopies()) {
+      const attributed = await this.attributeBatch(batch);
+      if (attributed !== batch) this.backup.writeCopy(key, attributed);
+    }
+    await this.writeRecords([[SUBJECT_KEY, subject]]);
   }
 
-  private async readSubject(): Promise<string> {
+  async readSubject(): Promise<string> {
     return ((await (await this.openDatabase()).get("edits", SUBJECT_KEY)) ?? "") as string;
   }
 
-  private restoreCopies(): Promise<void> {
-    return this.backup.restoreCopies((key, batch) => this.writeBatch(key, batch));
+  /** Raises the createdAt of the new `key` above that of every stored queue, since a clock can go back. */
+  private async orderQueue(key: QueueKey): Promise<void> {
+    const range = getDocumentRange(key[0]);
+    const batchKeys = this.backup.listCopies().filter((batchKey) => range.includes(batchKey));
+    const { store } = (await this.openDatabase()).transaction("edits");
+    const last = await store.openKeyCursor(range, "prev");
+    if (last) batchKeys.push(last.key as BatchKey);
+    const times = batchKeys.map(([[, createdAt]]) => createdAt);
+    key[1] = lastCreationTimes.final = Math.max(
+      key[1],
+      Math.max(lastCreationTimes.final, ...times) + 1,
+    );
   }
 
+  /** Returns the keys of the queues that have a batch in `range`, oldest first. */
   private async listQueueKeys(range: IDBKeyRange): Promise<QueueKey[]> {
     await this.releases;
-    await this.restoreCopies();
-    const batchKeys = (await (await this.openDatabase()).getAllKeys("edits", range)) as BatchKey[];
-    return [...new Map(batchKeys.map(([key]) => [JSON.stringify(key), key])).values()];
+    // Another tab may move a copy to the database meanwhile, so the copies are read first.
+    const batchKeys = [
+      ...this.backup.listCopies().filter((key) => range.includes(key)),
+      ...((await (await this.openDatabase()).getAllKeys("edits", range)) as BatchKey[]),
+    ];
+    const keys = new Map(batchKeys.map(([key]) => [JSON.stringify(key), key]));
+    return [...keys.values()].sort((first, second) => indexedDB.cmp(first, second));
   }
 
   private async claimQueue(key: QueueKey): Promise<ClaimedQueue | undefined> {
-    if (this.liveLockNames.has(this.getLockName(key))) return undefined;
+    if ([...this.liveKeys].some((liveKey) => indexedDB.cmp(liveKey, key) === 0)) return undefined;
     const released = new Deferred();
-    const locked = this.acquireLock(key, released.promise, AbortSignal.timeout(LOCK_TIMEOUT_MS));
+    const signal = AbortSignal.timeout(LOCK_TIMEOUT_MS);
+    const locked = this.acquireLock(key, released.promise, { mode: "shared", signal });
     if (!(await locked)) return undefined;
     let batch: Batch = [];
     try {
-      // The lock's previous holder may have unloaded during the wait.
-      await this.restoreCopies();
-      const database = await this.openDatabase();
-      batch = ((await database.getAll("edits", getEditRange(key, Infinity))) as Batch[]).flat();
+      batch = await this.readQueue(key);
     } finally {
       if (batch.length === 0) released.resolve();
     }
     if (batch.length === 0) return undefined;
+    this.claimedKeys.add(key);
     return {
       queue: this.openQueue(key, locked, released),
       clientId: key[2],
       edits: batch.map(({ clientSeq, data }) => ({ clientSeq, data })),
       metadata: batch.at(-1)!.metadata,
     };
+  }
+
+  /** Returns the edits of `key`, and moves its copies to the database unless that is full. */
+  private async readQueue(key: QueueKey): Promise<Batch> {
+    const copies = this.backup.readCopies(key);
+    for (const copy of copies) copy[1] = await this.attributeBatch(copy[1]);
+    const database = await this.openDatabase();
+    const batches = (await database.getAll("edits", getEditRange(key, Infinity))) as Batch[];
+    if (copies.length > 0) {
+      const deleteCopies = () => copies.forEach(([batchKey]) => this.backup.deleteCopy(batchKey));
+      await this.writeRecords(copies).then(deleteCopies, () => {});
+    }
+    return mergeBatches([...batches, ...copies.map(([, batch]) => batch)]);
   }
 
   private openDatabase(): Promise<IDBPDatabase<Schema>> {
@@ -135,76 +183,87 @@ export class IndexedDbEditStore implements EditStore {
   private acquireLock(
     key: QueueKey,
     released: Promise<void>,
-    signal?: AbortSignal,
+    options: LockOptions,
   ): Promise<boolean> {
     return new Promise((resolve) => {
       const holdLock = () => {
         resolve(true);
         return released;
       };
-      navigator.locks
-        .request(this.getLockName(key), { signal }, holdLock)
-        .catch(() => resolve(false));
+      navigator.locks.request(this.getLockName(key), options, holdLock).catch(() => resolve(false));
     });
   }
 
   private openQueue(key: QueueKey, locked: Promise<unknown>, released: Deferred): EditQueue {
     let operations = locked;
-    const runOperation = (after: Promise<unknown>, operation: () => Promise<void>) => {
-      const result = after.then(operation);
-      operations = Promise.allSettled([operations, result]).then(() => {});
+    const runOperation = (operation: () => Promise<void>) => {
+      const result = operations.then(operation);
+      operations = result.catch(() => {});
       return result;
     };
     return {
-      // Batches have distinct keys, so a write need not wait for the disk sync of the one before.
-      addEdits: (edits, metadata) => {
-        const batchKey: BatchKey = [key, edits.at(-1)!.clientSeq];
-        const batch = attachMetadata(edits, metadata);
-        const write = runOperation(locked, () => this.writeBatch(batchKey, batch));
-        return this.backup.guardWrite(batchKey, batch, write);
-      },
-      setMetadata: (metadata) => runOperation(operations, () => this.writeMetadata(key, metadata)),
-      deleteEdits: (clientSeq) =>
-        runOperation(operations, () => this.deleteBatches(key, clientSeq)),
+      addEdits: (edits, metadata) =>
+        runOperation(() => this.writeBatch(key, attachMetadata(edits, metadata))),
+      guardEdits: (edits, metadata) => this.backup.guardEdits(key, edits, metadata),
+      setMetadata: (metadata) => runOperation(() => this.writeMetadata(key, metadata)),
+      deleteEdits: (clientSeq) => runOperation(() => this.deleteBatches(key, clientSeq)),
       release: () => {
-        this.liveLockNames.delete(this.getLockName(key));
+        this.backup.releaseGuard(key);
+        this.claimedKeys.delete(key);
+        this.liveKeys.delete(key);
         this.releases = Promise.all([this.releases, operations]).then(() => released.resolve());
       },
     };
   }
 
-  private async writeBatch(key: BatchKey, batch: Batch): Promise<void> {
+  /** Returns `batch`, with the last user as its author if its session had no token. */
+  private async attributeBatch(batch: Batch): Promise<Batch> {
     const { metadata } = batch.at(-1)!;
-    if (metadata && metadata.subject === undefined) {
-      batch = attachMetadata(batch, { ...metadata, subject: await this.readSubject() });
-    }
-    await this.writeRecord(key, batch);
+    if (!metadata || metadata.subject !== undefined) return batch;
+    return attachMetadata(batch, { ...metadata, subject: await this.readSubject() });
+  }
+
+  private async writeBatch(key: QueueKey, batch: Batch): Promise<void> {
+    await this.writeRecords([[[key, batch.at(-1)!.clientSeq], await this.attributeBatch(batch)]]);
   }
 
   private async writeMetadata(key: QueueKey, metadata: QueueMetadata): Promise<void> {
-    const { store } = (await this.openDatabase()).transaction("edits");
-    const last = await store.openCursor(getEditRange(key, Infinity), "prev");
-    if (!last) return;
-    await this.writeBatch(last.key as BatchKey, attachMetadata(last.value as Batch, metadata));
+    for (const [batchKey, batch] of this.backup.readCopies(key)) {
+      this.backup.writeCopy(batchKey, attachMetadata(batch, metadata));
+    }
+    metadata = { ...metadata, subject: metadata.subject ?? (await this.readSubject()) };
+    // With one transaction, a batch that another tab deletes meanwhile does not return.
+    const { store, done } = await this.startWrite();
+    const updateLastBatch = async () => {
+      const last = await store.openCursor(getEditRange(key, Infinity), "prev");
+      await last?.update(attachMetadata(last.value as Batch, metadata));
+    };
+    await Promise.all([updateLastBatch(), done]);
   }
 
-  private async writeRecord(key: Schema["edits"]["key"], value: Batch | string): Promise<void> {
-    const database = await this.openDatabase();
-    // By default, a browser completes a transaction without syncing it to disk.
-    const transaction = database.transaction("edits", "readwrite", { durability: "strict" });
-    const written = transaction.store.put(value, key);
+  private async writeRecords(records: [Schema["edits"]["key"], Batch | string][]): Promise<void> {
+    const transaction = await this.startWrite();
+    const writes = records.map(([key, value]) => transaction.store.put(value, key));
     // An explicit commit needs no further task of this page.
     transaction.commit();
-    await Promise.all([written, transaction.done]);
+    await Promise.all([...writes, transaction.done]);
+  }
+
+  private async startWrite(): Promise<IDBPTransaction<Schema, ["edits"], "readwrite">> {
+    // By default, a browser completes a transaction without syncing it to disk.
+    return (await this.openDatabase()).transaction("edits", "readwrite", { durability: "strict" });
   }
 
   private async deleteBatches(key: QueueKey, lastClientSeq: number): Promise<void> {
+    for (const batchKey of this.backup.listCopies(key)) {
+      if (batchKey[1] <= lastClientSeq) this.backup.deleteCopy(batchKey);
+    }
     await (await this.openDatabase()).delete("edits", getEditRange(key, lastClientSeq));
   }
 }
 
-function attachMetadata(edits: Batch, metadata: QueueMetadata): Batch {
-  return edits.with(-1, { ...edits.at(-1)!, metadata });
+function getDocumentRange(documentId: string): IDBKeyRange {
+  return IDBKeyRange.bound([[documentId]], [[documentId, []]]);
 }
 
 function getEditRange(key: QueueKey, lastClientSeq: number): IDBKeyRange {

@@ -102,6 +102,17 @@ export class Outbox {
     return this.pendingBytes > MAX_BYTES_BEFORE_TOKEN;
   }
 
+  /** A node may have received some pending edit. Edits are sent in order. */
+  get hasSentEdits(): boolean {
+    return (this.entries.get(this.firstClientSeq)?.sendCount ?? 0) > 0;
+  }
+
+  /** Only the last pending edit can be conditional. */
+  get hasUnconditionalEdits(): boolean {
+    const first = this.entries.get(this.firstClientSeq);
+    return first !== undefined && first.expectedSeq === undefined;
+  }
+
   get isAwaitingResult(): boolean {
     return (this.attachment?.unansweredCount ?? 0) > 0;
   }
@@ -150,6 +161,14 @@ export class Outbox {
       isPaused: false,
     };
     this.sendAppends();
+  }
+
+  /** Takes note that the node has refused the Open, and so has ignored the Appends behind it. */
+  revokeSends(): void {
+    const endClientSeq = this.attachment?.nextClientSeqToSend ?? 0;
+    for (let clientSeq = this.firstClientSeq; clientSeq < endClientSeq; clientSeq++) {
+      this.getEntry(clientSeq).sendCount--;
+    }
   }
 
   detach(): void {
@@ -216,6 +235,9 @@ export class Outbox {
     } else if (this.confirmsEdits(entry.error)) {
       this.acknowledgeWithoutSeqs(entry.error.nextClientSeq);
       this.resumeSending(attachment);
+    } else if (["already_applied", "client_expired"].includes(error.code)) {
+      // The document cannot compare the edit with the one that it may have applied.
+      this.listener.handleFailure(markOutcomeUnknown(error));
     } else if (entry.sendCount > 1 && !(isMismatch && entry.expectedSeq! < error.seq)) {
       // Another node may hold an earlier copy. Only a seq that the document has passed stops that.
       this.listener.handleFailure(markOutcomeUnknown(error));
@@ -232,7 +254,7 @@ export class Outbox {
     return (
       code === "already_applied" &&
       this.policy.ownsClientSeqs &&
-      this.entries.has(nextClientSeq - 1)
+      (this.entries.get(nextClientSeq - 1)?.sendCount ?? 0) > 0
     );
   }
 

@@ -16,3 +16,16 @@ export function watchNetwork(listener: () => void, signal: AbortSignal): void {
   (globalThis as Partial<EventTarget>).addEventListener?.("online", listener, { signal });
   watchVisibility(() => isPageHidden() || listener(), signal);
 }
+
+let isUnloading = false;
+const recordTransition = ({ type }: Event) => void (isUnloading = type === "pagehide");
+
+/** Starts the tracking that isPageUnloading needs. A repeated call has no effect. */
+export function watchUnloading(): void {
+  for (const type of ["pagehide", "pageshow"]) addEventListener(type, recordTransition);
+}
+
+/** Reports whether "pagehide" has fired, after which the page may run no further task. */
+export function isPageUnloading(): boolean {
+  return isUnloading;
+}

@@ -1,13 +1,23 @@
-import { coalesceCalls, Deferred, raceAbort } from "./async.ts";
+import { Deferred, raceAbort, sleep } from "./async.ts";
 import type { ClaimedQueue, EditQueue, QueueMetadata, QueueName } from "./edit-store.ts";
-import { hasErrorCode, type BivaneError } from "./errors.ts";
+import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
 import type { Opened } from "./protocol.ts";
-import { createStoreError, type StoredEdits } from "./stored-edits.ts";
+import { QueueWriter } from "./queue-writer.ts";
+import {
+  FIRST_RETRY_INTERVAL_MS,
+  getNextRetryIntervalMs,
+  type StoredEdits,
+} from "./stored-edits.ts";
 import { canSendEdits } from "./subject.ts";
 
-/** A store that does not answer within this time no longer delays the session's own edits. */
-const CLAIM_TIMEOUT_MS = 2000;
+/**
+ * A store that does not answer within this time has failed, and no longer delays the session's own
+ * edits. A claim may first wait 10 s for the token of a closed session.
+ */
+const CLAIM_TIMEOUT_MS = 15_000;
+/** No later attempt of this user can save, or prove to be saved, a queue that got one of these. */
+const PERMANENT_ERROR_CODES = ["client_expired", "already_applied", "client_id_taken"];
 
 /** Edits that an earlier session of the document stored and never got an ack for. */
 export interface RestoredEdits {
@@ -18,140 +28,173 @@ export interface RestoredEdits {
 /** The session that a Persistence works for. */
 export interface PersistenceListener {
   /** If the session sends `restored` itself, it returns a promise that resolves when it is saved. */
-  handleRestored(restored: RestoredEdits): Promise<void> | undefined;
-  /** `isBlocking` or `isRestoring` changed. */
+  handleRestored(restored: RestoredEdits, metadata?: QueueMetadata): Promise<void> | undefined;
+  /** See EditSource.mergeEdits. */
+  mergeEdits: (edits: PendingEdit[]) => PendingEdit[];
+  /** `isBlocking`, `isRestoring`, `restoredCount` or `refusal` changed. */
   handleProgress(): void;
+  /** An edit of the session is being stored. */
+  handleEdit(): void;
   handleWarning(error: BivaneError): void;
-  /** Restored edits got a terminal error. */
-  handleRefusal(error: BivaneError): void;
 }
 
 /** Stores the pending edits of one session, and sends those that its user's earlier sessions left. */
 export class Persistence {
   /** Restored edits are older than the session's own, which must wait. */
   isBlocking = true;
-  /** The store may hold edits of earlier sessions that have no ack. */
+  /** The store may hold edits of earlier sessions that have no ack, and that the session has not adopted. */
   isRestoring = true;
   /** The number of restored edits that this object is sending. */
   restoredCount = 0;
-  private queue?: EditQueue;
+  /** The errors of the restored queues whose last attempt has failed. */
+  private readonly refusals = new Map<ClaimedQueue, BivaneError>();
+  private readonly writer: QueueWriter;
   private readonly controller = new AbortController();
   private readonly subjectKnown = new Deferred();
-  private readonly unwrittenEdits: PendingEdit[] = [];
-  /** Set while edits up to it have acks and are still stored. */
-  private acknowledgedClientSeq?: number;
-  private readonly scheduleFlush = coalesceCalls(() => this.flushQueue());
 
   constructor(
     private readonly storedEdits: StoredEdits,
     private readonly name: QueueName,
-    private metadata: QueueMetadata,
+    metadata: QueueMetadata,
     private readonly listener: PersistenceListener,
   ) {
-    this.openQueue();
+    this.writer = new QueueWriter(metadata, {
+      createQueue: () => storedEdits.store.createQueue(name.documentId, name.clientId),
+      mergeEdits: listener.mergeEdits,
+      reportFailure: this.reportFailure,
+    });
     if (metadata.subject !== undefined) this.subjectKnown.resolve();
-    const claim = storedEdits.claimQueues(name.documentId);
-    this.reportFailure(claim);
-    void this.restoreQueues(claim.catch(() => []));
+    void this.restoreQueues(this.controller.signal);
+  }
+
+  /** Why some restored edits are not saved. */
+  get refusal(): BivaneError | undefined {
+    return this.refusals.values().next().value;
+  }
+
+  /** See QueueMetadata.knownSeq. */
+  get isWritingKnownSeq(): boolean {
+    return this.writer.isWritingKnownSeq;
   }
 
   /** Stores `edit`. After close, it starts a new queue, which the next close releases. */
   recordEdit(edit: PendingEdit): void {
-    this.unwrittenEdits.push(edit);
-    this.scheduleFlush();
+    this.writer.recordEdit(edit);
+    this.listener.handleEdit();
   }
 
   recordAck(clientSeq: number): void {
-    this.acknowledgedClientSeq = clientSeq;
-    this.scheduleFlush();
+    this.writer.recordAck(clientSeq);
+    this.writer.setMetadata("ownsClientSeqs", true);
   }
 
-  setMetadata<Key extends keyof QueueMetadata>(key: Key, value: QueueMetadata[Key]): void {
-    if (this.metadata[key] === value) return;
-    this.metadata = { ...this.metadata, [key]: value };
-    if (key === "subject") this.subjectKnown.resolve();
-    this.reportFailure(this.queue?.setMetadata?.(this.metadata));
+  recordSubject(subject: string): void {
+    this.writer.setMetadata("subject", subject);
+    this.subjectKnown.resolve();
   }
 
   recordOpened({ historyId, seq }: Opened): void {
-    this.setMetadata("historyId", historyId);
-    this.setMetadata("knownSeq", this.metadata.knownSeq ?? seq);
+    this.writer.setMetadata("historyId", historyId);
+    this.writer.setMetadata("knownSeq", this.writer.metadata.knownSeq ?? seq);
   }
 
   /** Releases the queues. If their author is unknown, it first waits for `tokenRequest`. */
   close(reason: BivaneError, tokenRequest?: Promise<unknown>): void {
-    const { documentId } = this.name;
     this.controller.abort(reason);
-    this.flushQueue();
-    void this.storedEdits.runInOrder(documentId, async () => {
-      if (this.metadata.subject === undefined) await tokenRequest?.catch(() => {});
-      this.queue?.release();
-      this.queue = undefined;
+    void this.storedEdits.runInOrder(this.name.documentId, async () => {
+      if (this.writer.metadata.subject === undefined) await tokenRequest?.catch(() => {});
+      await this.writer.releaseQueue();
     });
   }
 
-  private openQueue(): EditQueue {
-    const { documentId, clientId } = this.name;
-    return (this.queue ??= this.storedEdits.store.createQueue(documentId, clientId));
-  }
-
-  private flushQueue(): void {
-    const { unwrittenEdits, acknowledgedClientSeq } = this;
-    this.acknowledgedClientSeq = undefined;
-    if (unwrittenEdits.length > 0) {
-      this.reportFailure(this.openQueue().addEdits(unwrittenEdits.splice(0), this.metadata));
+  private async claimQueues(signal: AbortSignal): Promise<ClaimedQueue[]> {
+    const timer = setTimeout(() => {
+      this.reportFailure(`claimQueues has no result after ${CLAIM_TIMEOUT_MS} ms`);
+      this.stopBlocking();
+    }, CLAIM_TIMEOUT_MS);
+    signal.addEventListener("abort", () => clearTimeout(timer));
+    try {
+      return await this.storedEdits.claimQueues(this.name.documentId, signal);
+    } catch (cause) {
+      this.reportFailure(cause);
+      return [];
+    } finally {
+      clearTimeout(timer);
     }
-    if (acknowledgedClientSeq) this.reportFailure(this.queue?.deleteEdits(acknowledgedClientSeq));
   }
 
-  private async restoreQueues(claim: Promise<ClaimedQueue[]>): Promise<void> {
-    const { signal } = this.controller;
-    const timer = setTimeout(() => this.stopBlocking(), CLAIM_TIMEOUT_MS);
-    const claimedQueues = new Set(await claim);
-    clearTimeout(timer);
+  private async restoreQueues(signal: AbortSignal): Promise<void> {
+    const claimedQueues = new Set(await this.claimQueues(signal));
     try {
       for (const claimed of claimedQueues) {
         const author = claimed.metadata?.subject;
         if (author) await raceAbort(this.subjectKnown.promise, signal);
-        if (canSendEdits(this.metadata.subject, author)) continue;
+        if (canSendEdits(this.writer.metadata.subject, author)) continue;
         claimedQueues.delete(claimed);
         claimed.queue.release();
       }
       signal.throwIfAborted();
       await this.sendQueues([...claimedQueues], signal);
-      this.isRestoring = false;
-      this.stopBlocking();
     } catch (error) {
-      this.listener.handleRefusal(error as BivaneError);
+      if (!signal.aborted) throw error;
     } finally {
       for (const { queue } of claimedQueues) queue.release();
     }
   }
 
   private async sendQueues(claimedQueues: ClaimedQueue[], signal: AbortSignal): Promise<void> {
-    const adoptedQueues = new Map<EditQueue, Promise<void>>();
-    for (const { queue, clientId, edits } of claimedQueues) {
-      const saved = this.listener.handleRestored({ clientId, edits });
-      if (saved) adoptedQueues.set(queue, saved);
-      else this.restoredCount += edits.length;
+    const adoptions: Promise<void>[] = [];
+    let unsentQueues: ClaimedQueue[] = [];
+    for (const claimed of claimedQueues) {
+      const { queue, clientId, edits, metadata } = claimed;
+      const saved = this.listener.handleRestored({ clientId, edits }, metadata);
+      if (saved) {
+        adoptions.push(saved.then(() => this.deleteQueue(queue, signal)));
+      } else {
+        unsentQueues.push(claimed);
+        this.restoredCount += edits.length;
+      }
       this.listener.handleProgress();
     }
-    for (const claimed of claimedQueues.filter(({ queue }) => !adoptedQueues.has(queue))) {
-      try {
-        await this.storedEdits.resendQueue(this.name.documentId, claimed, signal);
-        this.reportFailure(claimed.queue.deleteEdits(Infinity));
-      } catch (error) {
-        // No later attempt can succeed, so this error would end every session of the document.
-        if (!hasErrorCode(error, "client_expired")) throw error;
-        this.listener.handleWarning(error);
-      }
-      this.restoredCount -= claimed.edits.length;
-    }
+    unsentQueues = await this.resendQueues(unsentQueues, signal);
+    // A refusal may last for ever, so the session's own edits do not wait for another attempt.
     this.stopBlocking();
-    for (const [queue, saved] of adoptedQueues) {
-      await raceAbort(saved, signal);
-      this.reportFailure(queue.deleteEdits(Infinity));
+    for (let intervalMs = FIRST_RETRY_INTERVAL_MS; unsentQueues.length > 0;) {
+      await sleep(intervalMs, signal);
+      intervalMs = getNextRetryIntervalMs(intervalMs);
+      unsentQueues = await this.resendQueues(unsentQueues, signal);
     }
+    this.isRestoring = false;
+    this.listener.handleProgress();
+    await raceAbort(Promise.all(adoptions), signal);
+  }
+
+  /** Makes one attempt to send `claimedQueues`, and returns those that a later attempt may save. */
+  private async resendQueues(
+    claimedQueues: ClaimedQueue[],
+    signal: AbortSignal,
+  ): Promise<ClaimedQueue[]> {
+    const unsentQueues = new Set(claimedQueues);
+    const handleResult = (claimed: ClaimedQueue, error?: BivaneError) => {
+      // With "client_id_taken", the edits are another user's.
+      if (error && error.code !== "client_id_taken") this.refusals.set(claimed, error);
+      else this.refusals.delete(claimed);
+      if (!error || hasErrorCode(error, ...PERMANENT_ERROR_CODES)) {
+        unsentQueues.delete(claimed);
+        this.restoredCount -= claimed.edits.length;
+      }
+      if (error) this.listener.handleWarning(error);
+      this.listener.handleProgress();
+    };
+    const reportWarning = (error: BivaneError) => this.listener.handleWarning(error);
+    const options = { signal, handleResult, reportWarning };
+    await this.storedEdits.resendQueues(this.name.documentId, claimedQueues, options);
+    return [...unsentQueues];
+  }
+
+  private deleteQueue(queue: EditQueue, signal: AbortSignal): void {
+    // A closed session has released the queue.
+    if (!signal.aborted) queue.deleteEdits(Infinity).catch(this.reportFailure);
   }
 
   private stopBlocking(): void {
@@ -159,7 +202,7 @@ export class Persistence {
     this.listener.handleProgress();
   }
 
-  private reportFailure(operation?: Promise<unknown>): void {
-    operation?.catch((cause: unknown) => this.listener.handleWarning(createStoreError(cause)));
-  }
+  private readonly reportFailure = (cause: unknown): void => {
+    this.listener.handleWarning(createStoreError(cause));
+  };
 }

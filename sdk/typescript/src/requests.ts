@@ -46,27 +46,32 @@ class RequestTimeout extends AbortController {
   }
 }
 
-/** Calls `attempt` with backoff until it succeeds, fails with a terminal error, or is aborted. */
+/**
+ * Calls `attempt` with backoff until it succeeds, fails with a terminal error, or is aborted.
+ * `closeSignal` ends a backoff, and its reason is then the terminal error.
+ */
 export async function retryRequest<T>(
   options: RequestOptions,
   attempt: (signal: AbortSignal) => Promise<T>,
   isTransferring = () => false,
+  closeSignal = new AbortController().signal,
 ): Promise<T> {
   const timeout = new RequestTimeout(isTransferring);
-  return runAttempts(options, timeout, attempt).finally(() => timeout.stop());
+  return runAttempts(options, timeout, attempt, closeSignal).finally(() => timeout.stop());
 }
 
 async function runAttempts<T>(
   options: RequestOptions,
   timeout: RequestTimeout,
   attempt: (signal: AbortSignal) => Promise<T>,
+  closeSignal: AbortSignal,
 ): Promise<T> {
   const signal = options.signal ?? timeout.signal;
   const backoff = new Backoff();
   let lastError: BivaneError | undefined;
   while (!signal.aborted) {
     try {
-      if (lastError) await sleep(backoff.takeDelayMs(lastError.retryAfterMs), signal);
+      if (lastError) await sleep(backoff.takeDelayMs(lastError.retryAfterMs), signal, closeSignal);
       return await raceAbort(attempt(signal), signal);
     } catch (error) {
       if (isTransientError(error)) lastError = error;
@@ -77,11 +82,8 @@ async function runAttempts<T>(
   }
   options.signal?.throwIfAborted();
   const detail = lastError?.message ?? "no node answered";
-  throw createRetryableError(
-    "timeout",
-    `no result within ${REQUEST_TIMEOUT_MS} ms: ${detail}`,
-    lastError,
-  );
+  const details = { retryable: true, isOutcomeUnknown: true, cause: lastError };
+  throw new BivaneError("timeout", `no result within ${REQUEST_TIMEOUT_MS} ms: ${detail}`, details);
 }
 
 /** Sends `request` once, with the `yjsUpdate` that it announces, if any. */
@@ -98,7 +100,7 @@ export async function sendRequest(
       if (response?.error) result.reject(decodeError(response.error));
       else if (response) result.resolve(response);
     },
-    handleDisconnect: result.reject,
+    handleDisconnect: (error) => result.reject(markInterruption(error)),
     getExpectation: () => (request.read ? "download" : "answer"),
   };
   let stream: Stream | undefined;
@@ -109,6 +111,11 @@ export async function sendRequest(
   }, yjsUpdate !== undefined);
   result.promise.catch((error: unknown) => disputeExpiry(connection, request.token, error));
   return raceAbort(result.promise, signal).finally(() => stream?.release());
+}
+
+/** Returns the error of an attempt that was sent, and whose connection then closed with `reason`. */
+function markInterruption(reason: BivaneError): BivaneError {
+  return reason.retryable ? reason : markOutcomeUnknown(reason);
 }
 
 /** Keeps the attempts of one snapshot or move from taking effect after its result. */
@@ -164,7 +171,9 @@ export async function sendHttpRequest(
     );
   } catch (error) {
     disputeExpiry(connection, token, error);
-    if (error instanceof BivaneError) throw error;
+    if (error instanceof BivaneError) {
+      throw error === connection.closeReason ? markInterruption(error) : error;
+    }
     throw createRetryableError(
       "connection_lost",
       `${method} ${url} failed: ${String(error)}`,

@@ -2,8 +2,8 @@
 import { toBase64UrlEncoded } from "lib0/buffer";
 import { digest } from "lib0/hash/sha256";
 import { raceAbort } from "./async.ts";
-import type { ClaimedQueue, YjsSettings } from "./edit-store.ts";
-import { hasErrorCode } from "./errors.ts";
+import type { ClaimedQueue, QueueMetadata, YjsSettings } from "./edit-store.ts";
+import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
 import { MAX_BYTES_BEFORE_TOKEN, type PendingEdit } from "./outbox.ts";
 import type { SessionContext, SessionOptions } from "./session-types.ts";
 import type { Session } from "./session.ts";
@@ -24,7 +24,7 @@ export interface ResendContext {
   openSession(
     documentId: string,
     options: SessionOptions,
-    overrides: Pick<SessionContext, "subject" | "yjs" | "knownSeq">,
+    overrides: Pick<SessionContext, "subject" | "yjs" | "knownSeq" | "refusesAlias">,
   ): Session;
   uploadYjsUpdate(documentId: string, update: Uint8Array, options: UploadOptions): Promise<void>;
 }
@@ -34,7 +34,11 @@ export interface ResendJob extends ClaimedQueue {
   context: ResendContext;
   documentId: string;
   signal: AbortSignal;
+  reportWarning: (error: BivaneError) => void;
 }
+
+/** The form of a generated client ID. */
+const GENERATED_ID_PATTERN = /^[\w-]{16}$/;
 
 /** Resolves when every edit of `job` is stored in the document. */
 export function resendQueue(job: ResendJob): Promise<void> {
@@ -44,14 +48,22 @@ export function resendQueue(job: ResendJob): Promise<void> {
 
 /** Sends opaque edits under their original IDs, so that the owner applies each only once. */
 async function resendEdits(job: ResendJob): Promise<void> {
+  await recordKnownSeq(job);
   let { clientId, edits } = job;
+  const { metadata = {} } = job;
+  let ownsClientSeqs = metadata.ownsClientSeqs ?? GENERATED_ID_PATTERN.test(clientId);
+  const handleAck = () => {
+    if (ownsClientSeqs) return;
+    ownsClientSeqs = true;
+    void storeMetadata(job, { ownsClientSeqs, knownSeq: metadata.knownSeq ?? 1 });
+  };
   while (edits.length > 0) {
-    // A failed write leaves a gap in the store, and each edit must keep its client_seq.
+    // A queue of an earlier release may have a gap, and each edit must keep its client_seq.
     const nextClientSeq = edits[0]!.clientSeq;
     const run = edits.filter((edit, index) => edit.clientSeq === nextClientSeq + index);
-    const { savedCount, error } = await sendRun(job, run, { clientId, nextClientSeq });
+    const { savedCount, error } = await sendRun(job, run, { clientId, nextClientSeq }, handleAck);
     edits = edits.slice(savedCount);
-    if (hasErrorCode(error, "already_applied")) {
+    if (hasErrorCode(error, "already_applied") && ownsClientSeqs) {
       // The earlier session ended after these acks and before their deletion from the store.
       edits = edits.slice(1).filter((edit) => edit.clientSeq >= error.nextClientSeq);
     } else if (hasErrorCode(error, "client_seq_gap", "client_seq_reused")) {
@@ -63,6 +75,27 @@ async function resendEdits(job: ResendJob): Promise<void> {
     } else if (error) {
       throw error;
     }
+  }
+}
+
+/** Gives a queue whose session was never opened the document's seq, since nothing of it can have expired. */
+async function recordKnownSeq(job: ResendJob): Promise<void> {
+  const { ownsClientSeqs, knownSeq } = job.metadata ?? {};
+  // Only libraries that store ownsClientSeqs follow the rule of QueueMetadata.knownSeq.
+  if (ownsClientSeqs === undefined || knownSeq !== undefined || !job.queue.setMetadata) return;
+  const { error, lastSeq } = await sendRun(job, [], {});
+  if (error) throw error;
+  await storeMetadata(job, { knownSeq: lastSeq });
+}
+
+/** Adds `changes` to the metadata of `job`. If the store fails, the edits count as older or unproven. */
+async function storeMetadata(job: ResendJob, changes: QueueMetadata): Promise<void> {
+  const metadata = { ...job.metadata, ...changes, subject: job.metadata?.subject ?? "" };
+  try {
+    await job.queue.setMetadata?.(metadata);
+    job.metadata = metadata;
+  } catch (cause) {
+    job.reportWarning(createStoreError(cause));
   }
 }
 
@@ -93,19 +126,30 @@ async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<void> {
   }
 }
 
-/** Returns how many edits of `run` got an ack, and the error that ended their session. */
+/** Returns how many edits of `run` got an ack, the error that ended their session, and its seq. */
 async function sendRun(
-  { context, documentId, metadata: { subject, yjs, knownSeq } = {}, signal }: ResendJob,
+  {
+    context,
+    documentId,
+    metadata: { subject, yjs, knownSeq } = {},
+    signal,
+    reportWarning,
+  }: ResendJob,
   run: PendingEdit[],
   options: SessionOptions,
-): Promise<{ savedCount: number; error?: Error }> {
+  handleAck = () => {},
+): Promise<{ savedCount: number; error?: Error; lastSeq: number }> {
   const sessionOptions = { ...options, skipHistory: true };
-  const session = context.openSession(documentId, sessionOptions, { subject, yjs, knownSeq });
+  // Any user may have sent edits without an author, and an alias would apply them again.
+  const overrides = { subject, yjs, knownSeq, refusesAlias: !subject };
+  const session = context.openSession(documentId, sessionOptions, overrides);
+  session.on("ack", handleAck);
+  session.on("warning", reportWarning);
   try {
     for (const edit of run) session.submit(edit.data);
     await raceAbort(Promise.allSettled([session.waitSynced(), session.waitSaved()]), signal);
     const { pendingCount, error } = session.state;
-    return { savedCount: run.length - pendingCount, error };
+    return { savedCount: run.length - pendingCount, error, lastSeq: session.lastSeq };
   } finally {
     session.close();
   }

@@ -16,6 +16,8 @@ export interface SessionStreamListener {
   /** An Open was sent. */
   handleAttach(limits: protocol.Limits): void;
   handleMessage(message: protocol.ServerMessage): void;
+  /** The node has refused the token of the last Open, and has run no command of that stream. */
+  handleRefusedOpen(): void;
   /** The stream of the last Open has ended. */
   handleDetach(): void;
   handleRetry(error: BivaneError): void;
@@ -38,7 +40,15 @@ export class SessionStream {
     private readonly listener: SessionStreamListener,
   ) {
     connector.editors.add(listener);
-    this.maintainStream().catch((error: BivaneError) => listener.handleFailure(error));
+    const handleFailure = (error: BivaneError) => listener.handleFailure(error);
+    this.maintainStream().catch(handleFailure);
+    // The stream may be waiting for a token or for a backoff when the client closes.
+    const { closeSignal } = connector;
+    const handleClose = () => handleFailure(closeSignal.reason as BivaneError);
+    closeSignal.addEventListener("abort", handleClose);
+    this.signal.addEventListener("abort", () =>
+      closeSignal.removeEventListener("abort", handleClose),
+    );
   }
 
   /** Sends `command`, or drops it if no Open is in effect. */
@@ -114,11 +124,20 @@ export class SessionStream {
       hasEdits: this.listener.hasPendingEdits() || undefined,
       provisional: this.connector.locator?.isDistantSeed(connection),
     };
+    let isFirstMessage = true;
+    const handleMessage = (message: protocol.ServerMessage) => {
+      const error = message.closed && decodeError(message.closed);
+      if (isFirstMessage && hasErrorCode(error, "permission_denied", "token_invalid")) {
+        this.listener.handleRefusedOpen();
+      }
+      isFirstMessage = false;
+      if (error) endStream(error);
+      else this.handleMessage(message);
+    };
     this.stream = connection.openStream(
       { open },
       {
-        handleMessage: (message) =>
-          message.closed ? endStream(decodeError(message.closed)) : this.handleMessage(message),
+        handleMessage,
         handleDisconnect: endStream,
         getExpectation: () => this.listener.getExpectation(),
       },
@@ -151,7 +170,8 @@ export class SessionStream {
         this.wasTokenAccepted = true;
         return this.send({ refreshToken: { token } });
       } catch (error) {
-        if (this.stream !== stream || !isTransientError(error)) return;
+        if (!isTransientError(error)) return this.listener.handleFailure(error as BivaneError);
+        if (this.stream !== stream) return;
         this.listener.handleRetry(error);
         await sleep(backoff.takeDelayMs(), this.controller.signal).catch(() => {});
       }

@@ -1,7 +1,7 @@
 import type { Connector } from "./connector.ts";
-import type { YjsSettings } from "./edit-store.ts";
+import type { QueueMetadata, YjsSettings } from "./edit-store.ts";
 import type { BivaneError } from "./errors.ts";
-import type { Ack } from "./outbox.ts";
+import type { Ack, PendingEdit } from "./outbox.ts";
 import type { RestoredEdits } from "./persistence.ts";
 import type { Opened, Page, Presence } from "./protocol.ts";
 import type { SessionState } from "./state.ts";
@@ -28,16 +28,20 @@ export interface SessionOptions {
 export interface SessionContext {
   connector: Connector;
   fetchCredentials(documentId: string): Promise<Credentials>;
+  /** Returns the subject of the last token of the client or its store, or "". */
+  readLastSubject(): Promise<string>;
   /** The session's user, if that is known before its first token. */
   subject?: string;
   storedEdits?: StoredEdits;
-  /** See QueueMetadata.url. */
-  url?: string;
+  /** The first URLs that the client was configured with. See QueueMetadata.url. */
+  urls: string[];
   /** Present if the edits are Yjs updates. */
   yjs?: YjsSettings;
   source?: EditSource;
   /** See QueueMetadata.knownSeq. */
   knownSeq?: number;
+  /** See Append.refusesAlias. */
+  refusesAlias?: boolean;
 }
 
 /**
@@ -46,7 +50,9 @@ export interface SessionContext {
  */
 export interface EditSource {
   /** Takes over `restored` if it can, and then returns a promise that resolves when it is saved. */
-  adoptEdits(restored: RestoredEdits): Promise<void> | undefined;
+  adoptEdits(restored: RestoredEdits, metadata?: QueueMetadata): Promise<void> | undefined;
+  /** Returns a smaller equivalent of `edits`, whose write has failed. Its last clientSeq is the same. */
+  mergeEdits?(edits: PendingEdit[]): PendingEdit[];
   /** The session has dropped its pending edits. After "history_lost", pages start from seq 0. */
   handleRestart(reason: BivaneError): void;
 }

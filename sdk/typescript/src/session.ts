@@ -1,5 +1,5 @@
 import { Deferred } from "./async.ts";
-import { BivaneError } from "./errors.ts";
+import { BivaneError, isTransientError, markOutcomeUnknown } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import { Outbox, type Ack, type OutboxListener, type PendingEdit } from "./outbox.ts";
 import { isPageHidden, watchVisibility } from "./page.ts";
@@ -25,7 +25,10 @@ export class Session extends StateEmitter<SessionEvents> {
   private subscription: Subscription;
   private outbox: Outbox;
   private stream: SessionStream;
+  /** Set while a call of getToken has no result. */
   private tokenRequest?: Promise<string>;
+  /** An edit was submitted or stored. */
+  private hasEdits = false;
   /** Set from an Open until the outbox attaches to its stream. */
   private unusedLimits?: protocol.Limits;
   /**
@@ -68,7 +71,7 @@ export class Session extends StateEmitter<SessionEvents> {
     );
     this.stream = this.createStream();
     if (context.storedEdits && !this.readOnly) {
-      this.persistence = this.createPersistence(context.storedEdits);
+      this.persistence = this.createPersistence(context.storedEdits, !options.clientId);
     }
   }
 
@@ -85,7 +88,9 @@ export class Session extends StateEmitter<SessionEvents> {
   protected computeState(): SessionState {
     const pendingCount = this.outbox.pendingCount + (this.persistence?.restoredCount ?? 0);
     const isSaved = pendingCount === 0 && !this.persistence?.isRestoring;
-    return { isSynced: this.subscription.isSynced, isSaved, pendingCount, error: this.error };
+    const { isSynced } = this.subscription;
+    const refusal = this.persistence?.refusal;
+    return { isSynced, isSaved, pendingCount, ...(refusal && { refusal }), error: this.error };
   }
 
   /** The last seq that a page has delivered. */
@@ -145,7 +150,7 @@ export class Session extends StateEmitter<SessionEvents> {
     this.outbox.sendAppends();
     // An EditSource may have stored more edits since the session ended.
     if (this.error) this.persistence?.close(this.error);
-    this.endSession(new BivaneError("closed", "the session is closed"));
+    this.endSession(this.markSentEdits(new BivaneError("closed", "the session is closed")));
   }
 
   private addEdit(data: Uint8Array, expectedSeq?: number, result?: Deferred<Ack>): number {
@@ -153,6 +158,7 @@ export class Session extends StateEmitter<SessionEvents> {
     if (this.readOnly) throw new BivaneError("permission_denied", "the session is readOnly");
     validation.validateBytes(data, validation.MAX_EDIT_BYTES, "edit_too_large");
     const edit = this.outbox.addEdit(data, expectedSeq, result);
+    this.attributeEdits();
     this.stream.expediteOpen();
     if (expectedSeq === undefined && !this.context.source) this.persistence?.recordEdit(edit);
     this.emitState();
@@ -174,19 +180,27 @@ export class Session extends StateEmitter<SessionEvents> {
       // If the document refuses more than this edit, it also refuses the next Open.
       handleFailure: (error) => this.handleFailure(error, true),
     };
-    const getKnownSeq = () => this.inheritedKnownSeq ?? this.subscription.recentSeq;
     const { isNodeBusy } = this;
     return new Outbox(nextClientSeq, listener, {
-      getKnownSeq,
+      getKnownSeq: () => this.getKnownSeq(),
       isNodeBusy,
       ownsClientSeqs,
       omitsKnownSeq,
     });
   }
 
+  private getKnownSeq(): number {
+    const { recentSeq } = this.subscription;
+    if (this.inheritedKnownSeq === undefined) {
+      return this.persistence?.isWritingKnownSeq ? 0 : recentSeq;
+    }
+    // After a restore, the document may end before the inherited seq, and would never accept that.
+    return this.inheritedKnownSeq > 1 ? Math.min(this.inheritedKnownSeq, recentSeq) : 1;
+  }
+
   private createStream(): SessionStream {
     const stream: SessionStream = new SessionStream(this.context.connector, {
-      fetchToken: () => (this.tokenRequest = this.fetchToken()),
+      fetchToken: () => this.requestToken(),
       buildOpen: () => ({
         documentId: this.documentId,
         clientId: this.clientId,
@@ -202,10 +216,11 @@ export class Session extends StateEmitter<SessionEvents> {
       hasPendingEdits: () => this.outbox.pendingCount > 0,
       handleAttach: (limits) => this.handleAttach(limits),
       handleMessage: (message) => this.handleMessage(message),
+      handleRefusedOpen: () => this.outbox.revokeSends(),
       handleDetach: () => this.handleDetach(),
       handleRetry: (error) => this.emit("warning", error),
       handleFailure: (error) => {
-        if (stream === this.stream) this.handleFailure(error);
+        if (stream === this.stream) this.handleFailure(this.markSentEdits(error));
       },
     });
     if (!this.readOnly)
@@ -213,29 +228,57 @@ export class Session extends StateEmitter<SessionEvents> {
     return stream;
   }
 
-  private async fetchToken(): Promise<string> {
-    const { token, subject } = await this.context.fetchCredentials(this.documentId);
-    validateSubject(subject, this.subject);
-    this.subject = subject;
-    this.persistence?.setMetadata("subject", subject);
-    return token;
+  /** Finds the author of the first edit at once, because another user may sign in before a retry. */
+  private attributeEdits(): void {
+    if (this.hasEdits) return;
+    this.hasEdits = true;
+    if (this.subject !== undefined || this.error) return;
+    this.requestToken().catch((error: BivaneError) => {
+      if (!isTransientError(error)) this.endSession(error);
+    });
   }
 
-  private createPersistence(storedEdits: StoredEdits): Persistence {
+  private requestToken(): Promise<string> {
+    return (this.tokenRequest ??= this.fetchToken().finally(() => (this.tokenRequest = undefined)));
+  }
+
+  private async fetchToken(): Promise<string> {
+    try {
+      const { token, subject } = await this.context.fetchCredentials(this.documentId);
+      validateSubject(subject, this.subject);
+      this.setSubject(subject);
+      return token;
+    } catch (error) {
+      if (this.hasEdits && this.subject === undefined) {
+        // Edits without a token belong to the last user, and not to whoever signs in next.
+        const lastSubject = await this.context.readLastSubject();
+        if (lastSubject) this.setSubject(lastSubject);
+      }
+      throw error;
+    }
+  }
+
+  private setSubject(subject: string): void {
+    this.subject = subject;
+    this.persistence?.recordSubject(subject);
+  }
+
+  private createPersistence(storedEdits: StoredEdits, ownsClientSeqs: boolean): Persistence {
     const { documentId, clientId } = this;
-    const { subject, yjs, url, source } = this.context;
-    const metadata = { subject, yjs, url };
+    const { subject, yjs, urls, source } = this.context;
+    const metadata = { subject, yjs, url: urls[0], otherUrls: urls.slice(1), ownsClientSeqs };
     return new Persistence(storedEdits, { documentId, clientId }, metadata, {
-      handleRestored: (restored) => {
+      handleRestored: (restored, restoredMetadata) => {
         this.emit("restore", restored);
-        return source?.adoptEdits(restored);
+        return source?.adoptEdits(restored, restoredMetadata);
       },
+      mergeEdits: (edits) => source?.mergeEdits?.(edits) ?? edits,
       handleProgress: () => {
         this.attachOutbox();
         this.emitState();
       },
       handleWarning: (error) => this.emit("warning", error),
-      handleRefusal: (error) => this.endSession(error),
+      handleEdit: () => this.attributeEdits(),
     });
   }
 
@@ -256,7 +299,11 @@ export class Session extends StateEmitter<SessionEvents> {
     if (this.outbox.hasLargeBacklog && !this.subscription.isOpened) return;
     const windowSize = this.unusedLimits.maxUnacknowledgedEdits;
     this.unusedLimits = undefined;
-    this.outbox.attach((append) => this.stream.send({ append }), windowSize);
+    const refusesAlias = (this.context.refusesAlias && !!this.subject) || undefined;
+    this.outbox.attach(
+      (append) => this.stream.send({ append: { ...append, refusesAlias } }),
+      windowSize,
+    );
   }
 
   private handleMessage({ opened, page, appendResult, presence }: protocol.ServerMessage): void {
@@ -279,7 +326,7 @@ export class Session extends StateEmitter<SessionEvents> {
     const { knownSeq } = this.subscription;
     if (opened.seq < knownSeq) {
       const message = `the document's last seq is ${opened.seq}, and the session's is ${knownSeq}`;
-      return this.handleFailure(new BivaneError("history_changed", message));
+      return this.handleFailure(this.markSentEdits(new BivaneError("history_changed", message)));
     }
     this.subscription.handleOpened(opened);
     this.persistence?.recordOpened(opened);
@@ -296,9 +343,15 @@ export class Session extends StateEmitter<SessionEvents> {
     this.emitState();
   }
 
+  /** `error` answers no Append, so it says nothing about the edits that were sent. */
+  private markSentEdits(error: BivaneError): BivaneError {
+    return this.outbox.hasSentEdits ? markOutcomeUnknown(error) : error;
+  }
+
   private handleFailure(error: BivaneError, isRecoverable = false): void {
     if (error.code === "history_changed") {
-      this.handleFailure(new BivaneError("history_lost", error.message), true);
+      const { message, isOutcomeUnknown } = error;
+      this.handleFailure(new BivaneError("history_lost", message, { isOutcomeUnknown }), true);
     } else if (isRecoverable && this.context.source) {
       this.restartSession(error);
     } else {
@@ -321,8 +374,12 @@ export class Session extends StateEmitter<SessionEvents> {
     this.emitState();
   }
 
-  private endSession(error: BivaneError): void {
+  /** @internal */
+  endSession(error: BivaneError): void {
     if (this.error) return;
+    // The client goes on to send stored edits, even refused ones.
+    const mayResend = this.persistence && this.outbox.hasUnconditionalEdits;
+    if (mayResend && error.code !== "deleted") error = markOutcomeUnknown(error);
     this.error = error;
     this.stream.close(error);
     this.persistence?.close(error, this.tokenRequest);

@@ -9,7 +9,7 @@ export interface SessionState {
   isSaved: boolean;
   /** The number of submitted or restored edits without an ack. */
   pendingCount: number;
-  /** Why a YjsProvider cannot save its changes now. It keeps them, and tries again. */
+  /** Why stored edits, or the changes of a YjsProvider, cannot be saved now. They are kept. */
   refusal?: BivaneError;
   /** Why the session has ended. Its code is "closed" if the application closed it. */
   error?: BivaneError;

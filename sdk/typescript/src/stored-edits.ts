@@ -1,6 +1,6 @@
 import { raceAbort, sleep } from "./async.ts";
-import type { ClaimedQueue, EditStore } from "./edit-store.ts";
-import { BivaneError, hasErrorCode } from "./errors.ts";
+import type { ClaimedQueue, EditStore, QueueMetadata } from "./edit-store.ts";
+import { BivaneError, createStoreError, hasErrorCode } from "./errors.ts";
 import { resendQueue, type ResendContext } from "./resend.ts";
 import { canSendEdits } from "./subject.ts";
 
@@ -8,19 +8,31 @@ import { canSendEdits } from "./subject.ts";
 const SCAN_INTERVAL_MS = 2000;
 /** A queue that could not be sent is tried again at doubling intervals, up to this one. */
 const MAX_RETRY_INTERVAL_MS = 600_000;
+/** A store that does not answer must not prevent the next call of getToken. */
+const READ_TIMEOUT_MS = 10_000;
+export const FIRST_RETRY_INTERVAL_MS = SCAN_INTERVAL_MS;
+
+export function getNextRetryIntervalMs(intervalMs: number): number {
+  return Math.min(2 * intervalMs, MAX_RETRY_INTERVAL_MS);
+}
+
+/** The options of StoredEdits.resendQueues. */
+export interface ResendOptions {
+  signal: AbortSignal;
+  /** `claimed` is saved, or with `error` stays in the store. */
+  handleResult(claimed: ClaimedQueue, error?: BivaneError): void;
+  /** Receives the failures that an attempt retries or continues after. */
+  reportWarning: (error: BivaneError) => void;
+}
 
 /** What StoredEdits uses of its Client. */
 export interface StoredEditsContext extends ResendContext {
   fetchSubject(documentId: string): Promise<string>;
   /** Returns the URLs of the nodes that the client knows. */
   listUrls(): string[];
+  /** Returns the URLs of every node that the connected node knows. */
+  fetchClusterUrls(signal: AbortSignal): Promise<string[]>;
   reportWarning(error: Error): void;
-}
-
-/** Describes the failure `cause` of an EditStore. */
-export function createStoreError(cause: unknown): BivaneError {
-  const message = `the store of pending edits failed: ${String(cause)}`;
-  return new BivaneError("store_failed", message, { cause });
 }
 
 /** Shares an EditStore among a client's sessions, and sends the edits that no session holds. */
@@ -51,14 +63,35 @@ export class StoredEdits {
   }
 
   /** Claims the queues of `documentId` for a session, which has priority over the background. */
-  claimQueues(documentId: string): Promise<ClaimedQueue[]> {
+  claimQueues(documentId: string, signal: AbortSignal): Promise<ClaimedQueue[]> {
     this.jobs.get(documentId)?.abort();
-    return this.runInOrder(documentId, () => this.store.claimQueues(documentId));
+    return this.runInOrder(documentId, async () =>
+      signal.aborted ? [] : this.store.claimQueues(documentId),
+    );
   }
 
-  /** Resolves when every edit of `claimed` is stored, with tokens of its author only. */
-  resendQueue(documentId: string, claimed: ClaimedQueue, signal: AbortSignal): Promise<void> {
-    return resendQueue({ ...claimed, context: this.context, documentId, signal });
+  /** Sends `claimedQueues` in order, with tokens of their authors only, and deletes the saved ones. */
+  async resendQueues(
+    documentId: string,
+    claimedQueues: ClaimedQueue[],
+    options: ResendOptions,
+  ): Promise<void> {
+    const { signal, reportWarning } = options;
+    for (const claimed of claimedQueues) {
+      signal.throwIfAborted();
+      try {
+        await resendQueue({ ...claimed, context: this.context, documentId, signal, reportWarning });
+      } catch (error) {
+        signal.throwIfAborted();
+        options.handleResult(
+          claimed,
+          error instanceof BivaneError ? error : createStoreError(error),
+        );
+        continue;
+      }
+      claimed.queue.deleteEdits(Infinity).catch((cause) => reportWarning(createStoreError(cause)));
+      options.handleResult(claimed);
+    }
   }
 
   /** Erases every user's edits of the deleted document `documentId`. */
@@ -80,6 +113,17 @@ export class StoredEdits {
       .catch((cause: unknown) => this.context.reportWarning(createStoreError(cause)));
   }
 
+  /** Returns the subject of the last token of any client of the store, or "". */
+  async readSubject(): Promise<string> {
+    try {
+      const subject = Promise.resolve(this.store.readSubject?.() ?? "");
+      return await raceAbort(subject, AbortSignal.timeout(READ_TIMEOUT_MS));
+    } catch (cause) {
+      this.context.reportWarning(createStoreError(cause));
+      return "";
+    }
+  }
+
   /** Runs `operation` after the earlier ones on `documentId`, so that they do not race for locks. */
   runInOrder<T>(documentId: string, operation: () => Promise<T>): Promise<T> {
     const result = this.operations.get(documentId)?.then(operation) ?? operation();
@@ -99,11 +143,11 @@ export class StoredEdits {
     const dueDocumentIds = new Set<string>();
     for (const { documentId, clientId } of queues) {
       const key = JSON.stringify([documentId, clientId]);
-      const retry = previousRetries.get(key) ?? { dueAt: now, intervalMs: SCAN_INTERVAL_MS };
+      const retry = previousRetries.get(key) ?? { dueAt: now, intervalMs: FIRST_RETRY_INTERVAL_MS };
       this.retries.set(key, retry);
       if (retry.dueAt > now || this.jobs.has(documentId)) continue;
       retry.dueAt = now + retry.intervalMs;
-      retry.intervalMs = Math.min(2 * retry.intervalMs, MAX_RETRY_INTERVAL_MS);
+      retry.intervalMs = getNextRetryIntervalMs(retry.intervalMs);
       dueDocumentIds.add(documentId);
     }
     for (const documentId of dueDocumentIds) void this.runJob(documentId, signal);
@@ -130,21 +174,43 @@ export class StoredEdits {
     const subject = await raceAbort(this.context.fetchSubject(documentId), signal);
     const claimedQueues = await this.store.claimQueues(documentId);
     try {
+      const ownQueues: ClaimedQueue[] = [];
       for (const claimed of claimedQueues) {
-        const { subject: author, url, historyId } = claimed.metadata ?? {};
-        const isOwn = canSendEdits(subject, author);
-        // Clients of several clusters may share a store, and none may take another's edits.
-        if (!isOwn || (url && !this.context.listUrls().includes(url))) {
-          const currentHistoryId = await this.fetchHistoryId(documentId, signal);
-          if (!isOwn || currentHistoryId !== historyId) continue;
+        const { metadata = {} } = claimed;
+        if (!canSendEdits(subject, metadata.subject)) {
+          // Another user's edits are erased too if the document was deleted.
+          await this.fetchHistoryId(documentId, signal);
+        } else if (await this.isSameCluster(documentId, metadata, signal)) {
+          ownQueues.push(claimed);
+        } else {
+          const message = `stored edits of "${documentId}" are for ${metadata.url}, which is not a known node of this cluster`;
+          this.context.reportWarning(new BivaneError("other_cluster", message));
         }
-        signal.throwIfAborted();
-        await this.resendQueue(documentId, claimed, signal);
-        await claimed.queue.deleteEdits(Infinity);
       }
+      const reportWarning = (error: BivaneError) => this.context.reportWarning(error);
+      const handleResult = (_: ClaimedQueue, error?: BivaneError) => {
+        if (hasErrorCode(error, "deleted")) throw error;
+        if (error) reportWarning(error);
+      };
+      await this.resendQueues(documentId, ownQueues, { signal, handleResult, reportWarning });
     } finally {
       for (const { queue } of claimedQueues) queue.release();
     }
+  }
+
+  /** Clients of several clusters may share a store, and none may take another's edits. */
+  private async isSameCluster(
+    documentId: string,
+    { url, otherUrls = [], historyId }: QueueMetadata,
+    signal: AbortSignal,
+  ): Promise<boolean> {
+    const isQueueUrl = (candidate: string) => candidate === url || otherUrls.includes(candidate);
+    return (
+      !url ||
+      this.context.listUrls().some(isQueueUrl) ||
+      (await this.fetchHistoryId(documentId, signal)) === historyId ||
+      (await this.context.fetchClusterUrls(signal)).some(isQueueUrl)
+    );
   }
 
   /** Returns 0 if `documentId` cannot be opened, and throws if it was deleted. */

@@ -1,70 +1,115 @@
 import { fromBase64, toBase64 } from "lib0/buffer";
 import type { PendingEdit } from "./outbox.ts";
+import { isPageUnloading, watchUnloading } from "./page.ts";
+import { attachMetadata, type Batch, type BatchKey, type QueueKey } from "./stored-batch.ts";
+import type { QueueMetadata } from "./edit-store.ts";
 
 /** localStorage holds about 5 MB for an origin, and the application needs some of that. */
 const MAX_COPY_BYTES = 1 << 20;
 
 type EncodedEdit = [clientSeq: number, base64Data: string, otherFields?: object];
 
+/** The edits of one queue that IndexedDB has not confirmed. */
+interface Guard {
+  edits: readonly PendingEdit[];
+  metadata: QueueMetadata;
+  /** The edits up to it have copies. */
+  copiedClientSeq: number;
+}
+
 /**
  * A browser aborts queued IndexedDB transactions when a page unloads. This class copies their
  * edits to localStorage, which is synchronous, and gives them to the next page.
  */
-export class UnloadBackup<Key> {
+export class UnloadBackup {
   private readonly prefix: string;
-  private readonly unwrittenBatches = new Map<Key, PendingEdit[]>();
+  private readonly guards = new Map<QueueKey, Guard>();
 
   constructor(storeName: string) {
     this.prefix = `bivane:${JSON.stringify(storeName)}:`;
+    watchUnloading();
   }
 
-  /** Copies `edits` if the page unloads before `write` settles. */
-  async guardWrite(key: Key, edits: PendingEdit[], write: Promise<void>): Promise<void> {
-    this.unwrittenBatches.set(key, edits);
+  /** See EditQueue.guardEdits. */
+  guardEdits(key: QueueKey, edits: readonly PendingEdit[], metadata: QueueMetadata): void {
+    if (edits.length === 0) return this.removeGuard(key);
+    const copiedClientSeq = this.guards.get(key)?.copiedClientSeq ?? 0;
+    this.guards.set(key, { edits, metadata, copiedClientSeq });
     addEventListener("beforeunload", this.confirmUnload);
-    addEventListener("pagehide", this.copyBatches);
-    try {
-      await write;
-    } finally {
-      this.unwrittenBatches.delete(key);
-      if (this.unwrittenBatches.size === 0) {
-        removeEventListener("beforeunload", this.confirmUnload);
-        removeEventListener("pagehide", this.copyBatches);
-      }
-    }
+    addEventListener("pagehide", this.copyQueues);
+    // The edits come from a listener of "pagehide", or of an event that follows it.
+    if (isPageUnloading()) this.copyQueue(key);
   }
 
-  /** Passes each copy to `writeEdits`, and then deletes it. */
-  async restoreCopies(
-    writeEdits: (key: Key, edits: PendingEdit[]) => Promise<void>,
-  ): Promise<void> {
+  /** Copies the edits of `key` that are still guarded, because no write of them will follow. */
+  releaseGuard(key: QueueKey): void {
+    this.copyQueue(key);
+    this.removeGuard(key);
+  }
+
+  /** Returns the keys of the copies of `queueKey`, or of all copies. */
+  listCopies(queueKey?: QueueKey): BatchKey[] {
+    const prefix = this.prefix + (queueKey ? `[${JSON.stringify(queueKey)},` : "");
     // A worker has no localStorage.
-    for (const name of Object.keys(globalThis.localStorage ?? {})) {
-      const value = name.startsWith(this.prefix) && localStorage.getItem(name);
-      if (!value) continue;
-      const edits = (JSON.parse(value) as EncodedEdit[]).map(decodeEdit);
-      await writeEdits(JSON.parse(name.slice(this.prefix.length)) as Key, edits);
-      localStorage.removeItem(name);
-    }
+    return Object.keys(globalThis.localStorage ?? {})
+      .filter((name) => name.startsWith(prefix))
+      .map((name) => JSON.parse(name.slice(this.prefix.length)) as BatchKey);
+  }
+
+  /** Returns the copies of `queueKey`, or all copies. */
+  readCopies(queueKey?: QueueKey): [BatchKey, Batch][] {
+    return this.listCopies(queueKey).flatMap((key): [BatchKey, Batch][] => {
+      const value = localStorage.getItem(this.getName(key));
+      return value ? [[key, (JSON.parse(value) as EncodedEdit[]).map(decodeEdit)]] : [];
+    });
+  }
+
+  writeCopy(key: BatchKey, batch: Batch): void {
+    localStorage.setItem(this.getName(key), JSON.stringify(batch.map(encodeEdit)));
+  }
+
+  deleteCopy(key: BatchKey): void {
+    localStorage.removeItem(this.getName(key));
+  }
+
+  private getName(key: BatchKey): string {
+    return this.prefix + JSON.stringify(key);
+  }
+
+  private removeGuard(key: QueueKey): void {
+    if (!this.guards.delete(key) || this.guards.size > 0) return;
+    removeEventListener("beforeunload", this.confirmUnload);
+    removeEventListener("pagehide", this.copyQueues);
   }
 
   /** Edits that are too large to copy are written while the browser asks the user to confirm. */
   private readonly confirmUnload = (event: Event): void => {
-    const edits = [...this.unwrittenBatches.values()].flat();
+    const edits = [...this.guards.values()].flatMap((guard) => guard.edits);
     const byteCount = edits.reduce((sum, { data }) => sum + data.length, 0);
     if (byteCount > MAX_COPY_BYTES) event.preventDefault();
   };
 
-  private readonly copyBatches = (): void => {
-    for (const [key, edits] of this.unwrittenBatches) {
+  private readonly copyQueues = (): void => {
+    for (const key of this.guards.keys()) this.copyQueue(key);
+  };
+
+  /** Copies the edits of `key` up to the first that exceeds the quota, which leaves no gap. */
+  private copyQueue(key: QueueKey): void {
+    const guard = this.guards.get(key);
+    if (!guard) return;
+    const edits = guard.edits.filter(({ clientSeq }) => clientSeq > guard.copiedClientSeq);
+    for (let batchLength = edits.length; batchLength > 0 && edits.length > 0;) {
+      const batch = attachMetadata(edits.slice(0, batchLength), guard.metadata);
+      const { clientSeq } = batch.at(-1)!;
       try {
-        const name = this.prefix + JSON.stringify(key);
-        localStorage.setItem(name, JSON.stringify(edits.map(encodeEdit)));
+        this.writeCopy([key, clientSeq], batch);
+        guard.copiedClientSeq = clientSeq;
+        edits.splice(0, batchLength);
       } catch {
-        // This batch exceeds the quota, and a later one may still fit.
+        batchLength >>= 1;
       }
     }
-  };
+  }
 }
 
 function encodeEdit({ clientSeq, data, ...otherFields }: PendingEdit): EncodedEdit {
