@@ -61,8 +61,8 @@ func (c *Claims) UnmarshalJSON(data []byte) error {
 		name  string
 		field any
 	}{
-		{"iss", &c.Issuer}, {"sub", &c.Subject}, {"aud", &c.Audience}, {"jti", &c.ID},
-		{"exp", &expirySeconds}, {"exp", &c.ExpiresAt}, {"nbf", &c.NotBefore}, {"iat", &c.IssuedAt},
+		{"iss", &c.Issuer}, {"sub", &c.Subject}, {"aud", &c.Audience},
+		{"exp", &expirySeconds}, {"exp", &c.ExpiresAt}, {"nbf", &c.NotBefore},
 		{"document", &c.Document}, {"prefix", &c.Prefix}, {"permissions", &c.Permissions}, {"placement", &c.Placement},
 	} {
 		if value, found := values[claim.name]; found {

@@ -42,6 +42,7 @@ func TestRestrictionsOfIssuerAreNotIgnored(t *testing.T) {
 		expectedCode   string
 	}{
 		{object{"kid": "1"}, object{"iss": "login", "email": "a@example.com"}, ""},
+		{nil, object{"jti": 7, "iat": "2027-01-01"}, ""},
 		{object{"crit": []string{"region"}, "region": "eu"}, nil, protocol.CodeTokenInvalid},
 		{nil, object{"aud": []string{}}, protocol.CodeTokenInvalid},
 		{nil, object{"aud": "billing"}, protocol.CodeTokenInvalid},
