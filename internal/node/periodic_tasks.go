@@ -12,6 +12,7 @@ const periodicTaskInterval = 5 * time.Second
 func (n *node) runPeriodicTasks(ctx context.Context, reloadRequests <-chan os.Signal) {
 	ticks := time.Tick(periodicTaskInterval)
 	for {
+		n.transport.VerifyPeers()
 		n.checkDiskSpace()
 		n.loop.Post(n.updateWallTime)
 		n.loop.Post(n.compareClocks)

@@ -46,6 +46,8 @@ type connection struct {
 	stream    *tls.Conn
 	unhandled *semaphore.Weighted
 	control   atomic.Value
+	// peer is nil until the handshake has ended. Only VerifyPeers then uses its value.
+	peer atomic.Pointer[pki.PeerVerification]
 	// checkedAt is the start of the last AnswerUnread that has reached the connection.
 	checkedAt atomic.Int64
 
@@ -69,13 +71,22 @@ func (c *connection) runHandshake(raw net.Conn, wrap func(net.Conn, *tls.Config)
 	context.AfterFunc(c.ctx, func() { raw.Close() })
 	startedAt := t.config.Now()
 	c.socket = newBufferedSocket(raw)
-	c.stream = wrap(c.socket, t.config.Credentials.PeerConfig())
+	config := t.config.Credentials.PeerConfig()
+	c.stream = wrap(c.socket, config)
 	ctx, cancel := context.WithTimeout(c.ctx, timeouts.Handshake)
 	defer cancel()
 	if err := c.stream.HandshakeContext(ctx); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	identity, err := pki.ReadIdentity(c.stream.ConnectionState().PeerCertificates[0])
+	chain := c.stream.ConnectionState().PeerCertificates
+	c.peer.Store(&pki.PeerVerification{Chain: chain})
+	if config != t.config.Credentials.PeerConfig() {
+		// VerifyPeers may have skipped this connection after the reload.
+		if err := t.config.Credentials.VerifyPeer(&pki.PeerVerification{Chain: chain}); err != nil {
+			return err
+		}
+	}
+	identity, err := pki.ReadIdentity(chain[0])
 	if err != nil {
 		return err
 	}

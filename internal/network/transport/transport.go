@@ -53,9 +53,9 @@ type Transport struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	goroutines     sync.WaitGroup
-	handshakeSlots chan struct{}
-	warnings       rate.Sometimes
+	goroutines sync.WaitGroup
+	handshakes inboundHandshakes
+	warnings   rate.Sometimes
 
 	mutex       sync.Mutex
 	connections map[host.ConnectionID]*connection
@@ -70,9 +70,9 @@ func New(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		config: config, ctx: ctx, cancel: cancel,
-		handshakeSlots: make(chan struct{}, config.MaxInboundHandshakes),
-		warnings:       rate.Sometimes{Interval: warningInterval},
-		connections:    map[host.ConnectionID]*connection{},
+		handshakes:  inboundHandshakes{limit: config.MaxInboundHandshakes, countsByHost: map[string]int{}},
+		warnings:    rate.Sometimes{Interval: warningInterval},
+		connections: map[host.ConnectionID]*connection{},
 	}
 }
 
@@ -144,9 +144,7 @@ func (t *Transport) CountLostPackets(id host.ConnectionID) int {
 // AnswerUnread sends notice on each connection that has input which no goroutine has read. It is safe for
 // concurrent use. The input shows that the path from the peer works, and that the peer may be waiting.
 func (t *Transport) AnswerUnread(notice *wire.Frame) {
-	t.mutex.Lock()
-	connections := slices.Collect(maps.Values(t.connections))
-	t.mutex.Unlock()
+	connections := t.listConnections()
 	// A call may be preempted for seconds, so the next one starts with the connections that it has not reached.
 	slices.SortFunc(connections, func(a, b *connection) int { return cmp.Compare(a.checkedAt.Load(), b.checkedAt.Load()) })
 	now := int64(t.config.Now())
@@ -158,6 +156,24 @@ func (t *Transport) AnswerUnread(notice *wire.Frame) {
 			}
 		}
 	}
+}
+
+// VerifyPeers ends each connection whose certificate a handshake would now refuse. It runs outside the
+// event loop, on one goroutine at a time.
+func (t *Transport) VerifyPeers() {
+	for _, c := range t.listConnections() {
+		if peer := c.peer.Load(); peer != nil {
+			if err := t.config.Credentials.VerifyPeer(peer); err != nil {
+				c.cancel(err)
+			}
+		}
+	}
+}
+
+func (t *Transport) listConnections() []*connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.connections))
 }
 
 // Close implements host.Network.
@@ -230,14 +246,10 @@ func (t *Transport) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		select {
-		case t.handshakeSlots <- struct{}{}:
-			t.startConnection(func(c *connection) error {
-				defer func() { <-t.handshakeSlots }()
-				return c.runHandshake(raw, tls.Server)
-			})
-		default:
-			raw.Close()
-		}
+		handshake := t.handshakes.addHandshake(raw)
+		t.startConnection(func(c *connection) error {
+			defer t.handshakes.removeHandshake(handshake)
+			return c.runHandshake(raw, handshake.newServer)
+		})
 	}
 }

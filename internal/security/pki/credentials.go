@@ -34,6 +34,7 @@ type Credentials struct {
 type loadedCredentials struct {
 	identity  Identity
 	expiresAt time.Time
+	roots     *x509.CertPool
 	config    *tls.Config
 }
 
@@ -46,7 +47,7 @@ func LoadCredentials(caFile, certFile, keyFile string) (*Credentials, error) {
 	return c, nil
 }
 
-// Reload reads the files again for new connections. After an error the old credentials stay in use.
+// Reload reads the files again. After an error the old credentials stay in use.
 func (c *Credentials) Reload() error {
 	roots, err := loadAuthorities(c.caFile)
 	if err != nil {
@@ -68,7 +69,7 @@ func (c *Credentials) Reload() error {
 		return fmt.Errorf("certificate %s names node %q of site %q, but this is node %q of site %q",
 			c.certFile, identity.Node, identity.Site, c.Node(), c.Site())
 	}
-	c.current.Store(&loadedCredentials{identity, expiresAt, buildPeerConfig(certificate, roots)})
+	c.current.Store(&loadedCredentials{identity, expiresAt, roots, buildPeerConfig(certificate, roots)})
 	return nil
 }
 
@@ -100,6 +101,25 @@ func (c *Credentials) ExpiresAt() time.Time { return c.current.Load().expiresAt 
 
 // PeerConfig returns the read-only TLS configuration for both ends of a connection between nodes.
 func (c *Credentials) PeerConfig() *tls.Config { return c.current.Load().config }
+
+// PeerVerification is the certificate chain of an open connection, with the result of its last check.
+type PeerVerification struct {
+	Chain     []*x509.Certificate
+	roots     *x509.CertPool
+	expiresAt time.Time
+}
+
+// VerifyPeer returns an error if peer's chain has expired, or its authority has been removed. It checks
+// signatures only after a reload or at the expiry.
+func (c *Credentials) VerifyPeer(peer *PeerVerification) error {
+	roots := c.current.Load().roots
+	if peer.roots == roots && time.Now().Before(peer.expiresAt) {
+		return nil
+	}
+	_, expiresAt, err := verifyChain(peer.Chain, roots)
+	peer.roots, peer.expiresAt = roots, expiresAt
+	return err
+}
 
 func buildPeerConfig(certificate tls.Certificate, roots *x509.CertPool) *tls.Config {
 	return &tls.Config{
