@@ -46,6 +46,8 @@ type Config struct {
 	Gate       *capacity.Gate
 	Site, Node string
 	Sites      *discovery.Catalog
+	// CheckAccess returns why the node cannot authorize any request, or nil. CheckHealth then fails as well.
+	CheckAccess func() *wire.Error
 	// CheckHealth returns why clients should use another node, or nil. It does not block.
 	CheckHealth func() *wire.Error
 	// HealthChanges receives a value after the result of CheckHealth has changed.
@@ -121,7 +123,9 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	defer socket.TakeArrival(r) // The next request must not inherit it.
 	// EscapedPath alone turns %2F into a slash if the path also has an unescaped non-ASCII byte.
 	path := cmp.Or(r.URL.RawPath, r.URL.EscapedPath())
-	switch {
+	switch refusal := g.checkAccess(r, path); {
+	case refusal != nil:
+		problem.Write(w, refusal)
 	case path+"/" == documentsPrefix:
 		g.documents.ServeCollection(w, r)
 	case strings.HasPrefix(path, documentsPrefix):
@@ -137,6 +141,17 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	default:
 		g.serveSites(w, r)
 	}
+}
+
+// checkAccess passes WebSockets, which report the failure of checkHealth in their own protocols.
+func (g *Gateway) checkAccess(r *http.Request, path string) *protocol.Error {
+	if g.config.CheckAccess == nil || path == socketPath || path == sitesPath || isYjsHandshake(r) && strings.HasPrefix(path, yjsPrefix) {
+		return nil
+	}
+	if refusal := g.config.CheckAccess(); refusal != nil {
+		return cmp.Or(g.checkHealth(), problem.FromWire(refusal))
+	}
+	return nil
 }
 
 func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -35,8 +36,8 @@ func (n *node) startAdminServer(context.Context) error {
 	public := http.NewServeMux()
 	public.Handle("GET "+admin.PathHealth, serveProbe(n.checkHealth))
 	public.HandleFunc("GET "+admin.PathReady, n.serveReadiness)
-	public.Handle("GET /metrics", requireToken(n.secrets.verifier.AuthorizeMonitoring, n.newMetricsHandler()))
-	public.Handle("/", requireToken(n.secrets.verifier.AuthorizeCluster, protected))
+	public.Handle("GET /metrics", n.requireToken(n.secrets.verifier.AuthorizeMonitoring, n.newMetricsHandler()))
+	public.Handle("/", n.requireToken(n.secrets.verifier.AuthorizeCluster, protected))
 	console.Register(public)
 
 	policy, err := origin.NewPolicy(nil, n.secrets.verifier == nil)
@@ -55,9 +56,10 @@ func (n *node) findRunningFabric() *fabric.Fabric {
 	return n.fabric
 }
 
-func requireToken(authorize func(token string) *protocol.Error, next http.Handler) http.Handler {
+func (n *node) requireToken(authorize func(token string) *protocol.Error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if failure := authorize(auth.GetBearerToken(r)); failure != nil {
+		n.secrets.tokenClock.waitForConfirmation()
+		if failure := cmp.Or(problem.FromWire(n.access.adminRefusal.Load()), authorize(auth.GetBearerToken(r))); failure != nil {
 			problem.Write(w, failure)
 			return
 		}

@@ -58,6 +58,7 @@ type node struct {
 	fabric     *fabric.Fabric
 	gateway    *gateway.Gateway
 	state      publishedState
+	access     accessState
 
 	peerListener              net.Listener
 	clientServer, adminServer *httpServer
@@ -108,6 +109,7 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 	signal.Notify(reloadRequests, syscall.SIGHUP)
 	setPlatform := func(context.Context) (err error) {
 		n.platform, err = loadPlatform(n.config, n.self)
+		n.secrets.tokenClock.getWallTime = n.platform.GetWallTime
 		return err
 	}
 	for _, step := range []func(context.Context) error{
@@ -145,16 +147,17 @@ func (n *node) bindPorts(ctx context.Context) (err error) {
 	if n.peerListener, err = listenWhenFree(ctx, net.ListenConfig{KeepAlive: -1}, n.config.PeerListen); err != nil {
 		return fmt.Errorf("peer_listen: %w", err)
 	}
-	n.gate = capacity.NewGate(n.loop.Admission())
-	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), n.descriptors.clientConnections, n.gate)
+	// The client port stays closed until the event loop runs, so that clients fail over while a slow store opens.
+	probe, err := listenWhenFree(ctx, net.ListenConfig{}, n.config.ClientListen)
 	if err != nil {
-		return err
+		return fmt.Errorf("client_listen: %w", err)
 	}
+	probe.Close()
 	n.adminServer, err = n.listenHTTP("admin_listen", n.config.AdminListen, n.config.HasAdminTLS(), n.descriptors.adminConnections, nil)
 	return err
 }
 
-func (n *node) startFabric(context.Context) error {
+func (n *node) startFabric(context.Context) (err error) {
 	n.transport = transport.New(n.buildTransportConfig())
 	var seed [32]byte
 	cryptorand.Read(seed[:])
@@ -176,6 +179,13 @@ func (n *node) startFabric(context.Context) error {
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
+	n.gate = capacity.NewGate(n.loop.Admission())
+	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), n.descriptors.clientConnections, n.gate)
+	if err != nil {
+		return err
+	}
+	n.trackTokenRequirements()
+	n.startClockComparisons()
 	n.transport.Start(n.fabric.Connections())
 	n.loop.AnswerUnread, n.turn.OnWrite = n.transport.AnswerUnread, n.loop.Admission().NoteStep
 	go n.endBootOnDamage(func() { n.loop.Run(n.turn.Begin, n.endTurn) })
@@ -219,7 +229,7 @@ func (n *node) startGateway(context.Context) (err error) {
 		},
 		Site: n.self.Site, Node: n.self.Name, Sites: &n.state.sites, Turn: &n.turn, Gate: n.gate,
 		IsSpilled:   n.fabric.Spiller().IsSpilled,
-		CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
+		CheckAccess: n.access.clientRefusal.Load, CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
 		Logger: n.logger, Registerer: n.metrics.registry,

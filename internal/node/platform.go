@@ -37,7 +37,7 @@ type Platform struct {
 	AdminActions map[string]func() error
 }
 
-// PlatformLoader returns the platform of the node self. The node's ports are open when it runs, so a
+// PlatformLoader returns the platform of the node self. The admin port is open when it runs, so a
 // change to the files that it reads either precedes it or can be announced at the admin port.
 type PlatformLoader func(settings *config.Config, self *wire.Node) (Platform, error)
 

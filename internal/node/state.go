@@ -62,6 +62,7 @@ func (s *publishedState) setClientRefusal(refusal *wire.Error) {
 func (s *publishedState) hasStarted() bool { return s.clientRefusal.Load() != refusalStarting }
 
 func (n *node) publishState() {
+	n.publishAccess()
 	clientRefusal, readinessRefusal := n.findRefusals()
 	now := n.env.Clock.Now()
 	if readinessRefusal == n.state.readinessRefusal.Load() && now < n.state.sitesExpireAt {
@@ -91,13 +92,15 @@ func (n *node) describePeerRefusal() string {
 
 // findRefusals lets clients stay on a node that is rejoining or recovering, or whose disk is stalled: it still routes.
 func (n *node) findRefusals() (client, readiness *wire.Error) {
-	switch links := n.fabric.Links(); {
+	switch links, accessRefusal := n.fabric.Links(), n.access.clientRefusal.Load(); {
 	case n.fabric.Membership().ClusterID() == 0:
 		return refusalNotInitialized, refusalNotInitialized
 	case n.fabric.Membership().CheckOwnAdmission() != nil:
 		return refusalExcluded, refusalExcluded
 	case links.IsIsolated():
 		return refusalIsolated, refusalIsolated
+	case accessRefusal != nil:
+		return accessRefusal, accessRefusal
 	case !n.fabric.IsReady():
 		return nil, refusalNotJoined
 	case links.IsDiskStalled():

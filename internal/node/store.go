@@ -54,7 +54,6 @@ func (n *node) endBootOnDamage(run func()) {
 func (n *node) waitForDiskSpace(ctx context.Context) {
 	n.state.readinessRefusal.Store(refusalDiskFull)
 	n.peerListener.Close()
-	n.clientServer.listener.Close()
 	for ctx.Err() == nil {
 		time.Sleep(diskFullPollInterval)
 		if !errors.Is(storage.CheckFreeSpace(n.platform.FS, n.config.DataDirectory), storage.ErrDiskFull) {

@@ -22,8 +22,8 @@ const (
 )
 
 // MeasureOffset calls done with what the node must add to its wall time. That is 0 unless a majority of
-// the compared clocks, its own included, agree on another time. If fewer than two peers answer, nothing
-// is known, and done is not called.
+// the compared clocks, its own included, agree on another time. If no peer answers, or only one whose clock
+// disagrees, nothing is known, and done is not called.
 func MeasureOffset(env *host.Environment, links *link.Manager, done func(offset time.Duration)) {
 	peers := selectPeers(links)
 	pendingCount := len(peers)
@@ -36,8 +36,9 @@ func MeasureOffset(env *host.Environment, links *link.Manager, done func(offset 
 				starts = append(starts, time.UnixMilli(reply.GetWallTime().GetUnixMilliseconds()).Add(-now))
 			}
 			pendingCount--
-			if pendingCount == 0 && len(starts) >= 2 {
-				done(findMajorityOffset(env.Clock.WallTime().Add(-now), starts))
+			own := env.Clock.WallTime().Add(-now)
+			if pendingCount == 0 && (len(starts) >= 2 || len(starts) == 1 && starts[0].Sub(own).Abs() <= maxSkew) {
+				done(findMajorityOffset(own, starts))
 			}
 		})
 	}

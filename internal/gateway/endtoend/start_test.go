@@ -1,0 +1,53 @@
+package endtoend
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/emulation"
+	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
+	"github.com/bivane/fabric/internal/node/admin"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/auth/authtest"
+)
+
+func TestStartingNodeWithSlowClockAcceptsNoExpiredToken(t *testing.T) {
+	// The node gets its key after the fault, which needs an admin port without tokens.
+	environment, issuer := []string{"BIVANE_TOKEN_KEY_FILES="}, authtest.NewIssuer(t)
+	cluster := launchertest.Start(t, launcher.Config{Map: launchertest.SelectSites(t, 3), Environment: environment})
+	node := cluster.Nodes()[0]
+	require.NoError(t, cluster.AddFault(t.Context(), "clock", emulation.Fault{Nodes: []string{node.Name}, ClockOffset: -time.Hour}))
+	environment[0] += issuer.PublicKeyFile
+	require.NoError(t, errors.Join(node.Kill(), node.Start()))
+
+	client := admin.Client{URL: node.ClientURL, Token: issuer.IssueToken("notes", -10*time.Minute, auth.Write), HTTP: http.DefaultClient}
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		err := client.Call(t.Context(), http.MethodPost, "/v1/docs/notes/edits", nil, nil)
+		require.Error(t, err, "the node has accepted an expired token")
+		if refusal, isRefusal := errors.AsType[*admin.Error](err); isRefusal && refusal.Status == http.StatusUnauthorized {
+			return
+		}
+	}
+	t.Fatal("the node has not reported the token as expired")
+}
+
+func TestClientPortIsClosedWhileTheStoreOpens(t *testing.T) {
+	cluster := launchertest.Start(t, launcher.Config{Map: launchertest.SelectSites(t, 3)})
+	node := cluster.Nodes()[0]
+	require.NoError(t, cluster.AddFault(t.Context(), "disk", emulation.Fault{Nodes: []string{node.Name}, SyncDelay: testTimeout}))
+	require.NoError(t, errors.Join(node.Kill(), node.Start()))
+	require.Eventually(t, func() bool {
+		err := node.Admin().Call(t.Context(), http.MethodGet, admin.PathReady, nil, nil)
+		return err != nil && strings.Contains(err.Error(), "the node is starting")
+	}, testTimeout, 20*time.Millisecond)
+	_, err := net.Dial("tcp", strings.TrimPrefix(node.ClientURL, "http://"))
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+}

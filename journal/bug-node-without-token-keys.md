@@ -1,0 +1,31 @@
+# One node without token keys turned authorization off
+
+## Who found it
+
+A model acting as an independent tester.
+
+## How it showed
+
+In a cluster that requires tokens, one node restarted without `token_key_files`. Any local caller could back up or delete every
+document through it.
+
+## Cause
+
+Each node checked tokens by its own configuration, and nodes did not compare that setting.
+
+## Fix
+
+Each node with keys publishes an entry in the cluster state. A node without keys refuses both HTTP ports, except the health
+checks, while it knows such an entry of another node that is not removed. It closes its WebSockets, and `/readyz` gives the
+reason. Entries are stored and precede every message, so a restarted node refuses from its first request. A node with an empty
+disk refuses until it has received the cluster state.
+
+Refusing the link in the hello was rejected: turning tokens on or off by a rolling restart would split the cluster, and two nodes
+without keys would still serve the documents of which they hold a majority. With entries, the node remains a replica.
+
+The cost is one entry for each node. While tokens are being turned on or off, only the nodes with keys serve clients.
+
+## Test
+
+`TestNodeWithoutTokenKeysServesNothingInAClusterWithTokens` and `TestTokensAreOffOnceEveryNodeHasStartedWithoutKeys` in
+`test/cluster`.

@@ -1,0 +1,77 @@
+package cluster_test
+
+import (
+	"net/http"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/node/admin"
+)
+
+const withoutTokenKeys = "--token-key-files="
+
+func TestNodeWithoutTokenKeysServesNothingInAClusterWithTokens(t *testing.T) {
+	d := prepareDeployment(t)
+	nodes := d.startCluster(0)
+	d.waitUntilWritable(0)
+	nodes[2].stop(os.Kill)
+	// Machine 2 has the cluster state on its disk, and machine 3 has to learn it.
+	for _, machine := range []int{2, 3} {
+		d.startNode(machine, 0, withoutTokenKeys)
+		clientURL, adminURL := "https://"+d.getAddress(machine, clientPort), "http://"+d.getAddress(machine, adminPort)
+		require.Equal(t, http.StatusServiceUnavailable, d.getStatus(http.MethodDelete, clientURL+"/v1/docs/notes", ""))
+		d.waitUntilRefused(machine, "has no token_key_files")
+		for _, path := range []string{"/v1/docs/notes", "/yjs/notes"} {
+			require.Equal(t, http.StatusServiceUnavailable, d.getStatus(http.MethodGet, clientURL+path, ""))
+		}
+		requireRefusal(t, "has no token_key_files", d.directory, "doc", "delete", "notes", "--timeout=1s", "--ca-file=ca.crt", "--url", clientURL)
+		requireRefusal(t, "has no token_key_files", d.directory, "status", "--admin-url", adminURL)
+		require.Equal(t, http.StatusServiceUnavailable, d.getStatus(http.MethodPost, adminURL+admin.PathMaintenanceCall, ""))
+	}
+	d.waitUntilWritable(0)
+}
+
+func TestTokensAreOffOnceEveryNodeHasStartedWithoutKeys(t *testing.T) {
+	d := prepareDeployment(t)
+	for machine, node := range d.startCluster(0) {
+		if machine > 0 {
+			d.waitUntilRefused(0, "requires tokens")
+		}
+		require.Zero(t, node.stop(syscall.SIGTERM))
+		d.startNode(machine, 0, withoutTokenKeys)
+	}
+	d.token = ""
+	for machine := range 3 {
+		d.waitUntilWritable(machine)
+	}
+}
+
+func TestNodeOfARemovedAuthorityLosesItsConnections(t *testing.T) {
+	d := prepareDeployment(t)
+	requireSuccess(t, d.directory, "cert", "ca", "--dir=old")
+	d.removeFiles("node-3.crt", "node-3.key")
+	requireSuccess(t, d.directory, "cert", "node", "--dir=old", "--out=.", "--site=site-3", "--node=node-3", "--host=127.0.0.1")
+	authority, err := os.ReadFile(d.getPath("ca.crt"))
+	require.NoError(t, err)
+	oldAuthority, err := os.ReadFile(d.getPath("old/ca.crt"))
+	require.NoError(t, err)
+	for _, name := range []string{"ca.crt", "peers.crt"} {
+		require.NoError(t, os.WriteFile(d.getPath(name), []byte(string(authority)+string(oldAuthority)), 0o600))
+	}
+	for machine := range 3 {
+		d.startNode(machine, 0, "--ca-file=peers.crt")
+	}
+	requireSuccess(t, d.directory, d.buildInitArguments(0, "60s")...)
+	d.startNode(3, 0)
+	d.waitUntilWritable(3)
+
+	require.NoError(t, os.WriteFile(d.getPath("peers.crt"), authority, 0o600))
+	waitUntil(t, func(t *assert.CollectT) {
+		assert.Equal(t, http.StatusServiceUnavailable, d.getStatus(http.MethodGet, "https://"+d.getAddress(3, clientPort)+"/v1/docs/notes", d.token))
+	})
+	d.waitUntilWritable(0)
+}
