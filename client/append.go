@@ -23,6 +23,7 @@ type editQueue struct {
 
 type queuedEdit struct {
 	PendingEdit
+	provenance
 	sendCount int
 	// ack is set if the edit was acknowledged before an earlier one.
 	ack *Ack
@@ -38,7 +39,8 @@ type outcome struct {
 }
 
 // Submit queues a copy of data as an edit and returns at once; OnAck reports when it is saved.
-// The returned client_seq falls by one for each earlier AppendIf that then fails.
+// The returned client_seq falls by one for each earlier AppendIf that then fails. After a Resume, it rises
+// by the number of edits that an earlier session of the same checkpoint has added.
 //
 // If the fabric refuses the edit, the session ends, because later edits may depend on it.
 func (s *Session) Submit(data []byte) (clientSeq uint64, err error) {

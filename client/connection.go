@@ -195,7 +195,7 @@ func (c *connection) handleGoAway(failure *Error) {
 	if !failure.Retryable {
 		// The sessions would repeat the same input on every new connection.
 		for _, session := range c.sessions {
-			session.endSession(failure)
+			session.endWithUnansweredEdits(failure, 0)
 		}
 	}
 	c.client.failConnection(c, failure)

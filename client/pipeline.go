@@ -31,7 +31,8 @@ func (s *Session) canSend() bool {
 	// After a refusal, edits wait for Opened. Otherwise each new token could expire behind their discarded copies.
 	return s.connection != nil && s.failure == nil && s.refusalCount == 0 &&
 		s.sentCount < min(len(s.queue.edits), protocol.MaxUnacknowledgedEdits) &&
-		(s.sentCount == 0 || s.queue.edits[s.sentCount-1].ExpectedSeq == nil)
+		(s.sentCount == 0 || s.queue.edits[s.sentCount-1].ExpectedSeq == nil) &&
+		(s.opened && s.sentCount == 0 || !s.isTentative(&s.queue.edits[s.sentCount]))
 }
 
 // canStartAppend allows a busy node one unanswered Append, so that the edits behind it share the next.
@@ -101,6 +102,10 @@ func (s *Session) handleAppendResult(result *protocol.AppendResult) {
 		ack.StoredAt = s.placement.GetStoredAt()
 		for offset := range uint64(run.Count) {
 			ack.Seq = run.FirstSeq + offset
+			if collision := s.findCollision(ack); collision != nil {
+				result.Error = collision
+				break // The Append had only this edit.
+			}
 			s.recordAck(ack)
 			ack.ClientSeq++
 		}
@@ -131,10 +136,10 @@ func (s *Session) recordAck(ack Ack) {
 
 func (s *Session) acknowledgeFirst(ack Ack) {
 	ack.Resent = s.queue.edits[0].sendCount > 1
+	s.updateAuthorship(ack)
 	s.queue.finishFirst(ack, nil)
 	s.queue.firstClientSeq++
 	s.lastRetryError = nil
-	s.authorship = authorship{knownSeq: max(s.knownSeq, ack.Seq), ownsClientSeqs: true}
 	s.sentCount = max(0, s.sentCount-1)
 	if s.options.OnAck != nil {
 		s.client.queueCallback(func() { s.options.OnAck(ack) })
@@ -156,8 +161,11 @@ func (s *Session) handleAppendFailure() {
 		s.failedClientSeq != s.queue.firstClientSeq:
 		// The Append overtook an earlier one, or its edit has an ack from an earlier attempt.
 		s.restartPipeline()
-	case s.confirmsEdits(failure):
-		s.acknowledgeWithoutSeqs(failure.NextClientSeq)
+	case s.countConfirmedEdits(failure) > 0:
+		s.acknowledgeWithoutSeqs(s.countConfirmedEdits(failure))
+		s.restartPipeline()
+	case s.canRenumberEdits(failure):
+		s.queue.firstClientSeq, s.queue.edits[0].sendCount = failure.NextClientSeq, 0
 		s.restartPipeline()
 	case s.queue.edits[0].mayApplyDespite(failure):
 		s.endSession(markOutcomeUnknown(failure))
@@ -176,7 +184,18 @@ func (s *Session) handleAppendFailure() {
 // applied although this one has failed. Only a condition that the document has passed rules that out.
 func (e *queuedEdit) mayApplyDespite(failure *Error) bool {
 	isPassed := failure.Code == protocol.CodeExpectedSeqMismatch && e.ExpectedSeq != nil && *e.ExpectedSeq < failure.Seq
-	return e.sendCount > 1 && !isPassed
+	isUncertain := failure.Code == protocol.CodeAlreadyApplied || failure.Code == protocol.CodeClientExpired
+	return (e.sendCount > 1 || e.isInherited || isUncertain) && !isPassed
+}
+
+// endWithUnansweredEdits ends the session for a cause that says nothing about its edits. refusedSendCount is 1 if
+// the node has discarded the copies that were sent on the last connection, and otherwise 0.
+func (s *Session) endWithUnansweredEdits(cause error, refusedSendCount int) {
+	// No edit applies before the first.
+	if edits := s.queue.edits; len(edits) > 0 && (edits[0].sendCount > refusedSendCount || edits[0].isInherited) {
+		cause = markOutcomeUnknown(cause)
+	}
+	s.endSession(cause)
 }
 
 func (s *Session) restartPipeline() {

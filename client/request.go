@@ -27,7 +27,9 @@ func (c *Client) retryAttempts(ctx context.Context, documentID string, attempt a
 	var refusals tokenRefusals
 	for backoffCount := 0; ; {
 		conn, token, err := c.prepareAttempt(ctx, documentID)
-		if err != nil {
+		if err != nil && isOutcomeUnknown {
+			return markOutcomeUnknown(err)
+		} else if err != nil {
 			return err
 		}
 		if err = attempt(conn, token); err == nil {
@@ -38,7 +40,7 @@ func (c *Client) retryAttempts(ctx context.Context, documentID string, attempt a
 		isTerminal := failure != nil && !failure.Retryable && !refusals.handleRefusal(conn, token, failure)
 		c.unlock()
 		if isTerminal || errors.Is(err, ErrCallbackBlocked) {
-			if isOutcomeUnknown {
+			if isOutcomeUnknown || !isTerminal {
 				err = markOutcomeUnknown(err)
 			}
 			return convertFailure(err)
@@ -54,7 +56,10 @@ func (c *Client) retryAttempts(ctx context.Context, documentID string, attempt a
 		}
 		// The end of the connection ends the delay: the next attempt goes to another node.
 		if !waitFor(ctx, getRetryDelay(failure, backoffCount), conn.ctx.Done()) {
-			return joinLastError(ctx, lastError)
+			if err = joinLastError(ctx, lastError); isOutcomeUnknown {
+				err = markOutcomeUnknown(err)
+			}
+			return err
 		}
 	}
 }

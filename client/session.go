@@ -85,6 +85,8 @@ type attachment struct {
 	// syncSeq is the seq for which OnSynced is due, if syncing is set.
 	syncSeq uint64
 	syncing bool
+	// hasRefreshedToken is set once a refusal may be of another token than that of the Open.
+	hasRefreshedToken bool
 	// nextPresenceAt is when a busy node may get the next SetPresence.
 	nextPresenceAt time.Duration
 	pipeline

@@ -42,6 +42,8 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 		return
 	}
 	s.knownSeq = max(s.knownSeq, message.Seq)
+	// No client_seq has been used in an empty document.
+	s.ownsClientSeqs = s.ownsClientSeqs || s.isResumed && s.knownSeq == 0
 	if s.options.SkipHistory {
 		s.options.SkipHistory, s.options.After = false, message.Seq
 	}
@@ -54,7 +56,7 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 		s.client.queueCallback(func() { s.options.OnOpen(opened) })
 	}
 	if message.Seq < s.options.After {
-		s.endSession(fmt.Errorf("%w: its last seq is %d, and the session's is %d", ErrHistoryLost, message.Seq, s.options.After))
+		s.endWithUnansweredEdits(fmt.Errorf("%w: its last seq is %d, and the session's is %d", ErrHistoryLost, message.Seq, s.options.After), 0)
 		return
 	}
 	s.syncSeq, s.syncing = message.Seq, s.options.OnSynced != nil
@@ -65,7 +67,7 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 func (s *Session) adoptHistory(historyID uint64) (isSame bool) {
 	s.options.HistoryID = cmp.Or(s.options.HistoryID, historyID)
 	if s.options.HistoryID != historyID {
-		s.endSession(protocol.NewError(protocol.CodeHistoryChanged, "history_id has changed from %d to %d", s.options.HistoryID, historyID))
+		s.endWithUnansweredEdits(protocol.NewError(protocol.CodeHistoryChanged, "history_id has changed from %d to %d", s.options.HistoryID, historyID), 0)
 	}
 	return s.err == nil
 }
@@ -113,7 +115,10 @@ func (s *Session) clearPresence() {
 }
 
 func (s *Session) handleClosed(failure *Error) {
-	conn := s.connection
+	conn, refusedSendCount := s.connection, 0
+	if !s.opened && !s.hasRefreshedToken && s.sentCount > 0 && isTokenRefusal(failure) {
+		refusedSendCount = 1
+	}
 	s.detachConnection()
 	s.refusalCount++
 	switch {
@@ -121,7 +126,7 @@ func (s *Session) handleClosed(failure *Error) {
 		s.reportRetry(failure)
 		s.runAfter(getRetryDelay(failure, s.refusalCount), s.sendOpen)
 	case !s.tokenRefusals.handleRefusal(conn, s.token, failure):
-		s.endSession(failure)
+		s.endWithUnansweredEdits(failure, refusedSendCount)
 	case s.refusalCount == 1:
 		s.token = ""
 		s.sendOpen()

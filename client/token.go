@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -49,11 +50,32 @@ func (r *tokenRefusals) handleRefusal(conn *connection, token string, failure *E
 	return r.count < maxTokenAttempts[failure.Code]
 }
 
+// isTokenRefusal reports whether failure, if it answers an Open, means that the node has not accepted that Open.
+func isTokenRefusal(failure *Error) bool {
+	return slices.Contains([]string{protocol.CodeTokenMissing, protocol.CodeTokenInvalid, protocol.CodePermissionDenied}, failure.Code)
+}
+
+// readClaims returns the unverified claims of token, and none if it is not a JWT.
+func readClaims(token string) jwt.MapClaims {
+	claims := jwt.MapClaims{}
+	_, _, _ = jwt.NewParser().ParseUnverified(token, claims)
+	return claims
+}
+
 // isUnexpired reports whether token is a JWT that expires later, by the client's clock.
 func isUnexpired(token string) bool {
-	var claims jwt.RegisteredClaims
-	_, _, err := jwt.NewParser().ParseUnverified(token, &claims)
-	return err == nil && claims.ExpiresAt != nil && time.Until(claims.ExpiresAt.Time) > 0
+	expiresAt, _ := readClaims(token).GetExpirationTime()
+	return expiresAt != nil && time.Until(expiresAt.Time) > 0
+}
+
+// adoptSubject refuses another user's token while edits are unsaved. A node would store them a second time, under an alias.
+func (s *Session) adoptSubject(token string) *Error {
+	subject, _ := readClaims(token).GetSubject()
+	if s.subject != "" && subject != s.subject && len(s.queue.edits) > 0 {
+		return protocol.NewError(protocol.CodePermissionDenied, "the token has the subject %q, and the unsaved edits are those of %q", subject, s.subject)
+	}
+	s.subject = cmp.Or(subject, s.subject)
+	return nil
 }
 
 // ensureToken reports whether the session can be opened now. If not, it is opened once it has a token.
@@ -95,11 +117,12 @@ func (s *Session) handleToken(token string, err error) (finished bool) {
 		return false
 	}
 	s.token, s.fetchingToken = token, false
-	if failure := protocol.ValidateTokenSize(token); failure != nil {
-		s.endSession(failure)
+	if failure := cmp.Or(protocol.ValidateTokenSize(token), s.adoptSubject(token)); failure != nil {
+		s.endWithUnansweredEdits(failure, 0)
 	} else if s.connection == nil {
 		s.sendOpen()
 	} else {
+		s.hasRefreshedToken = true
 		body := &protocol.ClientMessage_RefreshToken{RefreshToken: &protocol.RefreshToken{Token: token}}
 		s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: body})
 	}

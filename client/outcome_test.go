@@ -1,0 +1,107 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/auth/authtest"
+)
+
+func newClosed(id uint32, code string) *protocol.ServerMessage {
+	return &protocol.ServerMessage{Id: id, Body: &protocol.ServerMessage_Closed{Closed: &protocol.Error{Code: code}}}
+}
+
+func TestEndOfASessionIsNoRefusalOfAnUnansweredEdit(t *testing.T) {
+	for name, test := range map[string]struct {
+		isUnknown  bool
+		endSession func(conn *scriptedConn, id uint32, dials chan *scriptedConn)
+	}{
+		"the only Open is refused": {false, func(conn *scriptedConn, id uint32, _ chan *scriptedConn) {
+			sendFrame(conn, newClosed(id, protocol.CodePermissionDenied))
+		}},
+		"the open session is closed": {true, func(conn *scriptedConn, id uint32, _ chan *scriptedConn) {
+			sendFrame(conn, newOpened(id, 0), newClosed(id, protocol.CodePermissionDenied))
+		}},
+		"the Open after a reconnect is refused": {true, func(conn *scriptedConn, _ uint32, dials chan *scriptedConn) {
+			conn.Close()
+			conn = acceptConnection(dials)
+			sendFrame(conn, newClosed(takeLastMessage(conn).Id, protocol.CodePermissionDenied))
+		}},
+		"the connection ends with a terminal error": {true, func(conn *scriptedConn, _ uint32, _ chan *scriptedConn) {
+			failure := &protocol.Error{Code: protocol.CodeProtocolViolation}
+			sendFrame(conn, &protocol.ServerMessage{Body: &protocol.ServerMessage_GoAway{GoAway: failure}})
+		}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, dials := startScriptedClient(t)
+			session := openSession(t, c, "notes", client.SessionOptions{})
+			submitEdit(t, session, "x")
+			conn := acceptConnection(dials)
+			test.endSession(conn, takeLastMessage(conn).Id, dials)
+			<-session.Done()
+			require.Equal(t, test.isUnknown, errors.Is(session.Err(), client.ErrOutcomeUnknown), name)
+
+			// An earlier session of the checkpoint may have saved the edit.
+			c, dials = startScriptedClient(t)
+			resumed := resumeWithEdits(t, c, session.Checkpoint())
+			conn = acceptConnection(dials)
+			sendFrame(conn, newClosed(takeLastMessage(conn).Id, protocol.CodePermissionDenied))
+			<-resumed.Done()
+			require.ErrorIs(t, resumed.Err(), client.ErrOutcomeUnknown, name)
+		})
+	}
+}
+
+func TestTokenFailureAfterAnUnansweredRequestHasUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, gateway.Config{}, "paris")
+	var hasAttempt atomic.Bool
+	cluster.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		execute()
+		hasAttempt.Store(true)
+		done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected"))
+	})
+	c, _ := cluster.newClient(client.Config{Token: func(context.Context, string) (string, error) {
+		if hasAttempt.Load() {
+			return "", errors.New("logged out")
+		}
+		return "token", nil
+	}})
+	_, err := c.Create(newContext(t), "notes")
+	require.ErrorContains(t, err, "logged out")
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+}
+
+func TestCheckpointIsNotSentUnderAnotherSubject(t *testing.T) {
+	t.Parallel()
+	issuer := authtest.NewIssuer(t)
+	cluster := startCluster(t, gateway.Config{Verifier: issuer.Verifier}, "paris")
+	newClient := func(subject string) *client.Client {
+		claims := auth.Claims{Document: new("notes"), Permissions: []auth.Permission{auth.Write}}
+		claims.Subject = subject
+		c, _ := cluster.newClient(client.Config{Token: func(context.Context, string) (string, error) { return issuer.SignClaims(claims, time.Hour), nil }})
+		return c
+	}
+	alice := newClient("alice")
+	session := openSession(t, alice, "notes", client.SessionOptions{})
+	appendEdit(t, session, "saved")
+	alice.SetSites(nil)
+	submitEdit(t, session, "unsaved")
+	checkpoint := closeWithCheckpoint(t, session)
+
+	err := resumeWithEdits(t, newClient("bob"), checkpoint).Flush(newContext(t))
+	require.Equal(t, protocol.CodePermissionDenied, client.GetErrorCode(err))
+	require.NoError(t, resumeWithEdits(t, newClient("alice"), checkpoint).Flush(newContext(t)))
+	require.Equal(t, []string{"saved", "unsaved"}, cluster.readEdits("notes"))
+}

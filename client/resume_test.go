@@ -1,0 +1,117 @@
+package client_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
+)
+
+func closeWithCheckpoint(t *testing.T, session *client.Session) (checkpoint client.Checkpoint) {
+	session.Close()
+	encoded, err := json.Marshal(session.Checkpoint())
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, &checkpoint))
+	return checkpoint
+}
+
+func resumeWithEdits(t *testing.T, c *client.Client, checkpoint client.Checkpoint, edits ...string) *client.Session {
+	session, err := c.Resume(checkpoint, client.SessionOptions{})
+	require.NoError(t, err)
+	for _, edit := range edits {
+		if _, err := session.Submit([]byte(edit)); err != nil {
+			break // The caller checks why the session has ended.
+		}
+	}
+	return session
+}
+
+// createOfflineCheckpoint returns a checkpoint with the unsent edit "offline".
+func createOfflineCheckpoint(t *testing.T, cluster *testCluster, c *client.Client) client.Checkpoint {
+	c.SetSites(nil)
+	defer c.SetSites(cluster.sites)
+	session := openSession(t, c, "notes", client.SessionOptions{})
+	submitEdit(t, session, "offline")
+	return closeWithCheckpoint(t, session)
+}
+
+func TestCheckpointThatIsResumedAgainSavesEveryNewEdit(t *testing.T) {
+	for _, editCount := range []int{3, protocol.MaxUnacknowledgedEdits + 50} {
+		for _, secondEdit := range []string{"first", "second"} {
+			t.Run(fmt.Sprint(editCount, " ", secondEdit), func(t *testing.T) {
+				t.Parallel()
+				cluster, c := startClient(t)
+				checkpoint, expected := createOfflineCheckpoint(t, cluster, c), []string{"offline"}
+				for _, edits := range [][]string{slices.Repeat([]string{"first"}, editCount), slices.Repeat([]string{secondEdit}, editCount+9)} {
+					session := resumeWithEdits(t, c, checkpoint, edits...)
+					require.NoError(t, session.Flush(newContext(t)))
+					require.Equal(t, checkpoint.ClientID, session.ClientID())
+					session.Close()
+					expected = append(expected, edits...)
+				}
+				require.Equal(t, expected, cluster.readEdits("notes"))
+			})
+		}
+	}
+}
+
+func TestLaterCheckpointTakesNoAckOfACrashedSession(t *testing.T) {
+	for _, editCount := range []int{0, 3, protocol.MaxUnacknowledgedEdits + 50} {
+		t.Run(fmt.Sprint(editCount), func(t *testing.T) {
+			t.Parallel()
+			cluster, c := startClient(t)
+			checkpoint := createOfflineCheckpoint(t, cluster, c)
+			crashed := resumeWithEdits(t, c, checkpoint, slices.Repeat([]string{"+1"}, editCount)...)
+			require.NoError(t, crashed.Flush(newContext(t)))
+			crashed.Close()
+			c.SetSites(nil)
+			checkpoint = closeWithCheckpoint(t, resumeWithEdits(t, c, checkpoint, "+1", "+1"))
+			c.SetSites(cluster.sites)
+
+			err := resumeWithEdits(t, c, checkpoint).Flush(newContext(t))
+			if editCount == 0 {
+				require.NoError(t, err)
+				require.Equal(t, []string{"offline", "+1", "+1"}, cluster.readEdits("notes"))
+			} else {
+				require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+				require.Len(t, cluster.readEdits("notes"), 1+editCount)
+			}
+		})
+	}
+}
+
+func TestCheckpointOfAReusedClientIDTakesNoAckOfOtherEdits(t *testing.T) {
+	t.Parallel()
+	_, c := startClient(t)
+	first := openSession(t, c, "notes", client.SessionOptions{ClientID: "worker"})
+	for range protocol.MaxUnacknowledgedEdits + 1 {
+		submitEdit(t, first, "old")
+	}
+	require.NoError(t, first.Flush(newContext(t)))
+	first.Close()
+	second := openSession(t, c, "notes", client.SessionOptions{ClientID: "worker"})
+	_, err := second.Append(newContext(t), []byte("new"))
+	require.Equal(t, protocol.CodeAlreadyApplied, client.GetErrorCode(err))
+	require.ErrorIs(t, resumeWithEdits(t, c, closeWithCheckpoint(t, second)).Flush(newContext(t)), client.ErrOutcomeUnknown)
+}
+
+func TestReleasedCheckpointResumes(t *testing.T) {
+	t.Parallel()
+	cluster, c := startClient(t)
+	encoded, err := os.ReadFile("testdata/checkpoint-6312968.json")
+	require.NoError(t, err)
+	var checkpoint client.Checkpoint
+	require.NoError(t, json.Unmarshal(encoded, &checkpoint))
+	for range 2 {
+		session := resumeWithEdits(t, c, checkpoint, "d")
+		require.NoError(t, session.Flush(newContext(t)))
+		session.Close()
+	}
+	require.Equal(t, []string{"a", "b", "c", "d", "d"}, cluster.readEdits("notes"))
+}
