@@ -20,6 +20,8 @@ const (
 	progressPollInterval = time.Second
 	// progressRepeatInterval is the time after which an unchanged progress line is printed again.
 	progressRepeatInterval = 15 * time.Second
+	// obstacleTimeout is the time after which an obstacle is no longer taken for a restart or an election.
+	obstacleTimeout = 30 * time.Second
 )
 
 func callAdmin(ctx context.Context, client admin.Client, method, path string, body, result any) error {
@@ -28,19 +30,27 @@ func callAdmin(ctx context.Context, client admin.Client, method, path string, bo
 	return client.Call(ctx, method, path, body, result)
 }
 
-// followProgress polls the status and prints the result of describe until that is empty.
+// followProgress polls the status and prints the result of describe until that is empty. An error
+// beside a result is an obstacle, which ends the wait if it lasts for obstacleTimeout.
 func followProgress(
 	command *cobra.Command, client admin.Client, query url.Values, describe func(*wire.ClusterStatus) (string, error),
 ) error {
 	var lastLine string
 	var printedAt time.Time
-	for {
+	for unobstructedAt := time.Now(); ; {
 		status := &wire.ClusterStatus{}
 		if err := callAdmin(command.Context(), client, http.MethodGet, admin.PathStatus+"?"+query.Encode(), nil, status); err != nil {
 			return fmt.Errorf("the operation continues, but its progress is unknown: %w", err)
 		}
 		line, err := describe(status)
-		if line == "" {
+		if status.Partial {
+			line = fmt.Sprintf("Waiting for node %q to join the cluster.", status.ReportedBy)
+			err = fmt.Errorf("the progress is unknown, because node %q has not joined the cluster: ask another node", status.ReportedBy)
+		}
+		if err == nil {
+			unobstructedAt = time.Now()
+		}
+		if line == "" || time.Since(unobstructedAt) >= obstacleTimeout {
 			return err
 		}
 		if line != lastLine || time.Since(printedAt) >= progressRepeatInterval {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -66,10 +67,15 @@ It stays draining, also after a restart or Ctrl-C, until it is removed or --canc
 
 func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.Target) error {
 	return followProgress(command, client, url.Values{"site": {target.Site}, "fresh": {"false"}}, func(status *wire.ClusterStatus) (string, error) {
+		isTarget := func(node *wire.NodeStatus) bool { return operations.MatchesTarget(target, node.Site, node.Name) }
+		if !slices.ContainsFunc(status.Nodes, isTarget) {
+			return "", fmt.Errorf("node %q no longer lists %s, which may have been removed before it was drained",
+				status.ReportedBy, operations.DescribeTarget(target))
+		}
 		var replicaCount uint32
 		for _, node := range status.Nodes {
 			switch {
-			case !operations.MatchesTarget(target, node.Site, node.Name):
+			case !isTarget(node):
 			case node.State == operations.StateUnreachable:
 				return fmt.Sprintf("Waiting for node %q, which is unreachable.", node.Name), nil
 			case !node.Draining:

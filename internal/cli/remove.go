@@ -84,5 +84,10 @@ func describeRepairProgress(status *wire.ClusterStatus) (string, error) {
 	if status.UnderReplicatedSplits == status.LostDocuments {
 		return "", fmt.Errorf("%d documents are lost; `bivane status` lists them", status.LostDocuments)
 	}
-	return fmt.Sprintf("Splits left to repair: %d, of which %d have no quorum", status.UnderReplicatedSplits, status.UnavailableSplits), nil
+	line := fmt.Sprintf("Splits left to repair: %d, of which %d have no quorum", status.UnderReplicatedSplits, status.UnavailableSplits)
+	if status.UnderReplicatedSplits <= status.UnavailableSplits && status.UnreachableNodes == 0 {
+		return line, fmt.Errorf("%d splits have no quorum although every node answers, so they cannot be repaired: run `bivane revive`",
+			status.UnavailableSplits)
+	}
+	return line, nil
 }

@@ -32,9 +32,11 @@ func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 		}
 		done = m.notifyStatusWaiters
 	}
+	isPartial := !m.hasCompleteView()
 	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
 		m.collectSites(append(reached, unreachable...), isFresh, func(collected *collection) {
 			status := collected.status
+			markPartial(status, isPartial)
 			if status.ClusterId == "" {
 				done(status)
 				return
@@ -46,6 +48,13 @@ func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 			})
 		})
 	})
+}
+
+func markPartial(status *wire.ClusterStatus, isPartial bool) {
+	if status.Partial = isPartial; isPartial && status.ClusterId != "" {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"node %q is still joining, so this report may lack sites and nodes: repeat it, or ask another node", status.ReportedBy))
+	}
 }
 
 func checkFailureDomains(status *wire.ClusterStatus) {
@@ -72,12 +81,16 @@ func (m *Manager) notifyStatusWaiters(status *wire.ClusterStatus) {
 
 // CollectSiteStatus is CollectStatus for one site.
 func (m *Manager) CollectSiteStatus(name string, isFresh bool, done func(*wire.ClusterStatus, error)) {
+	isPartial := !m.hasCompleteView()
 	m.Overlay.PeekOrResolveSite(name, func(site *overlay.Site, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		m.collectSites([]*overlay.Site{site}, isFresh, func(collected *collection) { done(collected.status, nil) })
+		m.collectSites([]*overlay.Site{site}, isFresh, func(collected *collection) {
+			markPartial(collected.status, isPartial)
+			done(collected.status, nil)
+		})
 	})
 }
 

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -39,11 +40,16 @@ type selection struct {
 	nodes []*overlay.Node
 	// remainingDomainCount is the number of failure domains that keep a node that is not draining.
 	remainingDomainCount int
+	// reachedSites includes the local site.
+	reachedSites []*overlay.Site
+	// isCutOff is true if this node knows other sites, and reaches none of them.
+	isCutOff bool
 }
 
 func (m *Manager) resolveTarget(target *wire.Target, done func(selection)) {
 	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
-		selected, sites := selection{target: target}, append(reached, unreachable...)
+		selected := selection{target: target, reachedSites: reached, isCutOff: len(reached) == 1 && len(unreachable) > 0}
+		sites := slices.Concat(reached, unreachable)
 		for _, site := range sites {
 			for _, node := range site.Nodes() {
 				if MatchesTarget(target, site.Name(), node.Node.Name) {
@@ -81,15 +87,23 @@ func (m *Manager) checkRemainingDomains(selected selection) error {
 // SetDraining durably starts or cancels the drain of each node of target, and returns target with its
 // site filled in. A draining node takes no new replica, and repair moves its replicas away.
 func (m *Manager) SetDraining(target *wire.Target, isDraining bool, done func(*wire.Target, error)) {
-	if err := m.checkOwnAdmission(); err != nil {
+	if err := cmp.Or(m.CheckOwnAdmission(), m.checkCompleteView(target)); err != nil {
 		done(target, err)
 		return
 	}
-	if !m.Overlay.IsJoined() {
-		done(target, fmt.Errorf("this node is still joining, so it may not know all of %s: repeat the command, or run it at another node", DescribeTarget(target)))
-		return
-	}
 	m.attemptDrainCommand(target, isDraining, 0, done)
+}
+
+// hasCompleteView reports whether a crawl from this node finds every site and node of its cluster.
+func (m *Manager) hasCompleteView() bool {
+	return m.Membership.ClusterID() != 0 && m.Overlay.IsJoined()
+}
+
+func (m *Manager) checkCompleteView(target *wire.Target) error {
+	if m.hasCompleteView() {
+		return nil
+	}
+	return fmt.Errorf("this node is still joining, so it may not know all of %s: repeat the command, or run it at another node", DescribeTarget(target))
 }
 
 func (m *Manager) attemptDrainCommand(target *wire.Target, isDraining bool, conflictCount int, done func(*wire.Target, error)) {

@@ -1,10 +1,12 @@
 package operations
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -24,7 +26,7 @@ const (
 // Remove takes target out of the cluster permanently. Removing a removed name succeeds.
 func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)) {
 	isRemoved := m.Membership.IsLost(&wire.Node{Site: target.Site, Name: target.Node})
-	if err := m.checkOwnAdmission(); err != nil && !isRemoved {
+	if err := m.CheckOwnAdmission(); err != nil && !isRemoved {
 		done(err)
 		return
 	}
@@ -32,7 +34,13 @@ func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)
 		m.declareLost(target, done)
 		return
 	}
+	viewError := m.checkCompleteView(target)
 	m.resolveTarget(target, func(selected selection) {
+		// A node that has restarted as the last of its cluster cannot join, and still knows the sites.
+		if viewError != nil && (mode != RemoveLost || !selected.isCutOff) {
+			done(viewError)
+			return
+		}
 		if selected.site == nil {
 			done(fmt.Errorf("no reachable node knows %s; if the name is right, use --lost --force", DescribeTarget(target)))
 			return
@@ -42,19 +50,47 @@ func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)
 			return
 		}
 		m.querySite(selected.site, &wire.StatusQuery{WholeSite: true}, func(status *wire.SiteStatus) {
-			for _, node := range status.Nodes {
-				if err := checkRemovable(node, mode); err != nil && MatchesTarget(target, node.Site, node.Name) {
-					done(err)
-					return
-				}
+			if err := checkAllRemovable(target, status, mode); err != nil {
+				done(err)
+				return
 			}
-			m.declareLost(selected.target, done)
+			m.declareLostUnlessReached(selected, status, done)
 		})
 	})
 }
 
-// checkOwnAdmission refuses a command that the cluster would never hear of.
-func (m *Manager) checkOwnAdmission() error {
+// declareLostUnlessReached first has every reachable site query the nodes that are unreachable in status,
+// because one broken link must not make a running node removable.
+func (m *Manager) declareLostUnlessReached(selected selection, status *wire.SiteStatus, done func(error)) {
+	unreachable := slices.DeleteFunc(slices.Clone(selected.nodes), func(node *overlay.Node) bool {
+		return findNode(status, node.Node.Name).GetState() != StateUnreachable
+	})
+	var refusal error
+	host.RunForEach(selected.reachedSites, func(site *overlay.Site, finish func()) {
+		relayQuery(m.Overlay.CounterpartPeer(site), unreachable, &wire.StatusQuery{}, func(relayed *wire.SiteStatus) {
+			refusal = cmp.Or(refusal, checkAllRemovable(selected.target, relayed, RemoveLost))
+			finish()
+		})
+	}, func() {
+		if refusal != nil {
+			done(refusal)
+		} else {
+			m.declareLost(selected.target, done)
+		}
+	})
+}
+
+func checkAllRemovable(target *wire.Target, status *wire.SiteStatus, mode RemovalMode) error {
+	for _, node := range status.Nodes {
+		if err := checkRemovable(node, mode); err != nil && MatchesTarget(target, node.Site, node.Name) {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckOwnAdmission refuses a command at a node that can neither reach the cluster nor learn its state.
+func (m *Manager) CheckOwnAdmission() error {
 	if err := m.Membership.CheckOwnAdmission(); err != nil {
 		return fmt.Errorf("run the command at another node, because the cluster refuses this one: %w", err)
 	}

@@ -5,18 +5,12 @@ import (
 
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/placement/repair"
 )
 
-const (
-	// nodeQueryTimeout allows for a census of the largest node.
-	nodeQueryTimeout = 30 * time.Second
-	siteQueryTimeout = nodeQueryTimeout + 5*time.Second
-	// maxCountedDormant bounds the dormant replicas that one status query reads.
-	maxCountedDormant = 256
-)
+// maxCountedDormant bounds the dormant replicas that one status query reads.
+const maxCountedDormant = 256
 
 // The values of NodeStatus.State and SiteSummary.State.
 const (
@@ -32,26 +26,6 @@ const (
 	StateUnreachable = "unreachable"
 )
 
-// querySite asks one node of site to query all of its nodes. The result lists each node of the
-// site, reachable or not.
-func (m *Manager) querySite(site *overlay.Site, query *wire.StatusQuery, done func(*wire.SiteStatus)) {
-	peer := m.Overlay.CounterpartPeer(site)
-	if peer == nil {
-		done(describeUnreachableNodes(site.Nodes()...))
-		return
-	}
-	callPeer(peer, &wire.OperatorRequest{Status: query}, siteQueryTimeout, func(reply *wire.Message, _ error) {
-		switch status := reply.GetSiteStatus(); {
-		case status != nil:
-			done(status)
-		case peer.IsSuspected():
-			m.querySite(site, query, done)
-		default:
-			done(describeUnreachableNodes(site.Nodes()...))
-		}
-	})
-}
-
 func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatus)) {
 	describe := func(census repair.Census) {
 		dormant := m.Engine.ListDormant(maxCountedDormant)
@@ -64,7 +38,9 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 	}
 	switch {
 	case query.WholeSite:
-		m.queryLocalNodes(&wire.StatusQuery{Fresh: query.Fresh, DocumentPrefix: query.DocumentPrefix, Audit: query.Audit}, done)
+		m.queryNodes(m.Overlay.LocalSite().Nodes(), query, nodeQueryTimeout, done)
+	case len(query.RelayedNodes) > 0:
+		m.answerRelayedQuery(query, done)
 	case query.Audit != nil:
 		m.auditLocalShards(query.Audit, done)
 	case query.DocumentPrefix != nil:
@@ -74,28 +50,6 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 	default:
 		m.GetRecentCensus(describe)
 	}
-}
-
-func (m *Manager) queryLocalNodes(query *wire.StatusQuery, done func(*wire.SiteStatus)) {
-	merged := &wire.SiteStatus{}
-	host.RunForEach(m.Overlay.LocalSite().Nodes(), func(node *overlay.Node, finish func()) {
-		callPeer(m.Links.GetPeer(node.Node), &wire.OperatorRequest{Status: query}, nodeQueryTimeout, func(reply *wire.Message, _ error) {
-			status := reply.GetSiteStatus()
-			if status == nil {
-				status = describeUnreachableNodes(node)
-			}
-			merged.Nodes = append(merged.Nodes, status.Nodes...)
-			merged.RecentMoves = selectNewest(append(merged.RecentMoves, status.RecentMoves...), maxSiteMoves)
-			merged.DocumentIds = mergeDocumentIDs(merged.DocumentIds, status.DocumentIds)
-			merged.ShardReplicas = append(merged.ShardReplicas, status.ShardReplicas...)
-			merged.Stores = append(merged.Stores, status.Stores...)
-			merged.Quarantined = append(merged.Quarantined, status.Quarantined...)
-			merged.Audits = append(merged.Audits, status.Audits...)
-			merged.Unavailable = repair.SelectWorst(append(merged.Unavailable, status.Unavailable...))
-			merged.UnavailableHomeShards += status.UnavailableHomeShards
-			finish()
-		})
-	}, func() { done(merged) })
 }
 
 // describeStore returns this node's StoreHistory, or nothing if that would be incomplete.

@@ -104,7 +104,9 @@ type StatusQuery struct {
 	// Asks only for the first document IDs with this prefix.
 	DocumentPrefix *string `protobuf:"bytes,3,opt,name=document_prefix,json=documentPrefix,proto3,oneof" json:"document_prefix,omitempty"`
 	// Asks only for the audits of home shards.
-	Audit         *AuditQuery `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	Audit *AuditQuery `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	// The receiver asks these nodes, which the sender has not reached, and not itself.
+	RelayedNodes  []*Node `protobuf:"bytes,5,rep,name=relayed_nodes,json=relayedNodes,proto3" json:"relayed_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *StatusQuery) GetDocumentPrefix() string {
 func (x *StatusQuery) GetAudit() *AuditQuery {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *StatusQuery) GetRelayedNodes() []*Node {
+	if x != nil {
+		return x.RelayedNodes
 	}
 	return nil
 }
@@ -611,7 +620,9 @@ type ClusterStatus struct {
 	// The failure domains with a node that takes replicas.
 	UsableFailureDomains uint32 `protobuf:"varint,28,opt,name=usable_failure_domains,json=usableFailureDomains,proto3" json:"usable_failure_domains,omitempty"`
 	// Faults of the cluster as a whole, each with its remedy.
-	Problems      []string `protobuf:"bytes,27,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []string `protobuf:"bytes,27,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The reporting node has not joined the cluster, so it may not know all sites and nodes.
+	Partial       bool `protobuf:"varint,40,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +795,13 @@ func (x *ClusterStatus) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // UnavailableSplit is a document or a home shard without a quorum.
@@ -1488,19 +1506,20 @@ var File_bivane_wire_v1_operations_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbivane/wire/v1/operations.proto\x12\x0ebivane.wire.v1\"\xc9\x01\n" +
+	"\x1fbivane/wire/v1/operations.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xc9\x01\n" +
 	"\x0fOperatorRequest\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.bivane.wire.v1.StatusQueryR\x06status\x12\x1f\n" +
 	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01\x12#\n" +
 	"\rdrain_version\x18\x04 \x01(\x04R\fdrainVersion\x12.\n" +
 	"\x06remove\x18\x03 \x01(\v2\x16.bivane.wire.v1.TargetR\x06removeB\v\n" +
-	"\t_draining\"\xb6\x01\n" +
+	"\t_draining\"\xf1\x01\n" +
 	"\vStatusQuery\x12\x1d\n" +
 	"\n" +
 	"whole_site\x18\x01 \x01(\bR\twholeSite\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12,\n" +
 	"\x0fdocument_prefix\x18\x03 \x01(\tH\x00R\x0edocumentPrefix\x88\x01\x01\x120\n" +
-	"\x05audit\x18\x04 \x01(\v2\x1a.bivane.wire.v1.AuditQueryR\x05auditB\x12\n" +
+	"\x05audit\x18\x04 \x01(\v2\x1a.bivane.wire.v1.AuditQueryR\x05audit\x129\n" +
+	"\rrelayed_nodes\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\frelayedNodesB\x12\n" +
 	"\x10_document_prefix\"\x98\x02\n" +
 	"\n" +
 	"AuditQuery\x128\n" +
@@ -1536,7 +1555,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x19over_replicated_documents\x18\a \x01(\rR\x17overReplicatedDocuments\"0\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\xab\a\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xc5\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1560,7 +1579,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x0ftarget_replicas\x18\x19 \x01(\rR\x0etargetReplicas\x124\n" +
 	"\x16over_replicated_splits\x18\x1a \x01(\rR\x14overReplicatedSplits\x124\n" +
 	"\x16usable_failure_domains\x18\x1c \x01(\rR\x14usableFailureDomains\x12\x1a\n" +
-	"\bproblems\x18\x1b \x03(\tR\bproblems\"\x90\x02\n" +
+	"\bproblems\x18\x1b \x03(\tR\bproblems\x12\x18\n" +
+	"\apartial\x18( \x01(\bR\apartial\"\x90\x02\n" +
 	"\x10UnavailableSplit\x12$\n" +
 	"\vdocument_id\x18\x01 \x01(\tH\x00R\n" +
 	"documentId\x88\x01\x01\x12\"\n" +
@@ -1668,30 +1688,32 @@ var file_bivane_wire_v1_operations_proto_goTypes = []any{
 	(*OwnerChange)(nil),        // 12: bivane.wire.v1.OwnerChange
 	(*SiteStatus)(nil),         // 13: bivane.wire.v1.SiteStatus
 	(*DocumentList)(nil),       // 14: bivane.wire.v1.DocumentList
+	(*Node)(nil),               // 15: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
 	1,  // 0: bivane.wire.v1.OperatorRequest.status:type_name -> bivane.wire.v1.StatusQuery
 	7,  // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
 	2,  // 2: bivane.wire.v1.StatusQuery.audit:type_name -> bivane.wire.v1.AuditQuery
-	3,  // 3: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
-	4,  // 4: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
-	5,  // 5: bivane.wire.v1.AuditQuery.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
-	10, // 6: bivane.wire.v1.ClusterStatus.sites:type_name -> bivane.wire.v1.SiteSummary
-	11, // 7: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	12, // 8: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	9,  // 9: bivane.wire.v1.ClusterStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
-	11, // 10: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	12, // 11: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	3,  // 12: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
-	4,  // 13: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
-	5,  // 14: bivane.wire.v1.SiteStatus.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
-	9,  // 15: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
-	6,  // 16: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 3: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
+	3,  // 4: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
+	4,  // 5: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
+	5,  // 6: bivane.wire.v1.AuditQuery.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
+	10, // 7: bivane.wire.v1.ClusterStatus.sites:type_name -> bivane.wire.v1.SiteSummary
+	11, // 8: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	12, // 9: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	9,  // 10: bivane.wire.v1.ClusterStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	11, // 11: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	12, // 12: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	3,  // 13: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
+	4,  // 14: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
+	5,  // 15: bivane.wire.v1.SiteStatus.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
+	9,  // 16: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	6,  // 17: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_operations_proto_init() }
@@ -1699,6 +1721,7 @@ func file_bivane_wire_v1_operations_proto_init() {
 	if File_bivane_wire_v1_operations_proto != nil {
 		return
 	}
+	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_operations_proto_msgTypes[0].OneofWrappers = []any{}
 	file_bivane_wire_v1_operations_proto_msgTypes[1].OneofWrappers = []any{}
 	file_bivane_wire_v1_operations_proto_msgTypes[9].OneofWrappers = []any{}

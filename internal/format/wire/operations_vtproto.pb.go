@@ -56,6 +56,13 @@ func (m *StatusQuery) CloneVT() *StatusQuery {
 		tmpVal := *rhs
 		r.DocumentPrefix = &tmpVal
 	}
+	if rhs := m.RelayedNodes; rhs != nil {
+		tmpContainer := make([]*Node, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RelayedNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -234,6 +241,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.TargetReplicas = m.TargetReplicas
 	r.OverReplicatedSplits = m.OverReplicatedSplits
 	r.UsableFailureDomains = m.UsableFailureDomains
+	r.Partial = m.Partial
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*SiteSummary, len(rhs))
 		for k, v := range rhs {
@@ -610,6 +618,18 @@ func (m *StatusQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RelayedNodes) > 0 {
+		for iNdEx := len(m.RelayedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RelayedNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.Audit != nil {
 		size, err := m.Audit.MarshalToSizedBufferVT(dAtA[:i])
@@ -1042,6 +1062,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.UsableFailureDomains != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsableFailureDomains))
@@ -1880,6 +1912,12 @@ func (m *StatusQuery) SizeVT() (n int) {
 		l = m.Audit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.RelayedNodes) > 0 {
+		for _, e := range m.RelayedNodes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2120,6 +2158,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.UsableFailureDomains != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsableFailureDomains))
+	}
+	if m.Partial {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2706,6 +2747,40 @@ func (m *StatusQuery) UnmarshalVT(dAtA []byte) error {
 				m.Audit = &AuditQuery{}
 			}
 			if err := m.Audit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedNodes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RelayedNodes = append(m.RelayedNodes, &Node{})
+			if err := m.RelayedNodes[len(m.RelayedNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4156,6 +4231,26 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

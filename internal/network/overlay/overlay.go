@@ -96,8 +96,11 @@ func New(env *host.Environment, links *link.Manager, config Config, handler Hand
 }
 
 // IsJoined reports whether the ring neighbours and the nearest sites are known and measured. The
-// first node of a cluster, which has no seed but itself, is joined while it is alone.
-func (o *Overlay) IsJoined() bool { return o.upkeep.phase == phaseJoined || o.isOnlySite() }
+// first node of a cluster, which has no seed but itself, is joined while it is alone. A cluster has
+// several sites, so a member that is alone has yet to learn of them.
+func (o *Overlay) IsJoined() bool {
+	return o.upkeep.phase == phaseJoined || o.isOnlySite() && o.links.ClusterID() == 0
+}
 
 func (o *Overlay) isOnlySite() bool { return len(o.sites.ring) == 1 && o.seeds.haveAllAnswered() }
 

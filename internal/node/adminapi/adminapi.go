@@ -108,9 +108,12 @@ func toRefusal(err error) *protocol.Error {
 func parseStatus(r *http.Request) (task, *protocol.Error) {
 	site, isFresh := r.URL.Query().Get("site"), r.URL.Query().Get("fresh") != "false"
 	return func(f *fabric.Fabric, reply func(proto.Message, *protocol.Error)) {
-		if site == "" {
+		switch refusal := f.Operations().CheckOwnAdmission(); {
+		case refusal != nil:
+			reply(nil, toRefusal(refusal))
+		case site == "":
 			f.Operations().CollectStatus(isFresh, func(status *wire.ClusterStatus) { reply(status, nil) })
-		} else {
+		default:
 			f.Operations().CollectSiteStatus(site, isFresh, func(status *wire.ClusterStatus, err error) { reply(status, toRefusal(err)) })
 		}
 	}, nil
