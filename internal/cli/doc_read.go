@@ -92,11 +92,7 @@ func (f *readFlags) readDocument(c *docCall) error {
 	}
 	all := pageJSON{Edits: []editJSON{}}
 	for after, historyID, isFinished := f.after, f.historyID, false; !isFinished; {
-		ctx, cancel := c.newStepContext()
-		page, err := c.client.Read(ctx, c.documentID, client.ReadOptions{
-			After: after, HistoryID: historyID, Limit: new(uint32(min(remainingCount, math.MaxInt32))),
-		})
-		cancel()
+		page, err := c.readPage(client.ReadOptions{After: after, HistoryID: historyID, Limit: new(uint32(min(remainingCount, math.MaxInt32)))})
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,12 +13,6 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
-)
-
-// With --lines, input is read ahead by at most this much.
-const (
-	maxPendingLines     = 4096
-	maxPendingLineBytes = 8 << 20
 )
 
 type appendFlags struct {
@@ -92,6 +84,9 @@ func (f *appendFlags) appendEdits(c *docCall) error {
 	if f.clientSeq == 1 {
 		options.NextClientSeq = 0 // This starts the client ID instead of continuing it.
 	}
+	if err := f.checkFirstEdit(c); err != nil {
+		return err
+	}
 	if f.lines {
 		return c.appendLines(input, options)
 	}
@@ -122,54 +117,39 @@ func (f *appendFlags) appendEdits(c *docCall) error {
 		ack.Seq, ack.Epoch, ack.Owner, strings.Join(ack.StoredAt, " and "))
 }
 
-func (c *docCall) appendLines(input io.Reader, options client.SessionOptions) error {
-	session, err := c.client.Open(c.documentID, options)
-	if err != nil {
+// checkFirstEdit refuses an edit that cannot start a document if that is missing, because a session would create it.
+func (f *appendFlags) checkFirstEdit(c *docCall) error {
+	if f.clientSeq == 1 && f.expectedSeq == 0 {
+		return nil
+	}
+	_, err := c.readPage(client.ReadOptions{HistoryID: f.historyID, Limit: new(uint32(0))})
+	switch {
+	case client.GetErrorCode(err) != protocol.CodeNotFound:
 		return err
-	}
-	lineCount, err := c.submitLines(session, input)
-	if err != nil {
-		return fmt.Errorf("after %d acknowledged lines: %w", lineCount-session.PendingCount(), err)
-	}
-	return c.printResult(map[string]any{"edit_count": lineCount}, "appended %d edits", lineCount)
-}
-
-// flushSession times out only if a whole step brings no ack.
-func (c *docCall) flushSession(session *client.Session) error {
-	for {
-		pendingCount := session.PendingCount()
-		ctx, cancel := c.newStepContext()
-		err := session.Flush(ctx)
-		cancel()
-		if err == nil || session.PendingCount() == pendingCount {
-			return err
-		}
+	case f.clientSeq > 1:
+		return protocol.NewError(protocol.CodeClientSeqGap, "--client-seq is %d, and the document does not exist", f.clientSeq)
+	default:
+		return protocol.NewError(protocol.CodeExpectedSeqMismatch, "--expected-seq is %d, and the document does not exist", f.expectedSeq)
 	}
 }
 
-// submitLines waits for the acks of the lines that it has submitted, also if a later line fails.
-func (c *docCall) submitLines(session *client.Session, input io.Reader) (lineCount int, err error) {
-	// A line that fills the buffer exceeds the limit, so Submit refuses it.
-	lines := bufio.NewReaderSize(input, protocol.MaxEditBytes+1)
-	for pendingBytes := 0; ; {
-		line, err := lines.ReadSlice('\n')
-		if errors.Is(err, io.EOF) || errors.Is(err, bufio.ErrBufferFull) {
-			err = nil
-		}
-		if err != nil || len(line) == 0 {
-			return lineCount, cmp.Or(c.flushSession(session), err)
-		}
-		if _, err := session.Submit(line); err != nil {
-			return lineCount, cmp.Or(c.flushSession(session), err)
-		}
-		lineCount++
-		pendingBytes += len(line)
-		if lineCount%maxPendingLines == 0 || pendingBytes > maxPendingLineBytes {
-			if err := c.flushSession(session); err != nil {
-				return lineCount, err
-			}
-			pendingBytes = 0
-		}
+func (c *docCall) readPage(options client.ReadOptions) (client.ReadResult, error) {
+	ctx, cancel := c.newStepContext()
+	defer cancel()
+	return c.client.Read(ctx, c.documentID, options)
+}
+
+// reportSnapshot reads the document, because an outdated snapshot succeeds too, and changes nothing.
+func (c *docCall) reportSnapshot(historyID, seq uint64) error {
+	page, err := c.readPage(client.ReadOptions{After: seq, HistoryID: historyID, Limit: new(uint32(1))})
+	switch {
+	case err != nil:
+		return fmt.Errorf("the snapshot was accepted, but whether a later one supersedes it is unknown: %w", err)
+	case page.Snapshot != nil:
+		return c.printResult(map[string]any{"seq": seq, "superseded_by": page.Snapshot.Seq},
+			"not kept: the document has a later snapshot, at seq %d", page.Snapshot.Seq)
+	default:
+		return c.printResult(map[string]any{"seq": seq}, "replaced the edits up to seq %d", seq)
 	}
 }
 
@@ -196,7 +176,7 @@ func newDocSnapshotCommand(shared *docFlags) *cobra.Command {
 		if err := c.client.WriteSnapshotIf(ctx, c.documentID, historyID, seq, data); err != nil {
 			return err
 		}
-		return c.printResult(map[string]any{"seq": seq}, "replaced the edits up to seq %d", seq)
+		return c.reportSnapshot(historyID, seq)
 	})
 	command.Flags().StringVar(&file, "file", "", "read the snapshot from this file")
 	command.Flags().Uint64Var(&seq, "seq", 0, "the last seq that the snapshot contains")
