@@ -38,7 +38,9 @@ export class Editor {
     });
     this.provider.on("status", ({ status }) => {
       if (status !== "connected") return;
-      this.provider.ws!.addEventListener("message", ({ data }: MessageEvent<ArrayBuffer>) => {
+      const socket = this.provider.ws!;
+      socket.addEventListener("message", ({ data }: MessageEvent<ArrayBuffer>) => {
+        if (this.provider.ws !== socket) return;
         this.receivedBytes += data.byteLength;
         this.largestMessageBytes = Math.max(this.largestMessageBytes, data.byteLength);
       });

@@ -12,14 +12,14 @@ const (
 	deletionBytes = 4
 )
 
-// Pieces is an update, cut so that it can be sent in parts of any size. It is immutable.
+// Pieces is an update, cut so that one receiver can get it in parts. It is immutable.
 //
 // An editor must not see a part by itself: y-prosemirror deletes a node whose required children have
-// not arrived. So the pieces are in an order in which Yjs can apply none before the last part. It keeps
-// a client's elements pending until it has all earlier ones, so each client's pieces descend, and the
-// first elements of all clients come last, after the deletions.
+// not arrived. Yjs keeps a client's elements pending until it has all earlier ones, but it applies
+// deletions at once. So the last part has all deletions and, of each client, the first element that the
+// receiver lacks. The other pieces descend.
 type Pieces struct {
-	// body holds the elements that depend on those in tail.
+	// body holds the elements that depend on those in tail, which is never divided.
 	body, tail []piece
 	sizeBytes  int
 }
@@ -32,16 +32,23 @@ type piece struct {
 
 func (p piece) getSizeBytes() int { return max(len(p.encoded), deletionBytes) }
 
-// Divide cuts the update into pieces. Only a single value, such as a Uint8Array, cannot be cut.
-func (u *Update) Divide() (pieces Pieces) {
+// Divide cuts the part of the update that a receiver with exactly vector lacks. A receiver with more
+// elements may apply some parts early. A single value, such as a Uint8Array, cannot be cut.
+func (u *Update) Divide(vector StateVector) (pieces Pieces) {
 	for _, deletion := range u.deletions {
 		for _, deleted := range deletion.ranges {
 			pieces.tail = append(pieces.tail, piece{deletion.client, block{clockRange: deleted}})
 		}
 	}
 	for _, insertion := range u.insertions {
+		blocks := insertion.blocks
+		if clock := vector[insertion.client]; clock > 0 {
+			if blocks, _ = subtractBlocks(insertion, rangeSet{{0, clock}}); len(blocks) == 0 {
+				continue
+			}
+		}
 		start := len(pieces.body)
-		for index, source := range insertion.blocks {
+		for index, source := range blocks {
 			pieces.body = appendPieces(pieces.body, insertion.client, source, index == 0)
 		}
 		slices.Reverse(pieces.body[start:])
@@ -96,17 +103,13 @@ func (p Pieces) SizeBytes() int { return p.sizeBytes }
 // MemoryBytes estimates the heap memory that the pieces retain.
 func (p Pieces) MemoryBytes() int { return p.sizeBytes + (len(p.body)+len(p.tail))*blockMemoryBytes }
 
-// CutPart returns the next update, of at least one piece and otherwise about maxBytes at most.
+// CutPart returns the next update. It has about maxBytes at most, unless it is one piece or the last part.
 func (p Pieces) CutPart(maxBytes int) (part []byte, remainder Pieces) {
-	var taken []piece
-	switch {
-	case p.sizeBytes <= maxBytes:
+	if p.sizeBytes <= maxBytes || len(p.body) == 0 {
 		return encodePieces(slices.Concat(p.body, p.tail)), Pieces{}
-	case len(p.body) > 0:
-		taken, p.body = cutPieces(p.body, maxBytes)
-	default:
-		taken, p.tail = cutPieces(p.tail, maxBytes)
 	}
+	var taken []piece
+	taken, p.body = cutPieces(p.body, maxBytes)
 	p.sizeBytes -= measurePieces(taken)
 	return encodePieces(taken), p
 }

@@ -85,7 +85,7 @@ func TestEveryTruncationIsRefused(t *testing.T) {
 }
 
 func splitUpdate(t *testing.T, data []byte, maxBytes int) (parts [][]byte) {
-	for pieces := parseUpdate(t, data).Divide(); !pieces.IsEmpty(); {
+	for pieces := parseUpdate(t, data).Divide(nil); !pieces.IsEmpty(); {
 		var part []byte
 		part, pieces = pieces.CutPart(maxBytes)
 		parts = append(parts, part)

@@ -39,7 +39,7 @@ type connection struct {
 	// sentAt is the time.Duration from openedAt to the last message.
 	sentAt   atomic.Int64
 	identity clientIdentity
-	// isRefused is set from a terminal error until the socket closes. Messages have no effect meanwhile.
+	// isRefused is set from a terminal error, or an expiry during a transfer, until the socket closes. Messages have no effect meanwhile.
 	isRefused     atomic.Bool
 	warnedCodes   sync.Map
 	hasTokenInURL bool
@@ -87,8 +87,6 @@ func (c *connection) handleDrain() {
 
 func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDeleted bool) {
 	h := c.handler
-	// The client reconnects with provider.params, which the application may have refreshed.
-	c.stopWatchingToken = h.config.Verifier.Watch(grant, nil, func(failure *protocol.Error) { c.closeWithCode(socket.CloseTryAgainLater, failure) })
 	c.room, c.sessionID, c.subject = h.acquireRoom(documentID), generateClientID(), grant.Subject()
 
 	options := service.OpenOptions{DocumentID: documentID, ClientID: c.sessionID, Subject: c.subject, SkipHistory: true, IgnoresPresence: true}
@@ -99,6 +97,7 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 		c.appender = newAppender(c, getAppendFlags(keepsDeleted))
 	}
 	c.room.addMember(c)
+	c.stopWatchingToken = h.config.Verifier.Watch(grant, nil, c.handleTokenEnd)
 	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
 	c.socket.Serve(c)
 }

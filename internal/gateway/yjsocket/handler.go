@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -63,6 +64,9 @@ type Limits struct {
 	AwarenessTimeout time.Duration
 	// RefusalDelay is the least time between the connections of a client that keeps being refused. The default is 10 s.
 	RefusalDelay time.Duration
+	// DownloadTimeout is the age of a client's unfinished download from which its next connection gets the
+	// document in parts. It must be below the client's timeout of 30 s. The default is 25 s.
+	DownloadTimeout time.Duration
 }
 
 // Handler serves the paths under /yjs/.
@@ -78,6 +82,8 @@ type Handler struct {
 	compactor *compactor
 	eraser    *eraser
 	refusals  *refusals
+	// unfinishedDownloads holds the start of each client's first transfer since its last complete one.
+	unfinishedDownloads *lru.Cache[downloadKey, time.Time]
 
 	mutex       sync.Mutex
 	rooms       map[string]*room
@@ -99,11 +105,13 @@ func New(config Config) *Handler {
 	config.Limits.KeepaliveInterval = cmp.Or(config.Limits.KeepaliveInterval, 20*time.Second)
 	config.Limits.AwarenessTimeout = cmp.Or(config.Limits.AwarenessTimeout, 30*time.Second)
 	config.Limits.RefusalDelay = cmp.Or(config.Limits.RefusalDelay, 10*time.Second)
+	config.Limits.DownloadTimeout = cmp.Or(config.Limits.DownloadTimeout, 25*time.Second)
 	h := &Handler{
 		config: config, rooms: map[string]*room{}, refusals: newRefusals(),
 		largeInputs: make(chan struct{}, maxLargeInputs),
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
+	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.compactor, h.eraser = newCompactor(h), newEraser(h)
 	h.metrics = registerMetrics(h)

@@ -28,6 +28,8 @@ type member struct {
 	// Broadcasts skip the member until that has ended, and one difference then replaces them.
 	suspended      yjs.StateVector
 	isTransferring bool
+	// expiry is set if the token has expired during the transfer.
+	expiry *protocol.Error
 	// missed holds the skipped updates while they have at most maxUndividedBytes.
 	missed      [][]byte
 	missedBytes int
@@ -102,7 +104,11 @@ func (r *room) synchronizeMember(c *connection) {
 		c.sendMessage(yjs.MessageSyncStep1, r.history.document.StateVector().Encode())
 	}
 	if m.requested != nil {
-		r.sendUpdate(c, yjs.MessageSyncStep2, r.encodeDifference(m.requested))
+		answer := transfer{messageType: yjs.MessageSyncStep2, update: r.encodeDifference(m.requested)}
+		if !m.isSynchronized {
+			answer.vector = m.requested // A later one may precede updates that were on their way.
+		}
+		r.sendUpdate(c, answer)
 		m.requested, m.isSynchronized = nil, true
 	}
 	if isNew {
@@ -158,7 +164,7 @@ func (r *room) sendMissed(c *connection, messageType yjs.MessageType) {
 	}
 	c.member.suspended, c.member.missed, c.member.missedBytes = nil, nil, 0
 	if messageType == yjs.MessageSyncStep2 || c.member.isSynchronized && !bytes.Equal(difference, emptyUpdate) {
-		r.sendUpdate(c, messageType, difference)
+		r.sendUpdate(c, transfer{messageType: messageType, update: difference})
 	}
 	r.sendAwareness(c, append(r.awareness.listStates(c.sessionID), r.awareness.listRemovals()...))
 }
@@ -180,7 +186,7 @@ func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
 		case len(encoded) <= maxUndividedBytes:
 			r.sendParts(c, header, encoded)
 		default:
-			r.sendUpdate(c, yjs.MessageUpdate, encoded)
+			r.sendUpdate(c, transfer{messageType: yjs.MessageUpdate, update: encoded})
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 const (
 	// terminalCloseBase plus a 4xx HTTP status is a close code after which y-websocket 3.1 stops.
 	terminalCloseBase = 4000
-	// identityTimeout is how long a refusal waits for the awareness message that names its client.
+	// identityTimeout is how long a refusal or a transfer waits for the awareness message that names its client.
 	identityTimeout = 500 * time.Millisecond
 	// reconnectWindow exceeds the longest default delay before y-websocket reconnects, which is 2.5 s.
 	reconnectWindow     = 5 * time.Second
@@ -69,6 +69,19 @@ func (i *clientIdentity) setYjsClient(client uint64) (isFirst bool) {
 	return isFirst
 }
 
+func (i *clientIdentity) waitForYjsClient(timeout time.Duration) (client uint64, isKnown bool) {
+	select {
+	case <-i.isKnown:
+	case <-time.After(timeout):
+	}
+	select {
+	case <-i.isKnown:
+		return i.yjsClient, true
+	default:
+		return 0, false
+	}
+}
+
 // closeWithError closes the socket so that the client reconnects only if that can help. It does not block.
 func (c *connection) closeWithError(failure *protocol.Error) {
 	switch {
@@ -85,11 +98,7 @@ func (c *connection) closeWithError(failure *protocol.Error) {
 
 func (c *connection) refuseClient(failure *protocol.Error) {
 	key := refusalKey{requestHash: c.identity.requestHash, reason: failure.Code}
-	select {
-	case <-c.identity.isKnown:
-		key.yjsClient = c.identity.yjsClient
-	case <-time.After(identityTimeout):
-	}
+	key.yjsClient, _ = c.identity.waitForYjsClient(identityTimeout)
 	c.handler.delayRepeatedRefusal(c.socket.Context(), key, c.openedAt)
 	c.closeWithCode(terminalCloseBase+problem.GetStatus(failure), failure)
 }

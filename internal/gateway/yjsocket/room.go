@@ -58,9 +58,7 @@ type room struct {
 	awareness awarenessTable
 	members   map[*connection]struct{}
 	// joining holds the members that have their head and are not current yet.
-	joining map[*connection]struct{}
-	// transfers is indexed by the address of the update.
-	transfers    map[*byte]*transfer
+	joining      map[*connection]struct{}
 	isRenewalDue bool
 	// hadWriter permits compaction: a read-only token must cause no write.
 	hadWriter bool
@@ -76,9 +74,9 @@ func newRoom(h *Handler, documentID string) *room {
 		handler: h, documentID: documentID,
 		released:  make(chan struct{}),
 		awareness: newAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
-		transfers: map[*byte]*transfer{}, bytesUntilCheck: minSavingBytes,
-		history: history{document: yjs.Document{Yield: slice.YieldIfExpired}},
-		joining: map[*connection]struct{}{}, memory: h.config.Gate.NewReservation(admission.Read),
+		bytesUntilCheck: minSavingBytes,
+		history:         history{document: yjs.Document{Yield: slice.YieldIfExpired}},
+		joining:         map[*connection]struct{}{}, memory: h.config.Gate.NewReservation(admission.Read),
 	}
 	r.inbox.tasks, r.inbox.process = &h.config.Gate.Tasks, r.processInbox
 	return r

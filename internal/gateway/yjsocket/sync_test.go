@@ -156,7 +156,7 @@ func TestIdleClientReceivesEmptyAwarenessMessages(t *testing.T) {
 
 func TestSlowReaderUsesBoundedMemoryAndMissesNothing(t *testing.T) {
 	t.Run("whole updates", func(t *testing.T) { testSlowReader(t, 512, 64<<10) })
-	t.Run("updates in parts", func(t *testing.T) { testSlowReader(t, 32, 1<<20) })
+	t.Run("transfers", func(t *testing.T) { testSlowReader(t, 32, 1<<20) })
 }
 
 func testSlowReader(t *testing.T, editCount, editBytes int) {
@@ -202,35 +202,4 @@ func TestIsolatedSiteClosesClientsForAReconnect(t *testing.T) {
 	open.expectClose(1013, "site_isolated")
 	_, update := f.syncClient()
 	require.Equal(t, encodeInsertion(1, 0, "a"), update)
-}
-
-func TestLargeDocumentArrivesInPartsThatAResyncDoesNotRestart(t *testing.T) {
-	const textBytes = 1 << 20
-	f := startFixture(t, gateway.Config{})
-	f.postEdits(encodeInsertion(1, 0, strings.Repeat("x", textBytes)))
-	observer, reader := f.connectClient(), f.dialClient()
-	reader.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
-	reader.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: textBytes}.Encode())
-	var received yjs.Document
-	receivedBytes := 0
-	for step2Count := 0; step2Count < 2; {
-		messageType, payload := reader.readMessage()
-		if receivedBytes == 0 {
-			require.Less(t, len(payload), 100_000)
-			reader.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
-			f.postEdits(encodeInsertion(2, 0, "meanwhile"))
-			observer.expectMessage(yjs.MessageUpdate, encodeInsertion(2, 0, "meanwhile"))
-		}
-		receivedBytes += len(payload)
-		received.Apply(yjs.ParseValidUpdate(payload))
-		if messageType == yjs.MessageSyncStep2 {
-			step2Count++
-		}
-		require.Equal(t, min(step2Count, 1)*textBytes, int(received.StateVector()[1]))
-	}
-	require.Less(t, receivedBytes, textBytes+10_000)
-	require.Equal(t, f.mergeStored(), received.EncodeDifference(nil))
-	reader.closeSocket()
-	observer.closeSocket()
-	f.waitForRelease()
 }

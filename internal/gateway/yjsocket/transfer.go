@@ -1,126 +1,98 @@
 package yjsocket
 
 import (
-	"math/bits"
-	"sync"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
-	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
-	// maxUndividedBytes is the largest update that is sent as one message. It takes 26 s at 40 kbit/s.
+	// maxUndividedBytes is the largest update that needs no transfer. It takes 26 s at 40 kbit/s.
 	maxUndividedBytes = 128 << 10
 	firstPartBytes    = 64 << 10
 	maxPartBytes      = 16 << 20
 	// partDuration leaves a link a margin of 6 before y-websocket's timeout of 30 s.
 	partDuration = 5 * time.Second
 	// maxPartGrowth bounds the error of a rate that was measured during a burst.
-	maxPartGrowth = 8
+	maxPartGrowth          = 8
+	maxUnfinishedDownloads = 1 << 16
 )
 
-// transfer is a large update on its way to one or more members.
+// transfer is a large update on its way to one member.
 //
-// y-websocket reconnects after 30 s without a complete message, so the update is sent in parts. Yjs
-// encodes everything that is pending again for each of them, so they are as large as the link allows.
+// It is one message, because only that is atomic whatever the receiver has. But y-websocket reconnects
+// after 30 s without a complete message. A client that returns after such a failure therefore gets its
+// sync step 2 in parts, which are cut for the state vector that it has just sent. Its local cache and
+// other tabs, which race with the first connection of a page, have long delivered their content by then.
 type transfer struct {
-	// room.mutex guards memberCount.
-	memberCount int
-	// isFirst is set if the room had no other transfer. Such a one is never refused, because the room
-	// was admitted with headroom, and would otherwise be loaded again and again.
-	isFirst bool
-
-	divide  sync.Once
-	pieces  yjs.Pieces
-	failure *protocol.Error
-
-	mutex  sync.Mutex
-	memory *capacity.Reservation
-	// parts holds the first ones that were cut, because members on fast links all need the same.
-	parts     map[partID]cutPart
-	partBytes int
+	messageType yjs.MessageType
+	update      []byte
+	// vector is nil unless the update answers the first sync step 1 of the connection.
+	vector yjs.StateVector
 }
 
-// partID identifies the part of at most maxBytes that starts remainingBytes before the end of an update.
-type partID struct{ remainingBytes, maxBytes int }
-
-type cutPart struct {
-	data      []byte
-	remainder yjs.Pieces
+// downloadKey identifies one client's copy of a document across its connections.
+type downloadKey struct {
+	authorKey
+	yjsClient uint64
 }
 
-// sendUpdate requires that the member has every update of the room after this one. The last message
-// has messageType.
-func (r *room) sendUpdate(c *connection, messageType yjs.MessageType, update []byte) {
-	if len(update) <= maxUndividedBytes {
-		r.sendToMember(c, messageType, update)
+// sendUpdate requires that the member has every update of the room after this one.
+func (r *room) sendUpdate(c *connection, next transfer) {
+	if len(next.update) <= maxUndividedBytes {
+		r.sendToMember(c, next.messageType, next.update)
 		return
 	}
-	shared := r.transfers[&update[0]]
-	if shared == nil {
-		shared = &transfer{isFirst: len(r.transfers) == 0, memory: r.handler.config.Gate.NewReservation(admission.Read), parts: map[partID]cutPart{}}
-		r.transfers[&update[0]] = shared
-	}
-	shared.memberCount++
 	c.member.suspended, c.member.isTransferring = r.history.document.StateVector(), true
 	go func() {
-		shared.divide.Do(func() { shared.divideUpdate(r.handler, update) })
-		if shared.failure != nil {
-			c.closeWithError(shared.failure)
-		} else {
-			c.sendPieces(messageType, shared)
-		}
-		r.finishTransfer(c, &update[0])
+		c.runTransfer(next)
+		r.finishTransfer(c)
 	}()
 }
 
-func (t *transfer) divideUpdate(h *Handler, update []byte) {
-	if len(update) > largeBatchBytes {
-		defer h.admitInput(len(update))()
+// runTransfer returns when the client has received the update, or has left.
+func (c *connection) runTransfer(current transfer) {
+	downloads, key, isKnown := c.handler.unfinishedDownloads, downloadKey{authorKey: c.getAuthorKey()}, false
+	hasFailed := false
+	if key.yjsClient, isKnown = c.identity.waitForYjsClient(identityTimeout - time.Since(c.openedAt)); isKnown {
+		startedAt, found, _ := downloads.PeekOrAdd(key, time.Now())
+		hasFailed = found && time.Since(startedAt) >= c.handler.config.Limits.DownloadTimeout
 	}
-	h.config.Gate.NewWorker(admission.Read).Yield()
-	pieces := yjs.ParseValidUpdate(update).Divide()
-	if t.isFirst {
-		t.memory.Resize(pieces.MemoryBytes())
+	if hasFailed && current.vector != nil {
+		c.sendPieces(current)
+	} else {
+		c.sendMessage(current.messageType, current.update)
 	}
-	if t.failure = t.memory.TryResize(pieces.MemoryBytes()); t.failure == nil {
-		t.pieces = pieces
+	if c.socket.WaitUntilReceived() == nil && isKnown {
+		downloads.Remove(key)
 	}
 }
 
-func (t *transfer) cutPart(pieces yjs.Pieces, maxBytes int) (data []byte, remainder yjs.Pieces) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	id := partID{pieces.SizeBytes(), min(maxBytes, pieces.SizeBytes())}
-	part, found := t.parts[id]
-	if !found {
-		part.data, part.remainder = pieces.CutPart(maxBytes)
-		if t.partBytes+len(part.data) <= maxPartBytes {
-			t.parts[id] = part
-			t.partBytes += len(part.data)
-			t.memory.Resize(t.memory.GetSizeBytes() + len(part.data))
-		}
-	}
-	return part.data, part.remainder
-}
-
-// sendPieces returns when the client has received them all, or has left.
-func (c *connection) sendPieces(lastType yjs.MessageType, shared *transfer) {
+// sendPieces makes each part as large as the link allows, because Yjs encodes everything that is pending
+// again for each of them. It does not wait for the receipt of the last part.
+func (c *connection) sendPieces(current transfer) {
 	gate := c.handler.config.Gate
-	worker := gate.NewWorker(admission.Read)
-	for pieces, partBytes := shared.pieces, firstPartBytes; !pieces.IsEmpty(); {
+	worker, memory := gate.NewWorker(admission.Read), gate.NewReservation(admission.Read)
+	defer memory.Release()
+	release := c.handler.admitInput(len(current.update))
+	pieces := yjs.ParseValidUpdate(current.update).Divide(current.vector)
+	release()
+	if failure := memory.TryResize(pieces.MemoryBytes()); failure != nil {
+		c.closeWithError(failure)
+		return
+	}
+	for partBytes := firstPartBytes; ; {
 		worker.Yield()
 		var part []byte
-		part, pieces = shared.cutPart(pieces, partBytes)
-		messageType := yjs.MessageUpdate
-		if pieces.IsEmpty() {
-			messageType = lastType
+		if part, pieces = pieces.CutPart(partBytes); pieces.IsEmpty() {
+			c.sendMessage(current.messageType, part)
+			return
 		}
 		sentAt := time.Now()
-		c.sendMessage(messageType, part)
+		c.sendMessage(yjs.MessageUpdate, part)
 		if c.socket.WaitUntilReceived() != nil {
 			return
 		}
@@ -137,20 +109,27 @@ func choosePartBytes(lastBytes int, elapsed time.Duration, remainingBytes, maxBy
 		// Only the last part is never pending, so this one is just large enough to make the next the last.
 		return min(trustedBytes, remainingBytes/maxPartGrowth)
 	}
-	if linkBytes < remainingBytes {
-		linkBytes = 1 << bits.Len(uint(linkBytes/2)) // Members on similar links then share their parts.
-	}
 	return min(linkBytes, trustedBytes)
 }
 
-func (r *room) finishTransfer(c *connection, key *byte) {
+// handleTokenEnd closes the connection, so that the client reconnects with provider.params, which the
+// application may have refreshed. A transfer that started before an expiry ends first, as an HTTP response
+// does. The client would otherwise never finish one that takes longer than its tokens last.
+func (c *connection) handleTokenEnd(failure *protocol.Error) {
+	c.room.mutex.Lock()
+	defer c.room.mutex.Unlock()
+	if c.member.isTransferring && failure.Code == protocol.CodeTokenExpired && c.isRefused.CompareAndSwap(false, true) {
+		c.member.expiry = failure
+	} else {
+		c.closeWithCode(socket.CloseTryAgainLater, failure)
+	}
+}
+
+func (r *room) finishTransfer(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	shared := r.transfers[key]
-	shared.memberCount--
-	if shared.memberCount == 0 {
-		delete(r.transfers, key)
-		shared.memory.Release()
+	if c.member.expiry != nil {
+		c.closeWithCode(socket.CloseTryAgainLater, c.member.expiry)
 	}
 	if c.socket.Context().Err() != nil {
 		return

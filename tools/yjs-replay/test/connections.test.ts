@@ -1,12 +1,9 @@
-/** How each supported release of y-websocket behaves on slow links and after refusals. */
+/** How each supported release of y-websocket behaves after reconnects and refusals. */
 import { setTimeout as sleep } from "node:timers/promises";
-import { expect, onTestFinished, test, vi } from "vitest";
-import WebSocket from "ws";
-import type { WebsocketProvider } from "y-websocket";
+import { expect, onTestFinished, test } from "vitest";
 import { requestToken, requireTokens, TokenServer } from "../../../web/testing/token-server.ts";
 import type { Editor } from "../editor.ts";
 import {
-  ALL_PROVIDERS,
   cluster,
   createEditor,
   expectStored,
@@ -18,30 +15,7 @@ import {
   useCluster,
 } from "./fixtures.ts";
 
-// The timer of resyncInterval reads the global class, which Node 20 lacks.
-vi.stubGlobal("WebSocket", WebSocket);
 useCluster();
-
-test("a slow download arrives in parts, and changes the document once", async () => {
-  const author = await openEditor(getUrl(), "slow");
-  for (let index = 0; index < 1000; index++) author.text.insert(0, `${index}😀`.repeat(200));
-  author.text.delete(0, 1000);
-  await expectStored(author, "slow");
-  const proxy = await startProxy();
-  proxy.bytesPerSecond = 125_000;
-  const syncReader = async (Provider: typeof WebsocketProvider) => {
-    const reader = createEditor(proxy.url, "slow", { Provider, resyncInterval: 1000 });
-    let changeCount = 0;
-    reader.text.observe(() => changeCount++);
-    await reader.waitForSync();
-    expect(reader.text.toJSON() === author.text.toJSON()).toBe(true);
-    expect(changeCount).toBe(1);
-    expect(reader.largestMessageBytes).toBeLessThan(6 * proxy.bytesPerSecond);
-    expect(reader.receivedBytes).toBeLessThan(1.1 * Buffer.byteLength(author.text.toJSON()));
-  };
-  await Promise.all(ALL_PROVIDERS.map(syncReader));
-  expect(proxy.connectionTimes).toHaveLength(4);
-});
 
 test("a client that reconnects sees the others again", async () => {
   const other = await openEditor(getUrl(1), "reconnect");

@@ -6,6 +6,7 @@ export interface Scenario {
   stateVector: Uint8Array;
   batchSize: number;
   keepsDeleted?: boolean;
+  partBytes?: number;
 }
 
 /** See driver/main.go. Only `isValid` is set if an update was refused. */
@@ -14,6 +15,7 @@ export interface Result {
   added: Uint8Array[];
   merged: Uint8Array[];
   parts: Uint8Array[];
+  missingParts: Uint8Array[];
   compacted: Uint8Array;
   stateVector: Uint8Array;
   difference: Uint8Array;

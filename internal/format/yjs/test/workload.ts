@@ -69,10 +69,14 @@ function listRoots(doc: Y.Doc) {
   return [doc.getText("text"), doc.getMap("map"), doc.getArray("array"), doc.getXmlFragment("xml")];
 }
 
-/** Returns the updates of three clients that edit, undo and partly synchronise, in causal order. */
-export function generateUpdates(random: Random, stepCount: number): Uint8Array[] {
+/** Returns the updates of clients that edit, undo and partly synchronise, in causal order. */
+export function generateUpdates(
+  random: Random,
+  stepCount: number,
+  clientIds = [1, 200, 2 ** 32 - 1],
+): Uint8Array[] {
   const updates: Uint8Array[] = [];
-  const clients = [1, 200, 2 ** 32 - 1].map((clientID) => {
+  const clients = clientIds.map((clientID) => {
     const doc = new Y.Doc({ gc: prng.bool(random) });
     doc.clientID = clientID;
     // Updates that a remote change causes are recorded too, which gives overlapping duplicates.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"log"
 	"os"
@@ -19,6 +20,7 @@ type scenario struct {
 	// BatchSize updates are applied between compactions, and merged into one.
 	BatchSize    int  `json:"batchSize"`
 	KeepsDeleted bool `json:"keepsDeleted"`
+	PartBytes    int  `json:"partBytes"`
 }
 
 type result struct {
@@ -31,6 +33,8 @@ type result struct {
 	Compacted   []byte `json:"compacted"`
 	StateVector []byte `json:"stateVector"`
 	Difference  []byte `json:"difference"`
+	// MissingParts divide Compacted for a receiver with the scenario's state vector.
+	MissingParts [][]byte `json:"missingParts"`
 }
 
 func main() {
@@ -61,14 +65,22 @@ func runScenario(input scenario) (output result) {
 		output.Merged = append(output.Merged, yjs.MergeValidUpdates(batch))
 	}
 	output.IsValid, output.StateVector = true, document.StateVector().Encode()
-	output.Difference = document.EncodeDifference(requireValue(yjs.ParseStateVector(input.StateVector)))
+	vector := requireValue(yjs.ParseStateVector(input.StateVector))
+	output.Difference = document.EncodeDifference(vector)
 	output.Compacted = requireValue(document.Compact())
-	for pieces := requireValue(yjs.ParseUpdate(output.Compacted)).Divide(); !pieces.IsEmpty(); {
-		var part []byte
-		part, pieces = pieces.CutPart(splitBytes)
-		output.Parts = append(output.Parts, part)
-	}
+	compacted, partBytes := requireValue(yjs.ParseUpdate(output.Compacted)), cmp.Or(input.PartBytes, splitBytes)
+	output.Parts, output.MissingParts = listParts(compacted.Divide(nil), partBytes), listParts(compacted.Divide(vector), partBytes)
 	return output
+}
+
+func listParts(pieces yjs.Pieces, partBytes int) [][]byte {
+	parts := [][]byte{}
+	for !pieces.IsEmpty() {
+		var part []byte
+		part, pieces = pieces.CutPart(partBytes)
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 func requireValue[Value any](value Value, err error) Value {

@@ -1,0 +1,106 @@
+/** A y-websocket client sees each change whole, whatever its link and its earlier content. */
+import * as prng from "lib0/prng";
+import { expect, test, vi } from "vitest";
+import WebSocket from "ws";
+import type { WebsocketProvider } from "y-websocket";
+import * as Y from "yjs";
+import type { Editor } from "../editor.ts";
+import {
+  ALL_PROVIDERS,
+  createEditor,
+  expectStored,
+  getUrl,
+  openEditor,
+  sendRequest,
+  startProxy,
+  useCluster,
+} from "./fixtures.ts";
+
+// The timer of resyncInterval reads the global class, which Node 20 lacks.
+vi.stubGlobal("WebSocket", WebSocket);
+useCluster();
+
+function describeState(doc: Y.Doc): string {
+  return Buffer.from(Y.encodeSnapshot(Y.snapshot(doc))).toString("hex");
+}
+
+/** Returns the changes of several authors, and every state that the document has had. */
+function generateHistory(random: prng.PRNG): { changes: Uint8Array[]; states: string[] } {
+  const doc = new Y.Doc();
+  const history = { changes: [] as Uint8Array[], states: [describeState(doc)] };
+  doc.on("update", (update: Uint8Array) => {
+    history.changes.push(update);
+    history.states.push(describeState(doc));
+  });
+  const clientIds = Array.from({ length: 4 }, () => prng.uint32(random, 1, 2 ** 32 - 1));
+  const text = doc.getText();
+  for (let index = 0; index < 12; index++) {
+    doc.clientID = prng.oneOf(random, clientIds);
+    const length = prng.oneOf(random, [10, 200_000, 1_500_000]);
+    doc.transact(() => {
+      text.delete(prng.int32(random, 0, text.length >> 1), Math.min(text.length >> 1, 5));
+      text.insert(prng.int32(random, 0, text.length), "x".repeat(length));
+      if (prng.bool(random)) doc.getMap("files").set("image", new Uint8Array(length));
+    });
+  }
+  return history;
+}
+
+test.each([1, 2, 3, 4, 5, 6])(
+  "each message leaves a state that the document had, with seed %i",
+  async (seed) => {
+    const random = prng.create(seed);
+    const { changes, states } = generateHistory(random);
+    const documentId = `atomic-${seed}`;
+    const observed: number[] = [];
+    const observeMessages = ({ doc, provider }: Editor) => {
+      const recordState = () => observed.push(states.indexOf(describeState(doc)));
+      provider.ws!.addEventListener("message", recordState);
+    };
+    const live = await openEditor(getUrl(1), documentId);
+    observeMessages(live);
+    for (const change of changes) {
+      expect(await sendRequest("PATCH", `/yjs/${documentId}`, change)).toBe(200);
+    }
+    for (const cacheTime of ["before connecting", "after sync step 1", "after one message"]) {
+      const cache = Y.mergeUpdates(changes.slice(0, prng.int32(random, 1, changes.length)));
+      const reader = createEditor(getUrl(2), documentId);
+      const loadCache = () => Y.applyUpdate(reader.doc, cache);
+      const socket = reader.provider.ws!;
+      if (cacheTime === "before connecting") loadCache();
+      else
+        socket.addEventListener(cacheTime === "after sync step 1" ? "open" : "message", loadCache);
+      observeMessages(reader);
+      await reader.waitForSync();
+      expect(states.indexOf(describeState(reader.doc)), cacheTime).toBe(changes.length);
+    }
+    await expect.poll(() => states.indexOf(describeState(live.doc))).toBe(changes.length);
+    expect(observed).not.toContain(-1);
+  },
+);
+
+test(
+  "a download that exceeds the client's timeout arrives in parts, and changes the document once",
+  { timeout: 300_000 },
+  async () => {
+    const author = await openEditor(getUrl(), "slow");
+    for (let index = 0; index < 1000; index++) author.text.insert(0, `${index}😀`.repeat(200));
+    author.text.delete(0, 1000);
+    await expectStored(author, "slow");
+    const proxy = await startProxy();
+    proxy.bytesPerSecond = 36_000;
+    const syncReader = async (Provider: typeof WebsocketProvider) => {
+      const reader = createEditor(proxy.url, "slow", { Provider, resyncInterval: 1000 });
+      let changeCount = 0;
+      reader.text.observe(() => changeCount++);
+      await expect.poll(() => reader.provider.synced, { timeout: 240_000 }).toBe(true);
+      expect(reader.text.toJSON() === author.text.toJSON()).toBe(true);
+      expect(changeCount).toBe(1);
+      expect(reader.receivedBytes).toBeLessThan(1.1 * Buffer.byteLength(author.text.toJSON()));
+      return reader;
+    };
+    const newest = (await Promise.all(ALL_PROVIDERS.map(syncReader))).at(-1)!;
+    expect(newest.largestMessageBytes).toBeLessThan(6 * proxy.bytesPerSecond);
+    expect(newest.closeEvents).toHaveLength(1);
+  },
+);
