@@ -34,9 +34,12 @@ type appendQueue struct {
 	wasLastAnswerSlow bool
 	// onAnswer runs when the next append finishes.
 	onAnswer *host.Timer
-	// lastFailure is the last retryable error, and failedClientSeq the last edit that got one.
-	lastFailure     *wire.Error
+	// failedClientSeq is the last edit that got a retryable error.
 	failedClientSeq uint64
+	// lastFailure is the last retryable error, until an append does not continue the one before it at nextClientSeq.
+	// The client has then seen the error, and sends again whatever failed.
+	lastFailure   *wire.Error
+	nextClientSeq uint64
 }
 
 type appendPhase uint8
@@ -54,6 +57,8 @@ type queuedAppend struct {
 	done               func(*wire.Response)
 	phase              appendPhase
 	receivedAt, sentAt time.Duration
+	// earlierFailure is the retryable error of an earlier append, which the client may not have seen when it sent this one.
+	earlierFailure *wire.Error
 }
 
 func (a *queuedAppend) isWaiting() bool { return a.phase != appendInFlight }
@@ -61,7 +66,13 @@ func (a *queuedAppend) isWaiting() bool { return a.phase != appendInFlight }
 func (q *appendQueue) addAppend(edits *wire.Append, done func(*wire.Response)) {
 	elapsed := time.Duration(edits.ElapsedMs) * time.Millisecond
 	edits.ElapsedMs = 0
-	q.unfinished = append(q.unfinished, &queuedAppend{edits: edits, done: done, receivedAt: q.manager.env.Clock.Now() - elapsed})
+	if edits.FirstClientSeq != q.nextClientSeq {
+		q.lastFailure = nil
+	}
+	q.nextClientSeq = getNextClientSeq(edits)
+	q.unfinished = append(q.unfinished, &queuedAppend{
+		edits: edits, done: done, receivedAt: q.manager.env.Clock.Now() - elapsed, earlierFailure: q.lastFailure,
+	})
 	if len(q.unfinished) == 1 && elapsed == 0 {
 		q.sendBatch(0)
 	} else {
@@ -166,8 +177,11 @@ func (q *appendQueue) finishAppend(queued *queuedAppend, response *wire.Response
 	if failure := response.Error; failure.IsRetryable() {
 		q.lastFailure = failure
 		q.failedClientSeq = max(q.failedClientSeq, getNextClientSeq(queued.edits)-1)
-	} else if failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && failure.NextClientSeq <= q.failedClientSeq {
-		response.Error = q.lastFailure
+		for _, later := range q.unfinished[index:] {
+			later.earlierFailure = failure
+		}
+	} else if failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && queued.earlierFailure != nil && failure.NextClientSeq <= q.failedClientSeq {
+		response.Error = queued.earlierFailure
 	}
 	if q.onAnswer.IsPending() {
 		q.onAnswer.Reset(0)
