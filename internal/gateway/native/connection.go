@@ -99,9 +99,7 @@ func (c *connection) ReceiveMessage() error {
 			err = protocol.NewError(protocol.CodeMessageTooLarge,
 				"the message has %d bytes; the limit is %d, for an edit of 4 MiB", size, protocol.MaxMessageBytes)
 		case size > upload.ChunkBytes && !c.hasSessions():
-			// Only an Append is this large, and its session has been refused or has ended. So a client
-			// without a valid token cannot use the memory budget.
-			err = c.socket.DiscardPart(size)
+			err = c.discardLargeMessage(size)
 		default:
 			err = c.readMessage(size)
 		}
@@ -113,6 +111,20 @@ func (c *connection) hasSessions() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.sessions) > 0
+}
+
+// discardLargeMessage keeps a client without a valid token from using the memory budget. A message for a session
+// that was refused or has ended needs no answer, but an Open or a Request does.
+func (c *connection) discardLargeMessage(size int64) error {
+	prefix, err := c.socket.ReadPart(nil, bodyTagPrefixBytes, bodyTagPrefixBytes)
+	if err != nil {
+		return err
+	}
+	if err := c.socket.DiscardPart(size - bodyTagPrefixBytes); err != nil || isSessionMessage(prefix) {
+		return err
+	}
+	return protocol.NewError(protocol.CodeMessageTooLarge,
+		"the message has %d bytes; the limit is %d on a connection without an open session", size, upload.ChunkBytes)
 }
 
 func (c *connection) readMessage(size int64) error {

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -19,6 +21,9 @@ const maxFieldCount = 2 * protocol.MaxUnacknowledgedEdits
 
 // lastBodyField is the highest field number of ClientMessage.body.
 const lastBodyField = 8
+
+// bodyTagPrefixBytes of a ClientMessage hold its ID and the tag of its body.
+const bodyTagPrefixBytes = 16
 
 func newViolation(format string, arguments ...any) *protocol.Error {
 	return protocol.NewError(protocol.CodeProtocolViolation, format, arguments...)
@@ -39,6 +44,17 @@ func readMessageSize(frame io.ByteReader) (int64, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	return int64(min(size, math.MaxInt64)), err
+}
+
+// isSessionMessage reports whether the ClientMessage that starts with prefix has a body that only an open session uses.
+func isSessionMessage(prefix []byte) bool {
+	fields := (*protocol.ClientMessage)(nil).ProtoReflect().Descriptor().Fields()
+	if number, _, size := protowire.ConsumeField(prefix); number == fields.ByName("id").Number() {
+		prefix = prefix[size:]
+	}
+	number, _, _ := protowire.ConsumeTag(prefix)
+	body := fields.ByNumber(number)
+	return body != nil && slices.Contains([]protoreflect.Name{"append", "set_presence", "refresh_token"}, body.Name())
 }
 
 // decodeMessage decodes data into message, which keeps no reference to data.

@@ -109,7 +109,7 @@ func (s *session) authorizeToken(token string) *protocol.Error {
 		// A client that resends its token must not be asked again at ever shorter intervals.
 		return failure
 	}
-	if s.subject != "" && grant.Subject() != s.subject {
+	if s.grant != nil && grant.Subject() != s.subject {
 		return protocol.NewError(protocol.CodePermissionDenied, "the token's subject is %q, and the session's is %q", grant.Subject(), s.subject)
 	}
 	if s.grant != nil {
