@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // Append orders the edits of request that are new, and replies when they are committed.
@@ -34,8 +35,13 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		s.replyWhenApplied(reply, refusal)
 		return
 	}
+	if s.canRebuildWindows() && author.getNextClientSeq() == 1 && !service.IsRequestClientID(author.id) {
+		s.redirectAfterRebuild(reply)
+		return
+	}
 	pending := &pendingReply{split: s, reply: reply}
-	response, failure := &pending.response, author.checkTrimmedRetry(request)
+	response := &pending.response
+	var failure *wire.Error
 	for offset := 0; failure == nil && offset < len(request.Edits); offset++ {
 		var seq uint64
 		if seq, failure = s.orderEdit(author, request.FirstClientSeq+uint64(offset), request.Edits[offset], arrival); failure == nil {
@@ -43,7 +49,7 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		}
 	}
 	if failure != nil {
-		failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, author.getNextClientSeq()
+		failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, s.clients.getExpectedClientSeq(author, request)
 		response.Error = failure
 	}
 	s.recordOutcome(arrival, response.Error)
@@ -67,6 +73,9 @@ func (p *pendingReply) addAck(seq uint64) {
 func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival arrivedAppend) (uint64, *wire.Error) {
 	request := arrival.request
 	nextClientSeq, state := author.getNextClientSeq(), s.pipeline.state
+	if seq, failure := s.clients.findSharedSeq(author, clientSeq, data, request); seq > 0 || failure != nil {
+		return seq, failure
+	}
 	if clientSeq < nextClientSeq {
 		return findRetriedSeq(author, clientSeq, data)
 	}
@@ -76,7 +85,7 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	if failure := s.checkEdit(data, request); failure != nil {
 		return 0, failure
 	}
-	isExpirable := s.getKnownSeq(request) > 0
+	isExpirable := s.allowsRetention(author, request)
 	command := s.reserveEdit(data)
 	state.Seq++
 	state.EditBytes += uint64(len(data))
@@ -89,6 +98,9 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	if isExpirable {
 		s.pipeline.getLastBatch().markExpirable()
 	}
+	if request.IsAnonymous {
+		command.AnonymousCount++
+	}
 	s.proposeRetention(command)
 	if isLargeEdit(data) {
 		s.pipeline.getLastBatch().detachLargeEdit(arrival.partIndexes)
@@ -100,18 +112,25 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 
 // checkNewEdit returns why clientSeq, which is beyond the window of author, cannot be its next edit.
 func (s *Split) checkNewEdit(author *client, clientSeq uint64, request *wire.Append) *wire.Error {
-	failure, nextClientSeq := s.checkKnownSeq(author, request), author.getNextClientSeq()
-	if failure == nil && clientSeq > nextClientSeq && !s.canResumeWindow(author, request) {
+	if author.getNextClientSeq() == 1 {
+		if failure := s.checkUnknownClient(author, clientSeq, request); failure != nil {
+			return failure
+		}
+		if s.canResumeWindow(author, request) || s.clients.continuesSharedEdits(author, clientSeq, request) {
+			return nil
+		}
+	}
+	if nextClientSeq := s.clients.getExpectedClientSeq(author, request); clientSeq != nextClientSeq {
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
 	}
-	return failure
+	return nil
 }
 
 func findRetriedSeq(author *client, clientSeq uint64, data []byte) (uint64, *wire.Error) {
 	first, found := author.findReceipt(clientSeq)
 	if !found {
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
-			"client_seq %d was applied before the client's last %d edits", clientSeq, len(author.receipts))
+			"client_seq %d was applied, and the document can no longer compare the request with that edit", clientSeq)
 	}
 	// A restore and disk format 2 store a large edit whole.
 	if !first.matchesData(getLoggedData(data)) && !first.matchesData(data) {

@@ -10,7 +10,7 @@ const maxWindowBytes = 1 << 20
 // addClientWindows adds the next client windows to the response to a backup's read.
 func (s *Split) addClientWindows(request *wire.Backup, response *wire.Response) {
 	response.Clients, response.MoreClients = s.clients.listHistories(request.AfterClientId)
-	response.ExpiredSeq = s.clients.getExpiredSeq()
+	response.ExpiredSeq, response.ExpiredRequestSeq = s.clients.getExpiredSeq(), s.state.ClientRetention.GetExpiredRequests().GetSeq()
 }
 
 // listHistories returns the stored windows after afterClientID. The first call also returns those in

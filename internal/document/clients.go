@@ -37,6 +37,8 @@ type client struct {
 	subject, appliedSubject string
 	// The client_seqs of the last accepted edit and of the last applied one, or 0 without one.
 	acceptedClientSeq, appliedClientSeq uint64
+	// sharedClientSeq is wire.ClientWindow.SharedClientSeq. It has no meaning without a subject.
+	sharedClientSeq uint64
 	// receipts holds the window, oldest first, and then the acceptedCount edits that the owner has
 	// numbered and not yet applied.
 	receipts      []receipt
@@ -48,7 +50,7 @@ type client struct {
 	isStored bool
 }
 
-// receipt is what a window has of one edit. hash is 0 once it has been trimmed.
+// receipt is what a window has of one edit. hash is 0 if disk format 3 has dropped it.
 type receipt struct {
 	seq, hash uint64
 }
@@ -100,13 +102,16 @@ func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
 	t.activateClient(author)
 	author.receipts = append(author.receipts, receipt{edit.Seq, xxhash.Sum64(edit.Data)})
 	author.acceptedCount++
+	if author.subject == "" && edit.Subject != "" {
+		author.sharedClientSeq = author.acceptedClientSeq
+	}
 	author.subject, author.acceptedClientSeq = edit.Subject, edit.ClientSeq
 }
 
 func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable bool) {
 	author := t.findClient(edit.ClientId)
 	isStart, previousBytes := author.appliedClientSeq == 0, author.getPermanentBytes()
-	if edit.ClientSeq != author.appliedClientSeq+1 && (!isStart || t.getExpiredSeq() == 0) {
+	if edit.ClientSeq != author.appliedClientSeq+1 && (!isStart || !t.canStartAnywhere(author.id)) {
 		panic(fmt.Sprintf("edit %d has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq))
 	}
 	if author.acceptedCount == 0 {
@@ -116,18 +121,19 @@ func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable bool) {
 	author.appliedClientSeq, author.appliedSubject = edit.ClientSeq, edit.Subject
 	author.isExpirable = isExpirable && (isStart || author.isExpirable)
 	switch appliedCount := len(author.getApplied()); {
-	case isStart:
-		t.counts.StartedCount++
 	case appliedCount > service.ClientWindowSize:
-		if author.receipts[0].hash == 0 {
-			t.counts.UntrimmedCount++
-		}
 		author.receipts = author.receipts[appliedCount-service.ClientWindowSize:]
-	case appliedCount > trimmedWindowSize:
+	case appliedCount > trimmedWindowSize && author.isExpirable:
 		t.counts.UntrimmedCount++
 	}
 	t.counts.PermanentBytes += max(author.getPermanentBytes(), previousBytes) - previousBytes
 	t.unsweptEditCount++
+}
+
+// canStartAnywhere reports whether a window of clientID may start above client_seq 1, because it continues
+// an expired window or the shared edits of another.
+func (t *clientTable) canStartAnywhere(clientID string) bool {
+	return t.getForgottenSeq(clientID) > 0 || service.IsAlias(clientID)
 }
 
 func (t *clientTable) discardAccepted() {
@@ -183,13 +189,14 @@ func (c *client) getApplied() []receipt { return c.receipts[:len(c.receipts)-c.a
 
 func (c *client) getNextClientSeq() uint64 { return c.acceptedClientSeq + 1 }
 
-// findReceipt returns the receipt of an earlier edit, or false if it has left the window.
+// findReceipt returns the receipt of an earlier edit, or false if it has left the window or has no hash.
 func (c *client) findReceipt(clientSeq uint64) (receipt, bool) {
 	age := c.getNextClientSeq() - clientSeq
 	if age > uint64(len(c.receipts)) {
 		return receipt{}, false
 	}
-	return c.receipts[len(c.receipts)-int(age)], true
+	found := c.receipts[len(c.receipts)-int(age)]
+	return found, found.hash != 0
 }
 
-func (r receipt) matchesData(data []byte) bool { return r.hash == 0 || r.hash == xxhash.Sum64(data) }
+func (r receipt) matchesData(data []byte) bool { return r.hash == xxhash.Sum64(data) }

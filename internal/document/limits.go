@@ -29,7 +29,7 @@ func (s *Split) checkEdit(data []byte, request *wire.Append) *wire.Error {
 			return wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE, "the document holds Yjs updates, and the edit is an %v", err)
 		}
 	}
-	contentBytes := getContentBytes(state) + s.clients.getChargedBytes() + uint64(len(data))
+	contentBytes := getContentBytes(state) + uint64(len(data))
 	if contentBytes <= service.MaxDocumentBytes ||
 		contentBytes <= maxBytesWithDeletions && yjs.IsDeletion(data) ||
 		contentBytes <= maxBytesBeforeCompaction && s.fitsWhenCompacted(request.CompactedSize) {
@@ -45,7 +45,7 @@ func (s *Split) fitsWhenCompacted(size *wire.CompactedSize) bool {
 	}
 	compacted := s.pipeline.state.CloneVT()
 	s.compactState(compacted, &wire.Snapshot{Seq: size.Seq})
-	return getContentBytes(compacted)+s.clients.getChargedBytes()+size.SizeBytes <= service.MaxDocumentBytes
+	return getContentBytes(compacted)+size.SizeBytes <= service.MaxDocumentBytes
 }
 
 // checkSnapshotSize takes the document's size with snapshot.

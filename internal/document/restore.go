@@ -87,8 +87,11 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	command := s.reserveBatch(maxBatchBytes + part.SizeVT())
 	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
 	pipeline.addFlags(command, part.Flags)
-	if part.ExpiredSeq > 0 {
-		state.ClientRetention = &wire.ClientRetention{Expired: &wire.Watermark{Seq: part.ExpiredSeq, NextSeq: part.ExpiredSeq}}
+	if part.ExpiredSeq > 0 || part.ExpiredRequestSeq > 0 {
+		state.ClientRetention = &wire.ClientRetention{Expired: &wire.Watermark{Seq: part.ExpiredSeq}}
+		if part.ExpiredRequestSeq > 0 {
+			state.ClientRetention.ExpiredRequests = &wire.Watermark{Seq: part.ExpiredRequestSeq, NextSeq: part.ExpiredRequestSeq}
+		}
 		command.ClientRetention = state.ClientRetention
 	}
 	if part.Snapshot != nil {
@@ -126,10 +129,7 @@ func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 	for _, history := range command.Restore.Part.GetClients() {
 		if author := s.clients.findClient(history.ClientId); history.LastClientSeq > author.appliedClientSeq {
 			s.clients.counts.PermanentBytes -= author.getPermanentBytes()
-			author.setWindow(&wire.ClientWindow{
-				LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes, Subject: history.Subject,
-				IsExpirable: history.IsExpirable,
-			})
+			author.setHistory(history)
 			s.clients.counts.PermanentBytes += author.getPermanentBytes()
 			s.clients.activateClient(author)
 		}
@@ -146,7 +146,7 @@ func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 // prepareRestoredEdit reports whether edit must be added to its client's window. An edit behind the
 // watermark needs none: the backup has every window that had not expired.
 func (t *clientTable) prepareRestoredEdit(edit *wire.Edit) bool {
-	if edit.Seq <= t.getExpiredSeq() {
+	if edit.Seq <= t.getForgottenSeq(edit.ClientId) {
 		return false
 	}
 	author := t.findClient(edit.ClientId)
@@ -155,10 +155,10 @@ func (t *clientTable) prepareRestoredEdit(edit *wire.Edit) bool {
 		return false
 	}
 	isNext := edit.ClientSeq == author.appliedClientSeq+1
-	if !isNext && t.getExpiredSeq() > 0 {
+	if !isNext && t.getForgottenSeq(edit.ClientId) > 0 {
 		// The window expired and started again during the backup.
 		author.clearWindow()
 		return true
 	}
-	return isNext
+	return isNext || author.appliedClientSeq == 0 && t.canStartAnywhere(edit.ClientId)
 }

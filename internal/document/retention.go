@@ -1,95 +1,61 @@
 package document
 
 import (
+	"cmp"
+
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/timeouts"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// A document forgets its past clients in two steps, by the seq of each client's last edit. Behind one
-// watermark a window is trimmed, which costs only the acks or the hashes of its older edits.
-// Behind the other it expires, if each of its edits came with a known_seq.
+// A document keeps a window for every client that can repeat an edit (I4). Watermarks, which are compared with the
+// seq of a client's last edit, bound the rest. They apply only to expirable windows.
 //
-// Expiry keeps I4. If an edit was applied before, its seq is above its known_seq. So if known_seq has
-// reached the watermark, the edit's window still exists. An older known_seq is refused unless the client has
-// a window, which knows its last client_seq even if it was resumed after an expiry.
+//   - Behind Trimmed, a window has only its last few receipts.
+//   - Behind ExpiredRequests, the window of an anonymous append expires.
+//   - Behind Expired, disk format 3 has let the windows of other clients expire too. It never rises again.
+//
+// If an edit was applied before, its seq is above its known_seq. So if known_seq has reached the client's
+// expiry watermark, the edit's window still exists.
 //
 // Safety does not depend on when the watermarks advance (I1). They do so through the log, and a window is
 // compared with them whenever it is read, so all replicas agree however far each has swept its store.
 
 const (
-	// A trimmed window keeps trimmedWindowSize edits if it is expirable, and otherwise lastHashCount last hashes.
-	trimmedWindowSize, lastHashCount = 4, 2
-	// With these steps, the windows that can be trimmed or can expire take at most about 3 MB.
+	trimmedWindowSize = 4
+	// With these steps, the receipts that can be trimmed and the windows that can expire take at most about 3 MB.
 	trimStepCount   = 32 << 10
 	expiryStepCount = 8 << 10
 	// minExpiryInterval lets a crowd that writes at once retry its edits before any of them can expire.
 	minExpiryInterval = 2 * timeouts.Request
-	// The windows that never expire count toward the document's size beyond freePermanentBytes.
-	freePermanentBytes = 4 << 20
 	// A checkpoint sweeps sweptPerEdit windows for each edit since the last one, within these bounds.
 	sweptPerEdit, minSweptCount, maxSweptCount = 8, 64, 4096
 )
 
 func (t *clientTable) getExpiredSeq() uint64 { return t.state.ClientRetention.GetExpired().GetSeq() }
 
+// getForgottenSeq returns the seq up to which the edits of clientID may have no window.
+func (t *clientTable) getForgottenSeq(clientID string) uint64 {
+	if service.IsRequestClientID(clientID) {
+		return t.state.ClientRetention.GetExpiredRequests().GetSeq()
+	}
+	return t.getExpiredSeq()
+}
+
 // applyRetention drops the applied receipts of author that are behind the watermarks, and reports whether it had any.
 func (t *clientTable) applyRetention(author *client) bool {
 	appliedCount := len(author.getApplied())
 	switch retention := t.state.ClientRetention; {
-	case retention == nil || appliedCount == 0:
+	case retention == nil || appliedCount == 0 || !author.isExpirable:
 		return false
-	case author.isExpirable && author.getLastSeq() <= t.getExpiredSeq():
+	case author.getLastSeq() <= t.getForgottenSeq(author.id):
 		author.clearWindow()
 	case appliedCount > trimmedWindowSize && author.getLastSeq() <= retention.Trimmed.GetSeq():
-		return author.trimWindow()
+		author.receipts = author.receipts[appliedCount-trimmedWindowSize:]
 	default:
 		return false
 	}
 	return true
-}
-
-// trimWindow reports whether it has changed a window of more than trimmedWindowSize edits.
-//
-// A client without known_seq may be the first release's library, which needs the ack of every retry. Its window
-// therefore loses only hashes, which are most of its size. The first one detects a client that starts again at 1.
-func (c *client) trimWindow() (hasChanged bool) {
-	applied := c.getApplied()
-	if c.isExpirable {
-		c.receipts = c.receipts[len(applied)-trimmedWindowSize:]
-		return true
-	}
-	for index := 1; index < len(applied)-lastHashCount; index++ {
-		hasChanged = hasChanged || applied[index].hash != 0
-		applied[index].hash = 0
-	}
-	return hasChanged
-}
-
-// checkTrimmedRetry refuses a request that repeats edits without a hash, unless it also repeats the lastHashCount
-// edits after them. A library repeats all its unacknowledged edits together. Any other request may have other bytes.
-func (c *client) checkTrimmedRetry(request *wire.Append) *wire.Error {
-	missingHashCount := 0
-	for offset, data := range request.Edits {
-		clientSeq := request.FirstClientSeq + uint64(offset)
-		if clientSeq >= c.getNextClientSeq() {
-			break
-		}
-		if _, failure := findRetriedSeq(c, clientSeq, data); failure != nil {
-			if missingHashCount == 0 {
-				return nil
-			}
-			return failure
-		}
-		missingHashCount = max(missingHashCount-1, 0)
-		if first, _ := c.findReceipt(clientSeq); first.hash == 0 {
-			missingHashCount = lastHashCount
-		}
-	}
-	if missingHashCount == 0 {
-		return nil
-	}
-	return wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
-		"client_seq %d was applied, and the document can no longer compare the request with the applied edits", request.FirstClientSeq)
 }
 
 // getKnownSeq returns 0 also for a seq that the document has not reached, which proves nothing.
@@ -100,60 +66,94 @@ func (s *Split) getKnownSeq(request *wire.Append) uint64 {
 	return request.GetKnownSeq()
 }
 
-// checkKnownSeq returns why an edit of request that is not in its client's window may not be new.
+// allowsRetention reports whether an edit of request leaves the window of author expirable.
 //
-// A client may replace a known_seq of 0 when it repeats an edit. That is safe because an edit which is applied
-// with 0 makes its window permanent, and because a late attempt with 0 is refused once any window can have expired.
-func (s *Split) checkKnownSeq(author *client, request *wire.Append) *wire.Error {
-	switch knownSeq, expired := s.getKnownSeq(request), s.state.ClientRetention.GetExpired(); {
-	case expired == nil || request.KnownSeq == nil:
-		return nil
-	case knownSeq == 0:
-		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"known_seq is %d, and a document with this many clients needs a recent one, such as %d", *request.KnownSeq, s.state.Seq)
-		failure.RetryAfterMs = 1
-		return failure
-	case knownSeq < expired.Seq && author.getNextClientSeq() == 1:
-		return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED,
-			"known_seq is %d, and the document has forgotten its clients up to seq %d; the edit may have been applied", knownSeq, expired.Seq)
-	default:
-		return nil
+// A client without known_seq may be the first release's library, which needs the ack of every retry. An anonymous
+// append with a known_seq of 0 must keep its window, because its gateway may replace that value in a retry.
+func (s *Split) allowsRetention(author *client, request *wire.Append) bool {
+	if service.IsRequestClientID(author.id) {
+		return request.IsAnonymous && s.getKnownSeq(request) > 0
 	}
+	return request.KnownSeq != nil
 }
 
-// canResumeWindow reports whether request, which has passed checkKnownSeq, may continue an expired window of author.
+// checkUnknownClient returns why the edit clientSeq of author, which has no window, may not be new.
+func (s *Split) checkUnknownClient(author *client, clientSeq uint64, request *wire.Append) *wire.Error {
+	knownSeq, forgottenSeq := s.getKnownSeq(request), s.clients.getForgottenSeq(author.id)
+	switch {
+	case service.IsRequestClientID(author.id) && request.IsAnonymous:
+		// A late attempt with a known_seq of 0 is refused from the first step on, when forgottenSeq is still 0.
+		if s.state.ClientRetention.GetExpiredRequests() == nil {
+			return nil
+		}
+	case forgottenSeq == 0:
+		return nil
+	case service.IsRequestClientID(author.id):
+		return newExpiryError(author, forgottenSeq)
+	case clientSeq > 1 && !request.IsFirstUnacknowledged && request.AllowsAlias:
+		// The edit has overtaken an earlier one of its session, which sends it again after the gap is reported.
+		return nil
+	case clientSeq > 1 && !s.canResumeWindow(author, request):
+		return newExpiryError(author, forgottenSeq)
+	case request.KnownSeq == nil:
+		// Nothing distinguishes this edit from the first one of a new client, which must not be refused for ever.
+		return nil
+	}
+	if knownSeq == 0 {
+		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"known_seq is %d, and a document with this many clients needs a recent one, such as %d", request.GetKnownSeq(), s.state.Seq)
+		failure.RetryAfterMs = 1
+		return failure
+	}
+	if knownSeq < forgottenSeq {
+		return newExpiryError(author, forgottenSeq)
+	}
+	return nil
+}
+
+func newExpiryError(author *client, forgottenSeq uint64) *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED,
+		"client_id %q may be among the clients that the document has forgotten up to seq %d; the edit may have been applied", author.id, forgottenSeq)
+}
+
+// canResumeWindow reports whether request may continue an expired window of author, if its known_seq is recent.
 func (s *Split) canResumeWindow(author *client, request *wire.Append) bool {
-	return request.IsFirstUnacknowledged && request.KnownSeq != nil && author.getNextClientSeq() == 1 && s.clients.getExpiredSeq() > 0
+	return request.IsFirstUnacknowledged && request.KnownSeq != nil && s.clients.getForgottenSeq(author.id) > 0
 }
 
 // proposeRetention adds a step of the watermarks to command, if one is due and none is in the pipeline.
 func (s *Split) proposeRetention(command *wire.DocumentCommand) {
-	counts, applied, state := &s.clients.counts, s.state.ClientRetention, s.pipeline.state
+	counts, state := &s.clients.counts, s.pipeline.state
 	isExpiryDue := counts.StartedCount >= expiryStepCount && s.clock.Now() >= s.pipeline.nextExpiryAt
-	if counts.UntrimmedCount < trimStepCount && !isExpiryDue || getStepSeq(state.ClientRetention) > getStepSeq(applied) {
+	if counts.UntrimmedCount < trimStepCount && !isExpiryDue || getStepSeq(state.ClientRetention) > getStepSeq(s.state.ClientRetention) {
 		return
 	}
-	next := &wire.ClientRetention{Trimmed: applied.GetTrimmed(), Expired: applied.GetExpired()}
+	next := s.copyRetention()
 	if counts.UntrimmedCount >= trimStepCount {
 		next.Trimmed = &wire.Watermark{Seq: next.Trimmed.GetNextSeq(), NextSeq: state.Seq}
 	}
 	if isExpiryDue {
 		s.pipeline.nextExpiryAt = s.clock.Now() + minExpiryInterval
-		next.Expired = &wire.Watermark{Seq: next.Expired.GetNextSeq(), NextSeq: state.Seq}
+		next.ExpiredRequests = &wire.Watermark{Seq: next.ExpiredRequests.GetNextSeq(), NextSeq: state.Seq}
 	}
 	state.ClientRetention, command.ClientRetention = next, next
 }
 
-// getStepSeq returns the document's seq at the last step of either watermark.
+// copyRetention returns the watermarks at the end of the pipeline, for a command that changes them.
+func (s *Split) copyRetention() *wire.ClientRetention {
+	return cmp.Or(s.pipeline.state.ClientRetention.CloneVT(), &wire.ClientRetention{})
+}
+
+// getStepSeq returns the document's seq at the last step of a watermark.
 func getStepSeq(retention *wire.ClientRetention) uint64 {
-	return max(retention.GetTrimmed().GetNextSeq(), retention.GetExpired().GetNextSeq())
+	return max(retention.GetTrimmed().GetNextSeq(), retention.GetExpiredRequests().GetNextSeq())
 }
 
 func (t *clientTable) setRetention(next *wire.ClientRetention) {
 	if next.Trimmed.GetNextSeq() > t.state.ClientRetention.GetTrimmed().GetNextSeq() {
 		t.counts.UntrimmedCount = 0
 	}
-	if next.Expired.GetNextSeq() > t.state.ClientRetention.GetExpired().GetNextSeq() {
+	if next.ExpiredRequests.GetNextSeq() > t.state.ClientRetention.GetExpiredRequests().GetNextSeq() {
 		t.counts.StartedCount = 0
 	}
 	t.state.ClientRetention, t.counts.NeedsSweep = next, true
@@ -161,16 +161,15 @@ func (t *clientTable) setRetention(next *wire.ClientRetention) {
 
 // getPermanentBytes estimates what the store keeps of the client for ever.
 func (c *client) getPermanentBytes() uint64 {
-	const windowBytes, receiptBytes = 36, 1
-	if c.isExpirable || c.appliedClientSeq == 0 {
+	const windowBytes, receiptBytes = 36, 11
+	receiptCount := len(c.getApplied())
+	if receiptCount == 0 || c.isExpirable && service.IsRequestClientID(c.id) {
 		return 0
 	}
-	return uint64(windowBytes + len(c.id) + len(c.appliedSubject) + receiptBytes*len(c.getApplied()))
-}
-
-// getChargedBytes returns how much the windows add to the document's size.
-func (t *clientTable) getChargedBytes() uint64 {
-	return max(t.counts.PermanentBytes, freePermanentBytes) - freePermanentBytes
+	if c.isExpirable {
+		receiptCount = min(receiptCount, trimmedWindowSize)
+	}
+	return uint64(windowBytes + len(c.id) + len(c.appliedSubject) + receiptBytes*receiptCount)
 }
 
 // sweepWindows applies the watermarks to the next stored windows. A sweep keeps pace with the edits that

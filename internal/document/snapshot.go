@@ -9,6 +9,10 @@ import (
 // WriteSnapshot replaces the edits up to the snapshot's seq. A snapshot that is older than the
 // stored one succeeds and changes nothing, so racing writers are safe.
 func (s *Split) WriteSnapshot(snapshot *wire.Snapshot, reply func(*wire.Response)) {
+	if s.canRebuildWindows() && s.checkRestored() == nil {
+		s.redirectAfterRebuild(reply)
+		return
+	}
 	s.stageData(stagingRequest{
 		data: snapshot.Data, reply: reply,
 		isCurrent: func() bool {

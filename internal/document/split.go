@@ -70,8 +70,8 @@ func New(log Log, clock *host.Clock, site string, publish func(*wire.Page)) *Spl
 // Seq returns the seq of the last applied edit.
 func (s *Split) Seq() uint64 { return s.state.Seq }
 
-// ContentBytes returns the size of the snapshot and of the edits after it, and what the client windows add.
-func (s *Split) ContentBytes() uint64 { return getContentBytes(&s.state) + s.clients.getChargedBytes() }
+// ContentBytes returns the size of the snapshot and of the edits after it.
+func (s *Split) ContentBytes() uint64 { return getContentBytes(&s.state) }
 
 func getContentBytes(state *wire.DocumentState) uint64 {
 	return state.SnapshotBytes + state.EditBytes - state.CompactedBytes
@@ -80,7 +80,7 @@ func getContentBytes(state *wire.DocumentState) uint64 {
 // SizeBytes implements replication.StateMachine.
 func (s *Split) SizeBytes() uint64 {
 	const baseBytes, bytesPerEdit = 256, 64
-	return baseBytes + s.ContentBytes() + bytesPerEdit*(s.state.Seq-s.state.SnapshotSeq)
+	return baseBytes + s.ContentBytes() + s.clients.counts.PermanentBytes + bytesPerEdit*(s.state.Seq-s.state.SnapshotSeq)
 }
 
 // Apply implements replication.StateMachine.
@@ -123,6 +123,8 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if command.ClientRetention != nil {
 		s.clients.setRetention(command.ClientRetention.CloneVT())
 	}
+	s.clients.applyRebuiltWindows(command.RebuiltClients)
+	s.clients.counts.StartedCount += command.AnonymousCount
 	for index, edit := range command.Edits {
 		s.state.Seq++
 		s.state.EditBytes += getEditBytes(command, edit)

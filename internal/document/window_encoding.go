@@ -13,7 +13,9 @@ func (c *client) buildWindow() *wire.ClientWindow {
 	for olderCount > 0 && applied[olderCount-1].hash != 0 {
 		olderCount--
 	}
-	window := &wire.ClientWindow{LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable}
+	window := &wire.ClientWindow{
+		LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable, SharedClientSeq: c.sharedClientSeq,
+	}
 	window.Seqs, window.Hashes = splitReceipts(applied[olderCount:])
 	if olderCount > 0 {
 		window.OlderRuns, window.FirstHash = encodeRuns(applied[:olderCount]), applied[0].hash
@@ -22,7 +24,9 @@ func (c *client) buildWindow() *wire.ClientWindow {
 }
 
 func (c *client) buildHistory() *wire.ClientHistory {
-	history := &wire.ClientHistory{ClientId: c.id, LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable}
+	history := &wire.ClientHistory{
+		ClientId: c.id, LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable, SharedClientSeq: c.sharedClientSeq,
+	}
 	history.Seqs, history.Hashes = splitReceipts(c.getApplied())
 	return history
 }
@@ -51,7 +55,7 @@ func encodeRuns(receipts []receipt) (runs []uint64) {
 func (c *client) setWindow(window *wire.ClientWindow) {
 	c.appliedClientSeq, c.receipts = window.LastClientSeq, slices.Grow(c.receipts[:0], len(window.Seqs))
 	c.subject, c.appliedSubject = window.Subject, window.Subject
-	c.acceptedClientSeq, c.isExpirable = window.LastClientSeq, window.IsExpirable
+	c.acceptedClientSeq, c.isExpirable, c.sharedClientSeq = window.LastClientSeq, window.IsExpirable, window.SharedClientSeq
 	var lastSeq uint64
 	for run := range slices.Chunk(window.OlderRuns, 2) {
 		for offset := range run[1] {
@@ -65,6 +69,13 @@ func (c *client) setWindow(window *wire.ClientWindow) {
 	for index, seq := range window.Seqs {
 		c.receipts = append(c.receipts, receipt{seq, window.Hashes[index]})
 	}
+}
+
+func (c *client) setHistory(history *wire.ClientHistory) {
+	c.setWindow(&wire.ClientWindow{
+		LastClientSeq: history.LastClientSeq, Seqs: history.Seqs, Hashes: history.Hashes, Subject: history.Subject,
+		IsExpirable: history.IsExpirable, SharedClientSeq: history.SharedClientSeq,
+	})
 }
 
 // decodeClient returns the client whose window is the stored value with name.

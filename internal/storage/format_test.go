@@ -37,6 +37,7 @@ func TestStoreOfEachFormatOpensWhole(t *testing.T) {
 		}
 		t.Run(fmt.Sprint("format-", version), func(t *testing.T) { checkFixture(t, path) })
 	}
+	t.Run("format-3-release", func(t *testing.T) { checkFixture(t, "testdata/format-3-release.zip") })
 }
 
 func checkFixture(t *testing.T, path string) {
@@ -96,11 +97,15 @@ func writeFixture(t *testing.T, path string) {
 	waitForMetrics := func(isReached func(*pebble.Metrics) bool) {
 		require.Eventually(t, func() bool { return isReached(store.Metrics()) }, time.Minute, time.Millisecond)
 	}
-	writeFixtureRound(store, expected, 1, fullKeyCount)
-	writeFixtureRound(store, expected, 2, fullKeyCount)
-	waitForMetrics(func(metrics *pebble.Metrics) bool { return metrics.Compact.DefaultCount > 0 })
-	writeFixtureRound(store, expected, 3, fullKeyCount)
-	waitForMetrics(func(metrics *pebble.Metrics) bool { return metrics.Ingest.Count == 3 })
+	writeTable := func(round int) {
+		ingestCount := store.Metrics().Ingest.Count
+		writeFixtureRound(store, expected, round, fullKeyCount)
+		waitForMetrics(func(metrics *pebble.Metrics) bool { return metrics.Ingest.Count > ingestCount })
+	}
+	for index := 0; store.Metrics().Compact.DefaultCount == 0; index++ {
+		writeTable(1 + index%2)
+	}
+	writeTable(3)
 	mustFailFlush.Store(true)
 	writeFixtureRound(store, expected, 4, fullKeyCount)
 	writeFixtureRound(store, expected, 5, 20)

@@ -26,15 +26,45 @@ func TestStoredClustersOpen(t *testing.T) {
 	}
 	for version := disk.MinFormatVersion; version <= disk.FormatVersion; version++ {
 		t.Run(fmt.Sprint("format-", version), func(t *testing.T) {
-			archive, err := zip.OpenReader(getFixturePath(version))
-			require.NoError(t, err)
-			defer archive.Close()
-			directory := t.TempDir()
-			require.NoError(t, os.CopyFS(filepath.Join(directory, "world"), archive))
-			_, nodes := startDev(t, directory)
-			checkFixtureDocuments(t, nodes["london"].ClientURL)
+			checkFixtureDocuments(t, startFixtureCluster(t, getFixturePath(version)))
 		})
 	}
+}
+
+// The second release wrote this cluster. Its document "forgotten" has these edits, and a snapshot at seq 2:
+//
+//	seq 1       "creator", without known_seq
+//	seq 2       "compacted"
+//	seq 3 to 5  "idle"
+//	seq 6       "restarted"
+//	then        16,600 other clients, after which the document forgot those up to about seq 8,200
+//	seq 16,607  "restarted" again, with client_seq 1
+func TestClientsThatTheSecondReleaseForgotAreRebuilt(t *testing.T) {
+	url := startFixtureCluster(t, "testdata/format-3-release.zip")
+	checkFixtureDocuments(t, url)
+	formatURL := func(clientID string, clientSeq int) string {
+		return fmt.Sprintf("%s/v1/docs/forgotten/edits?client_id=%s&client_seq=%d", url, clientID, clientSeq)
+	}
+	for _, edit := range []struct {
+		clientID               string
+		clientSeq, expectedSeq int
+	}{{"idle", 1, 3}, {"idle", 3, 5}, {"creator", 1, 1}, {"restarted", 1, 16607}, {"idle", 4, 16608}, {"new", 1, 16609}} {
+		var reply ack
+		retryRequest(t, http.MethodPost, formatURL(edit.clientID, edit.clientSeq), fmt.Sprint(edit.clientID, edit.clientSeq), &reply)
+		require.Equal(t, edit.expectedSeq, reply.Seq, "%v", edit)
+	}
+	require.ErrorContains(t, sendWithRetries(t.Context(), http.MethodPost, formatURL("compacted", 1)+"&known_seq=1", "compacted1", nil), "client_expired")
+}
+
+// startFixtureCluster returns the client URL of one node.
+func startFixtureCluster(t *testing.T, path string) string {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "world"), archive))
+	_, nodes := startDev(t, directory)
+	return nodes["london"].ClientURL
 }
 
 func getFixturePath(version int) string { return fmt.Sprintf("testdata/format-%d.zip", version) }

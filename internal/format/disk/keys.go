@@ -9,7 +9,7 @@ import (
 
 const (
 	// FormatVersion is the version of the stored format that this build writes.
-	FormatVersion = 3
+	FormatVersion = 4
 	// MinFormatVersion is the first released version. Every later one only adds tables and fields
 	// whose absence has the earlier meaning, so a store is upgraded without rewriting its data.
 	MinFormatVersion = 2

@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
+	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -72,7 +73,7 @@ func parseAppend(query *query) (*wire.Append, *protocol.Error) {
 	}
 	if !identified {
 		// The fabric's own retries of this request need an identity (I4).
-		return &wire.Append{ClientId: rand.Text(), FirstClientSeq: 1, ExpectedSeq: expectedSeq, IsAnonymous: true}, nil
+		return &wire.Append{ClientId: service.MakeRequestClientID(rand.Text()), FirstClientSeq: 1, ExpectedSeq: expectedSeq, IsAnonymous: true}, nil
 	}
 	return &wire.Append{ClientId: clientID, FirstClientSeq: *clientSeq, ExpectedSeq: expectedSeq, KnownSeq: knownSeq}, protocol.ValidateClientID(clientID)
 }
@@ -80,6 +81,8 @@ func parseAppend(query *query) (*wire.Append, *protocol.Error) {
 // checkFirstEdit returns why edits cannot start a document, which they then must not create.
 func checkFirstEdit(edits *wire.Append) (conflict *protocol.Error) {
 	switch {
+	case service.IsForeignAlias(edits.ClientId, edits.Subject):
+		return problem.FromWire(service.NewClientIDTakenError(edits.ClientId, edits.Subject))
 	case edits.FirstClientSeq > 1:
 		conflict = protocol.NewError(protocol.CodeClientSeqGap, "client_seq is %d, and the document does not exist", edits.FirstClientSeq)
 	case edits.GetExpectedSeq() > 0:

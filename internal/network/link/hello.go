@@ -9,7 +9,7 @@ import (
 )
 
 // WireVersion is the version of the protocol between nodes. Other versions are refused.
-const WireVersion = 2
+const WireVersion = 3
 
 func (m *Manager) buildHello(c *connection) *wire.Hello {
 	hello := &wire.Hello{

@@ -28,8 +28,12 @@ func TestClientIDBelongsToItsFirstSubjectAlsoAfterMove(t *testing.T) {
 		c.moveDocument(siteIndex)
 		for _, subject := range []string{"mallory", ""} {
 			for clientSeq := range uint64(4) {
-				failure := c.appendAsSubject(subject, "writer", clientSeq+1).Error
-				require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, failure.GetCode())
+				response := c.appendAsSubject(subject, "writer", clientSeq+1)
+				if subject == "" && clientSeq == 0 {
+					require.EqualValues(t, 1, response.Acks[0].FirstSeq, "this is a retry of an applied edit")
+				} else {
+					require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, response.Error.GetCode())
+				}
 			}
 		}
 	}

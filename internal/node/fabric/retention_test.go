@@ -13,27 +13,23 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// expiringClientCount further clients make a document forget a client.
+// expiringClientCount further anonymous appends make a document forget one.
 const expiringClientCount = 19000
 
 func (c *cluster) readSeq() uint64 {
 	return c.submitRequest(0, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}}).Page.Seq
 }
 
-// appendAsClients has clientCount new clients append editCount empty edits each, at 500 clients a second.
-func (c *cluster) appendAsClients(prefix string, clientCount, editCount int, hasKnownSeq bool) {
+// appendAsClients submits clientCount appends, at 500 a second.
+func (c *cluster) appendAsClients(clientCount int, buildAppend func(index int, knownSeq uint64) *wire.Append) {
 	const concurrency = 100
 	node := c.Nodes()[0]
 	for startedCount, answeredCount := 0, 0; startedCount < clientCount; {
-		knownSeq := new(c.readSeq())
-		if !hasKnownSeq {
-			knownSeq = nil
-		}
+		knownSeq := c.readSeq()
 		node.Do(func() {
 			for range concurrency {
 				startedCount++
-				edits := &wire.Append{ClientId: fmt.Sprint(prefix, startedCount), FirstClientSeq: 1, Edits: make([][]byte, editCount), KnownSeq: knownSeq}
-				getFabric(node).Service().Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: edits}}, func(response *wire.Response) {
+				getFabric(node).Service().Submit(documentID, newAppendRequest(buildAppend(startedCount, knownSeq)), func(response *wire.Response) {
 					require.Nil(c.t, response.Error)
 					answeredCount++
 				})
@@ -42,6 +38,29 @@ func (c *cluster) appendAsClients(prefix string, clientCount, editCount int, has
 		require.True(c.t, c.RunUntil(time.Minute, func() bool { return answeredCount == startedCount }))
 		c.RunFor(200 * time.Millisecond)
 	}
+}
+
+// appendAsNamedClients has clientCount new clients append editCount empty edits each, with a known_seq.
+func (c *cluster) appendAsNamedClients(prefix string, clientCount, editCount int) {
+	c.appendAsClients(clientCount, func(index int, knownSeq uint64) *wire.Append {
+		return &wire.Append{ClientId: fmt.Sprint(prefix, index), FirstClientSeq: 1, Edits: make([][]byte, editCount), KnownSeq: &knownSeq}
+	})
+}
+
+func (c *cluster) appendAnonymously(appendCount int) {
+	c.appendAsClients(appendCount, func(index int, knownSeq uint64) *wire.Append { return newAnonymousAppend(fmt.Sprint(knownSeq, index)) })
+}
+
+func makeRequestClientID(name string) string {
+	return service.MakeRequestClientID(fmt.Sprintf("%26s", name))
+}
+
+func newAnonymousAppend(name string) *wire.Append {
+	return &wire.Append{ClientId: makeRequestClientID(name), FirstClientSeq: 1, Edits: [][]byte{nil}, IsAnonymous: true}
+}
+
+func newPlainAppend(clientID string, clientSeq uint64) *wire.Append {
+	return &wire.Append{ClientId: clientID, FirstClientSeq: clientSeq, Edits: [][]byte{nil}}
 }
 
 func newKnowingAppend(clientID string, clientSeq, knownSeq uint64) *wire.Append {
@@ -75,62 +94,82 @@ func (c *cluster) measureStoredWindows() (maxCount, maxBytes int) {
 	return maxCount, maxBytes
 }
 
-func TestExpiredClientsEditIsNeverAppliedTwice(t *testing.T) {
-	const expired, gap = wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP
+func TestNamedClientIsNeverForgotten(t *testing.T) {
 	c := newSizedCluster(t, 4, 3)
 	c.requireSeq(1, newAppend(1, "without known_seq"))
 	c.requireSeq(2, newKnowingAppend("idle", 1, 1))
-	c.requireSeq(3, newKnowingAppend("unopened", 1, 0))
-	c.requireSeq(4, newKnowingAppend("unopened", 2, 3))
-	impostor := newKnowingAppend("taken", 1, 4)
-	impostor.Subject = "mallory"
-	c.requireSeq(5, impostor)
-	aliased := &wire.Append{ClientId: "taken", Subject: "alice", AllowsAlias: true, FirstClientSeq: 1, Edits: [][]byte{nil}}
-	c.requireSeq(6, aliased)
-	c.appendAsClients("other", 30000, 1, true)
-	windowCount, _ := c.measureStoredWindows()
-	require.Less(t, windowCount, 22000)
-
+	owned := newKnowingAppend("owned", 1, 2)
+	owned.Subject = "alice"
+	c.requireSeq(3, owned)
+	aliased := &wire.Append{ClientId: "owned", Subject: "bob", AllowsAlias: true, FirstClientSeq: 1, Edits: [][]byte{nil}, KnownSeq: new(uint64(3))}
+	c.requireSeq(4, aliased)
+	c.appendAsNamedClients("other", expiringClientCount, 1)
+	c.appendAnonymously(expiringClientCount)
 	c.moveDocument(3)
-	c.requireCode(expired, newKnowingAppend("idle", 1, 1))
-	c.requireCode(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, newKnowingAppend("idle", 1, 0))
-	c.requireCode(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, newKnowingAppend("idle", 1, 1<<40))
-	c.requireSeq(1, newAppend(1, "without known_seq"))
-	c.requireSeq(3, newKnowingAppend("unopened", 1, c.readSeq()))
-	c.requireSeq(6, aliased)
-	c.requireCode(gap, newKnowingAppend("unopened", 4, 1))
-	c.requireSeq(c.readSeq()+1, newKnowingAppend("unopened", 3, 1))
-
 	c.copyThroughBackup()
-	submitToCopy := func(edits *wire.Append) *wire.Response {
-		return c.Submit(c.Nodes()[0], "copy/"+documentID, &wire.Request{Operation: &wire.Request_Append{Append: edits}})
-	}
-	require.Equal(t, expired, submitToCopy(newKnowingAppend("idle", 1, 1)).Error.GetCode())
-	require.EqualValues(t, 3, submitToCopy(newKnowingAppend("unopened", 1, 0)).Acks[0].FirstSeq)
 
-	seq := c.readSeq()
-	overtaking := newKnowingAppend("idle", 3, seq)
-	overtaking.IsFirstUnacknowledged = false
-	c.requireCode(gap, overtaking)
-	c.requireSeq(seq+1, newKnowingAppend("idle", 2, seq))
-	c.requireSeq(seq+2, overtaking)
-	c.moveDocument(0)
-	c.requireSeq(seq+1, newKnowingAppend("idle", 2, seq))
-	c.requireCode(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, newKnowingAppend("idle", 1, 1))
+	lastSeq := c.readSeq()
+	for _, id := range []string{documentID, "copy/" + documentID} {
+		requireSeq := func(expected uint64, edits *wire.Append) {
+			t.Helper()
+			response := c.Submit(c.Nodes()[0], id, newAppendRequest(edits))
+			require.Nil(t, response.Error)
+			require.Equal(t, expected, response.Acks[0].FirstSeq)
+		}
+		requireSeq(2, newPlainAppend("idle", 1))
+		for _, knownSeq := range []uint64{0, 1, lastSeq, 1 << 40} {
+			requireSeq(2, newKnowingAppend("idle", 1, knownSeq))
+		}
+		requireSeq(1, newAppend(1, "without known_seq"))
+		requireSeq(3, owned)
+		requireSeq(4, aliased)
+		impostor := newKnowingAppend("owned", 1, lastSeq)
+		impostor.Subject = "mallory"
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, c.Submit(c.Nodes()[0], id, newAppendRequest(impostor)).Error.GetCode())
+		skipping := newKnowingAppend("new", 2, lastSeq)
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, c.Submit(c.Nodes()[0], id, newAppendRequest(skipping)).Error.GetCode())
+
+		overHTTP := newKnowingAppend("idle", 2, lastSeq)
+		overHTTP.IsFirstUnacknowledged = false
+		requireSeq(lastSeq+1, overHTTP)
+		requireSeq(lastSeq+2, newKnowingAppend("offline", 1, 1))
+	}
 }
 
-func TestAnonymousAppendNeedsNoKnownSeq(t *testing.T) {
+func TestOnlyAnonymousAppendsExpire(t *testing.T) {
+	const expired = wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED
 	c := newSizedCluster(t, 3, 3)
 	c.appendEdits(0, 1, "first")
-	// The gateway first has no seq, and then one that has expired.
-	for _, prefix := range []string{"a", "b"} {
-		c.appendAsClients(prefix, expiringClientCount, 1, true)
-		c.requireSeq(c.readSeq()+1, &wire.Append{ClientId: prefix, FirstClientSeq: 1, Edits: [][]byte{nil}, IsAnonymous: true})
+	// A client copies an edit of another document, and the gateway's first append has a known_seq of 0.
+	copied, early := newKnowingAppend(makeRequestClientID("copied"), 1, 1), newAnonymousAppend("early")
+	c.requireSeq(2, copied)
+	c.requireSeq(3, early)
+	c.appendAnonymously(expiringClientCount / 2)
+	late := newAnonymousAppend("late")
+	c.requireSeq(c.readSeq()+1, late)
+	// The other gateway first has no seq, and then one that has expired.
+	for _, name := range []string{"a", "b"} {
+		require.Nil(t, c.submitAppend(1, newAnonymousAppend(name)).Error)
+		c.appendAnonymously(expiringClientCount)
 	}
-	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED, newKnowingAppend("a", 1, 1))
+	require.Nil(t, c.submitAppend(1, newAnonymousAppend("c")).Error)
+	windowCount, _ := c.measureStoredWindows()
+	require.Less(t, windowCount, 27000)
+
+	c.requireSeq(2, copied)
+	c.requireSeq(3, newPlainAppend(early.ClientId, 1))
+	c.requireCode(expired, newPlainAppend(late.ClientId, 1))
+	c.requireCode(expired, newKnowingAppend(late.ClientId, 1, c.readSeq()))
+	c.copyThroughBackup()
+	submitToCopy := func(edits *wire.Append) *wire.Response {
+		return c.Submit(c.Nodes()[0], "copy/"+documentID, newAppendRequest(edits))
+	}
+	require.Equal(t, expired, submitToCopy(newPlainAppend(late.ClientId, 1)).Error.GetCode())
+	require.EqualValues(t, 2, submitToCopy(copied).Acks[0].FirstSeq)
+	require.Nil(t, submitToCopy(newAnonymousAppend("d")).Error)
 }
 
-func TestWindowsOfPastClientsAreTrimmed(t *testing.T) {
+func TestTrimmedWindowAcknowledgesOnlyComparedBytes(t *testing.T) {
 	const runLength = service.ClientWindowSize / 2
 	c := newSizedCluster(t, 3, 3)
 	c.appendEdits(0, 1, make([]string, runLength)...)
@@ -138,7 +177,7 @@ func TestWindowsOfPastClientsAreTrimmed(t *testing.T) {
 	expirable.Edits = make([][]byte, 10)
 	c.requireSeq(runLength+1, expirable)
 	c.appendEdits(0, runLength+1, make([]string, runLength)...)
-	c.appendAsClients("other", 1500, service.ClientWindowSize, false)
+	c.appendAsNamedClients("other", 1500, service.ClientWindowSize)
 	_, windowBytes := c.measureStoredWindows()
 	require.Less(t, windowBytes, 1<<20)
 	c.requireSeq(runLength+7, newKnowingAppend("expirable", 7, 1))
@@ -146,33 +185,27 @@ func TestWindowsOfPastClientsAreTrimmed(t *testing.T) {
 
 	c.copyThroughBackup()
 	for _, id := range []string{documentID, "copy/" + documentID} {
-		retry := c.Submit(c.Nodes()[0], id, newAppendRequest(newAppend(1, make([]string, 2*runLength)...)))
+		submit := func(edits *wire.Append) *wire.Response { return c.Submit(c.Nodes()[0], id, newAppendRequest(edits)) }
+		retry := submit(newAppend(1, make([]string, 2*runLength)...))
 		require.Nil(t, retry.Error, "a client without known_seq gets every ack")
 		require.Equal(t, []uint64{1, runLength + 11}, []uint64{retry.Acks[0].FirstSeq, retry.Acks[1].FirstSeq})
+		require.Nil(t, submit(newAppend(5, "", "")).Error, "also if it divides its retry")
+		for _, clientSeq := range []uint64{1, 5, 2*runLength - 2, 2 * runLength} {
+			response := submit(newAppend(clientSeq, "other bytes", "", ""))
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, response.Error.GetCode())
+			require.Empty(t, response.Acks)
+		}
 	}
-	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, newAppend(1, "other bytes"))
-	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, newAppend(2*runLength, "other bytes"))
-	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, newAppend(1, "other bytes", "other bytes"))
-	for _, reuse := range []*wire.Append{
-		newAppend(5, "other bytes"),
-		newAppend(2*runLength-2, "other bytes", ""),
-		newAppend(2*runLength-2, "other bytes", "", "other bytes"),
-	} {
-		response := c.submitAppend(0, reuse)
-		require.NotNil(t, response.Error)
-		require.Empty(t, response.Acks, "an edit without a hash is acknowledged only in a verified retry")
-	}
-	require.Nil(t, c.submitAppend(0, newAppend(2*runLength-2, "", "", "")).Error)
 	c.requireSeq(c.readSeq()+1, newAppend(2*runLength+1, ""))
 }
 
-func TestPermanentWindowsCountTowardTheSize(t *testing.T) {
+func TestWindowsDoNotCountTowardTheSizeLimit(t *testing.T) {
 	c := newSizedCluster(t, 3, 3)
 	c.appendEdits(0, 1, "")
-	c.appendAsClients(strings.Repeat("a", 250), 10000, 1, false)
+	c.appendAsClients(20000, func(index int, _ uint64) *wire.Append {
+		return newPlainAppend(fmt.Sprint(strings.Repeat("a", 250), index), 1)
+	})
 	require.Zero(t, c.submitRequest(0, wire.NewLocateRequest()).Location.SizeBytes)
-	c.appendAsClients(strings.Repeat("b", 250), 10000, 1, false)
-	require.Greater(t, c.submitRequest(0, wire.NewLocateRequest()).Location.SizeBytes, uint64(1<<20))
 }
 
 func TestCrowdThatWritesAtOnceDoesNotExpire(t *testing.T) {
@@ -180,7 +213,7 @@ func TestCrowdThatWritesAtOnceDoesNotExpire(t *testing.T) {
 	c.appendEdits(0, 1, "first")
 	node := c.Nodes()[0]
 	for index := range expiringClientCount {
-		request := newAppendRequest(newKnowingAppend(fmt.Sprint(index), 1, 1))
+		request := newAppendRequest(newAnonymousAppend(fmt.Sprint(index)))
 		node.Do(func() {
 			getFabric(node).Service().Submit(documentID, request, func(response *wire.Response) { require.Nil(t, response.Error) })
 		})

@@ -111,7 +111,7 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 		next := &wire.Backup{AfterClientId: &response.Clients[len(response.Clients)-1].ClientId}
 		response, err = d.readPage(ctx, newRead(0, next))
 	}
-	if response.GetExpiredSeq() > firstSeq {
+	if max(response.GetExpiredSeq(), response.GetExpiredRequestSeq()) > firstSeq {
 		// A client that arrived after its part of the windows was read may be behind the watermark.
 		return errReplaced
 	}
@@ -173,7 +173,8 @@ func (d *documentCopy) submitRequest(ctx context.Context, request *wire.Request)
 func (d *documentCopy) addPart(response *wire.Response) {
 	page := response.Page
 	part := disk.Encode(&wire.DocumentPart{
-		Clients: response.Clients, ExpiredSeq: response.ExpiredSeq, Snapshot: page.Snapshot, Edits: page.Edits, Flags: page.Flags,
+		Clients: response.Clients, ExpiredSeq: response.ExpiredSeq, ExpiredRequestSeq: response.ExpiredRequestSeq,
+		Snapshot: page.Snapshot, Edits: page.Edits, Flags: page.Flags,
 	})
 	d.document.Parts, d.document.OwnerSite = append(d.document.Parts, part), page.Owner
 	d.document.Seq += page.Snapshot.GetSeq() + uint64(len(page.Edits))

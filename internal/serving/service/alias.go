@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"strings"
+
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // An alias is a client ID followed by aliasMarker and aliasDigestBytes of its subject's hash in hex.
@@ -27,4 +29,9 @@ func IsAlias(clientID string) bool {
 // IsForeignAlias reports whether clientID has the form of an alias, and is not one of subject.
 func IsForeignAlias(clientID, subject string) bool {
 	return IsAlias(clientID) && !strings.HasSuffix(clientID, MakeAlias("", subject))
+}
+
+// NewClientIDTakenError refuses an append of subject that can use neither clientID nor an alias.
+func NewClientIDTakenError(clientID, subject string) *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, "client_id %q does not belong to the token's subject %q", clientID, subject)
 }
