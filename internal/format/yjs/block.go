@@ -103,6 +103,18 @@ func (b block) decode() item {
 	return decoded
 }
 
+// findDependency returns the first of the block's origins and parent for which matches is true.
+func (b block) findDependency(matches func(itemID) bool) (dependency itemID, found bool) {
+	switch header := b.decode(); {
+	case header.flags&flagOrigin != 0 && matches(header.origin):
+		return header.origin, true
+	case header.flags&flagRightOrigin != 0 && matches(header.rightOrigin):
+		return header.rightOrigin, true
+	default:
+		return header.parent, header.hasParent && matches(header.parent)
+	}
+}
+
 func appendItem(buffer []byte, source *item) []byte {
 	return append(appendItemHeader(buffer, source, len(source.payload)), source.payload...)
 }

@@ -31,8 +31,8 @@ const (
 	maxCloseReasonBytes = 123
 )
 
-// Conn is one WebSocket connection. Only its Receiver calls its Read methods, Acquire and
-// WaitForDrain. The other methods are safe on any goroutine, and only WaitUntilReceived blocks.
+// Conn is one WebSocket connection. Only its Receiver calls its Read methods and WaitForDrain. The other
+// methods are safe on any goroutine, and only Acquire and WaitUntilReceived block.
 type Conn struct {
 	hub    *Hub
 	stream net.Conn

@@ -50,8 +50,9 @@ type connection struct {
 	session            service.Session
 	sessionID, subject string
 	stopWatchingToken  func()
-	// appender is nil for a read-only client.
-	appender *appender
+	// appender and sequencer are nil for a read-only client.
+	appender  *appender
+	sequencer *sequencer
 
 	// room.mutex guards member.
 	member member
@@ -94,7 +95,7 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
 		h.compactor.addWriter(documentID)
 		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.
-		c.appender = newAppender(c, getAppendFlags(keepsDeleted))
+		c.appender, c.sequencer = newAppender(c, getAppendFlags(keepsDeleted)), newSequencer(c)
 	}
 	c.room.addMember(c)
 	c.stopWatchingToken = h.config.Verifier.Watch(grant, nil, c.handleTokenEnd)
@@ -105,6 +106,9 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 // closeDocument waits until the connection's updates are stored.
 func (c *connection) closeDocument() {
 	c.stopWatchingToken()
+	if c.sequencer != nil {
+		c.sequencer.finish()
+	}
 	c.room.removeMember(c)
 	c.session.Close()
 	if c.appender != nil {
@@ -169,7 +173,7 @@ func (c *connection) handleMessage(data []byte) *protocol.Error {
 	case messageType == yjs.MessageSyncStep1:
 		return c.handleStep1(payload)
 	case messageType == yjs.MessageSyncStep2, messageType == yjs.MessageUpdate:
-		return c.handleUpdate(payload)
+		return c.handleUpdate(messageType, payload)
 	case messageType == yjs.MessageQueryAwareness:
 		c.socket.WaitForDrain()
 		c.room.answerAwarenessQuery(c)
@@ -181,27 +185,34 @@ func (c *connection) handleMessage(data []byte) *protocol.Error {
 
 func (c *connection) handleStep1(payload []byte) *protocol.Error {
 	c.socket.WaitForDrain()
-	if len(payload) > maxStateVectorBytes {
+	isOversized := len(payload) > maxStateVectorBytes
+	if isOversized {
 		payload = yjs.StateVector{}.Encode()
 	}
-	defer c.handler.admitInput(len(payload))()
+	release := c.handler.admitInput(len(payload))
 	vector, err := yjs.ParseStateVector(payload)
+	release()
 	if err != nil {
 		return newViolation(err)
 	}
-	c.room.requestSync(c, vector)
+	if c.sequencer != nil && !isOversized {
+		c.sequencer.handleStep1(vector)
+	}
+	c.room.requestSync(c, vector, !isOversized)
 	return nil
 }
 
-func (c *connection) handleUpdate(payload []byte) *protocol.Error {
+func (c *connection) handleUpdate(messageType yjs.MessageType, payload []byte) *protocol.Error {
 	if len(payload) <= socket.MaxBorrowedBytes {
 		payload = bytes.Clone(payload)
 	}
 	switch update, err := c.subtractStored(payload); {
 	case err != nil:
 		return newViolation(err)
-	case c.appender != nil && !update.IsEmpty():
-		c.appender.enqueueEdit(update.Encode())
+	case c.sequencer != nil && messageType == yjs.MessageSyncStep2:
+		c.sequencer.handleStep2(update)
+	case c.sequencer != nil && !update.IsEmpty():
+		return c.sequencer.handleUpdate(update)
 	case update.HasInsertions():
 		// Editors change a viewer's document by themselves, so this is no reason to stop serving it. Yjs
 		// itself deletes redundant formatting, which deserves no warning either.

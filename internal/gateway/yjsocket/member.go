@@ -19,6 +19,8 @@ type member struct {
 	head *wire.Page
 	// requested is the state vector of an unanswered sync step 1.
 	requested yjs.StateVector
+	// isRequestExact is false if requested replaces a state vector that was too large.
+	isRequestExact bool
 	// isCurrent is set once the room has reached head, which closes becameCurrent. The member then receives awareness.
 	isCurrent     bool
 	becameCurrent chan struct{}
@@ -59,7 +61,6 @@ func (r *room) addMember(c *connection) {
 	r.members[c] = struct{}{}
 	if c.appender != nil {
 		r.hadWriter = true
-		r.history.applyFlags(c.appender.flags & wire.FlagKeepDeleted)
 	}
 	r.scheduleCompaction()
 }
@@ -74,10 +75,10 @@ func (r *room) removeMember(c *connection) {
 	}
 }
 
-func (r *room) requestSync(c *connection, vector yjs.StateVector) {
+func (r *room) requestSync(c *connection, vector yjs.StateVector, isExact bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.member.requested = vector
+	c.member.requested, c.member.isRequestExact = vector, isExact
 	r.synchronizeMember(c)
 }
 
@@ -105,7 +106,7 @@ func (r *room) synchronizeMember(c *connection) {
 	}
 	if m.requested != nil {
 		answer := transfer{messageType: yjs.MessageSyncStep2, update: r.encodeDifference(m.requested)}
-		if !m.isSynchronized {
+		if !m.isSynchronized && m.isRequestExact {
 			answer.vector = m.requested // A later one may precede updates that were on their way.
 		}
 		r.sendUpdate(c, answer)

@@ -17,14 +17,12 @@ const overflowAttemptCount = 10
 // overflow holds a connection's changes from the first one that a full document has refused.
 //
 // Each later insertion of the client depends on that one, so they are stored together, as soon as the
-// compacted document fits with them: after an undo, for example. Deletions depend on nothing, and are
-// stored meanwhile.
+// compacted document fits with them: after an undo, for example. Deletions wait too. One that went
+// ahead could leave a node empty, which another editor would then delete with the waiting content.
 type overflow struct {
 	appender *appender
 	updates  []*yjs.Update
-	// deletions are the updates without insertions that have not been sent by themselves.
-	deletions [][]byte
-	memory    *capacity.Reservation
+	memory   *capacity.Reservation
 }
 
 // storeOverflow takes over the edits after document_too_large. It returns nil once they are stored.
@@ -42,7 +40,6 @@ func (a *appender) storeOverflow() (failure *protocol.Error) {
 		isFull := failure.GetCode() == protocol.CodeDocumentTooLarge
 		if isFull {
 			a.connection.sendWarning(failure)
-			o.storeDeletions()
 		}
 		if isFull && isFinishing || !isFull && !failure.GetRetryable() {
 			break
@@ -56,9 +53,6 @@ func (o *overflow) addEdits(edits [][]byte) *protocol.Error {
 	for _, data := range edits {
 		update := yjs.ParseValidUpdate(data)
 		o.updates = append(o.updates, update)
-		if !update.HasInsertions() {
-			o.deletions = append(o.deletions, data)
-		}
 		if failure := o.memory.TryResize(o.memory.GetSizeBytes() + update.MemoryBytes()); failure != nil {
 			return failure
 		}
@@ -78,13 +72,6 @@ func (o *overflow) storeUpdates() *protocol.Error {
 		c.handler.compactor.compactFullDocument(c.room.documentID)
 	}
 	return failure
-}
-
-// storeDeletions ignores a failure, because the deletions are also in o.updates.
-func (o *overflow) storeDeletions() {
-	if len(o.deletions) > 0 && o.appender.appendSynchronously(&wire.Append{Edits: [][]byte{yjs.MergeValidUpdates(o.deletions)}}) == nil {
-		o.deletions = nil
-	}
 }
 
 // appendSynchronously requires that no other edit is in flight.

@@ -153,6 +153,11 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 		worker = r.handler.config.Gate.NewWorker(admission.Read)
 	}
 	wasLoaded := r.head != nil && r.history.seq >= r.head.Seq
+	for _, head := range batch.memberHeads {
+		if r.head == nil || head.HistoryId == r.head.HistoryId {
+			r.history.applyFlags(head.Flags & wire.FlagKeepDeleted)
+		}
+	}
 	for _, page := range batch.pages {
 		r.applyPage(page, worker)
 	}
