@@ -43,6 +43,9 @@ func (d *Document) EncodeDifference(vector StateVector) []byte {
 			sectionCount++
 		}
 	}
+	if !d.KeepsDeleted {
+		d.deleteOverwrittenValues()
+	}
 	orphans := newOrphanFinder(d)
 	buffer := rope{tail: appendUints(nil, sectionCount)}
 	joiner := itemJoiner{inversions: d.listInversions()}

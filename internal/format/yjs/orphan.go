@@ -65,10 +65,9 @@ func (f *orphanFinder) followReference(source block) (client uint64, index int, 
 	default:
 		return 0, 0, statusRetained
 	}
-	state := f.document.getClient(target.client)
-	index = state.searchBlock(target.clock)
-	if index == len(state.blocks) || state.blocks[index].start > target.clock {
+	next, found := f.document.findBlock(target)
+	if !found {
 		return 0, 0, statusRetained
 	}
-	return target.client, index, statusUnknown
+	return next.client, next.index, statusUnknown
 }

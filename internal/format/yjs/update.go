@@ -3,8 +3,8 @@
 // messages of y-websocket. It does no I/O.
 //
 // A Yjs document is a set of elements, each identified by (client, clock), and a set of deleted IDs.
-// Both only grow. This package maintains the two sets and never computes the order of elements, which
-// every client derives from their origins.
+// Both only grow. This package maintains the two sets and never computes the order of a sequence, which
+// every client derives from the origins of its elements.
 package yjs
 
 import (
@@ -153,6 +153,14 @@ func (u *Update) HasInsertions() bool {
 // HasDeletions reports whether the update deletes at least one element.
 func (u *Update) HasDeletions() bool {
 	return len(u.deletions) > 0
+}
+
+// HasMapWrites reports whether the update may set a map key, which deletes a concurrent value of that key
+// or the new one.
+func (u *Update) HasMapWrites() bool {
+	return slices.ContainsFunc(u.insertions, func(insertion clientBlocks) bool {
+		return slices.ContainsFunc(insertion.blocks, func(next block) bool { return next.encoded[0]&flagMapKey != 0 })
+	})
 }
 
 // MemoryBytes estimates the heap memory that a parsed update retains.

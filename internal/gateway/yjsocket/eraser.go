@@ -90,13 +90,15 @@ func (e *eraser) needsErasure(documentID string, page *wire.Page) bool {
 	for _, edit := range page.Edits {
 		lastSeq, editBytes = edit.Seq, editBytes+len(edit.Data)
 	}
-	// An edit of a later page may delete the content of this one.
-	return lastSeq != 0 && (lastSeq < page.Seq || editBytes > largeInputBytes || slices.ContainsFunc(page.Edits, hasDeletions))
+	// An edit of a later page may delete the content of this one, and an edit may insert into a type that
+	// the snapshot or an earlier page has deleted.
+	followsOthers := len(page.Edits) > 0 && page.Edits[0].Seq > 1
+	return lastSeq != 0 && (lastSeq < page.Seq || followsOthers || editBytes > largeInputBytes || slices.ContainsFunc(page.Edits, mayDelete))
 }
 
-func hasDeletions(edit *wire.Edit) bool {
+func mayDelete(edit *wire.Edit) bool {
 	update, err := yjs.ParseUpdate(edit.Data)
-	return err == nil && update.HasDeletions()
+	return err == nil && (update.HasDeletions() || update.HasMapWrites())
 }
 
 // eraseDeletedContent returns only retryable errors. The next read reports a document that is missing or deleted.

@@ -113,6 +113,9 @@ func (s *session) catchUp() {
 		read.Limit = new(uint32(0))
 	}
 	request := &wire.Request{RouteToken: s.options.RouteToken, ElapsedMs: uint32(s.options.Elapsed.Milliseconds()), Operation: &wire.Request_Read{Read: read}}
+	if read.KeepDeleted {
+		request.HistoryId = s.options.HistoryID // Another history refuses the session, so it must not get the flag.
+	}
 	s.openTimer = s.feed.manager.env.Clock.AfterFunc(timeouts.Request-s.options.Elapsed, s.reportSlowOpen)
 	s.options.Elapsed = 0
 	s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, s.handleRead)
