@@ -60,10 +60,10 @@ test("imports a document above the edit limit, and sends nothing when its cache 
 });
 
 test(
-  "a full document takes deletions, and then what it refused",
+  "a full document takes what it refused, once deletions have made room",
   { timeout: 600_000 },
   async () => {
-    const { provider, text } = openEditor();
+    const { client, provider, text } = openEditor();
     const waitLong = { timeout: 300_000 };
     text.insert(0, "x".repeat(MAX_DOCUMENT_BYTES - MIB));
     await provider.waitSaved();
@@ -71,9 +71,10 @@ test(
     text.insert(0, "later");
     await expect.poll(() => provider.state.refusal?.code, waitLong).toBe("document_too_large");
 
-    const acknowledged = new Promise((resolve) => provider.session.on("ack", resolve));
+    const { refusal } = provider.state;
     text.delete(text.length - 1, 1);
-    await acknowledged;
+    await expect.poll(() => provider.state.refusal, waitLong).not.toBe(refusal);
+    expect((await client.read(getDocumentId(), { after: 1 })).seq).toBe(1);
     expect(provider.state).toMatchObject({ isSaved: false, error: undefined });
     text.delete(7, text.length - 8);
     await provider.waitSaved();

@@ -1,5 +1,6 @@
 import * as Y from "yjs";
 import type { Client } from "../client.ts";
+import type { QueueMetadata } from "../edit-store.ts";
 import { callIsolated } from "../emitter.ts";
 import { BivaneError, hasErrorCode } from "../errors.ts";
 import type { RestoredEdits } from "../persistence.ts";
@@ -8,7 +9,8 @@ import type { Session } from "../session.ts";
 import type { SessionState } from "../state.ts";
 import { ChangeTracker } from "./change-tracker.ts";
 import { CompactionTrigger } from "./compaction.ts";
-import type { Changes } from "./id-set.ts";
+import { Changes } from "./id-set.ts";
+import { RestoredUpdates } from "./restored-updates.ts";
 import { SurrogateRepair } from "./surrogates.ts";
 import { correctOrigins } from "./undo-origins.ts";
 import { UpdateSender } from "./update-sender.ts";
@@ -30,6 +32,13 @@ export class DocumentSync {
   private readonly sender: UpdateSender;
   private readonly compaction: CompactionTrigger;
   private readonly surrogateRepair: SurrogateRepair;
+  private readonly restored: RestoredUpdates;
+  /** The updates of pages, until the session is synced. An editor would act on an earlier state. */
+  private receivedUpdates: Update[] = [];
+  /** The Y.Doc or the session may now have what restored updates wait for. */
+  private isReleaseDue = false;
+  /** The changes of the running local transactions, if those or an import are to be queued at once. */
+  private newChanges?: Changes;
 
   constructor(
     private readonly context: SyncContext,
@@ -40,11 +49,13 @@ export class DocumentSync {
     const { client, readOnly, reportWarning } = context;
     const yjs = { keepDeleted: !doc.gc };
     const source = {
-      adoptEdits: (restored: RestoredEdits) => this.adoptEdits(restored),
+      adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
+        this.adoptEdits(restored, metadata),
       handleRestart: (reason: BivaneError) => this.handleRestart(reason),
     };
     const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
     this.tracker = new ChangeTracker(doc, session.persistence);
+    this.restored = new RestoredUpdates(doc, this.tracker, reportWarning);
     this.surrogateRepair = new SurrogateRepair(doc, reportWarning);
     this.compaction = new CompactionTrigger(
       () => client.compactYjsDocument(documentId),
@@ -67,13 +78,16 @@ export class DocumentSync {
         if (refusal) reportWarning(refusal);
       },
     });
+    session.on("open", () => (this.isReleaseDue = true));
     session.on("page", (page) => this.handlePage(page));
     session.on("ack", ({ seq }) => this.compaction.recordAck(seq));
     session.on("state", () => this.processChanges());
     session.on("warning", reportWarning);
     // An observer of the Y.Doc must already see its transaction as unsaved.
     doc.on("beforeObserverCalls", this.recordTransaction);
-    doc.on("afterTransactionCleanup", this.queueTransaction);
+    doc.on("afterTransactionCleanup", this.finishTransaction);
+    // An observer's transaction may already have changed the content of the one that it observes.
+    doc.on("afterAllTransactions", this.queueTransactions);
     const changes = getDocumentChanges(doc);
     this.tracker.recordChanges(changes);
     this.surrogateRepair.recordInsertions(changes.insertions);
@@ -83,22 +97,24 @@ export class DocumentSync {
   }
 
   get state(): SessionState {
-    const { tracker, session } = this;
+    const { tracker, session, restored } = this;
     const { isSynced, error } = session.state;
     return {
-      isSynced,
-      isSaved: tracker.isSaved && !session.persistence?.isRestoring,
-      pendingCount: tracker.queuedCount - tracker.savedCount,
-      refusal: this.sender.refusal,
+      isSynced: isSynced && this.receivedUpdates.length === 0,
+      isSaved: tracker.isSaved && restored.pendingCount === 0 && !session.persistence?.isRestoring,
+      pendingCount: tracker.queuedCount - tracker.savedCount + restored.pendingCount,
+      refusal: tracker.conflict ?? this.sender.refusal,
       error,
     };
   }
 
   destroy(): void {
     this.doc.off("beforeObserverCalls", this.recordTransaction);
-    this.doc.off("afterTransactionCleanup", this.queueTransaction);
+    this.doc.off("afterTransactionCleanup", this.finishTransaction);
+    this.doc.off("afterAllTransactions", this.queueTransactions);
     // An observer may call this before its transaction is queued.
-    this.processChanges();
+    if (this.newChanges) this.queueChanges(this.newChanges);
+    this.sendChanges();
     this.session.close();
   }
 
@@ -108,16 +124,24 @@ export class DocumentSync {
     if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);
     transaction.meta.set(this, changes);
     this.tracker.recordChanges(changes);
+    // An update without an origin is an import. Those of a cache can wait there until the sync.
+    if (transaction.local || transaction.origin === null) this.newChanges ??= new Changes();
+    if (transaction.local) this.newChanges!.addAll(changes);
+    else if (transaction.origin !== this.context.origin) this.isReleaseDue = true;
   };
 
-  private readonly queueTransaction = ({ meta, local, origin }: Y.Transaction): void => {
+  private readonly finishTransaction = ({ meta, local, origin }: Y.Transaction): void => {
     const changes = meta.get(this) as Changes | undefined;
     if (!changes) return;
-    // An update without an origin is an import. Those of a cache can wait there until the sync.
-    if (local || origin === null) this.queueChanges(local ? changes : undefined);
     if (local) this.surrogateRepair.repairChanges(changes, origin);
     else this.surrogateRepair.recordInsertions(changes.insertions);
     if (!changes.deletions.isEmpty) this.sender.handleDeletion();
+  };
+
+  private readonly queueTransactions = (): void => {
+    const { newChanges } = this;
+    this.newChanges = undefined;
+    if (newChanges) this.queueChanges(newChanges);
     this.processChanges();
   };
 
@@ -130,8 +154,18 @@ export class DocumentSync {
 
   /** Acts on any change of the Y.Doc, the stored document or the session. */
   private processChanges(): void {
-    const { isSynced, error } = this.session.state;
-    if (isSynced) this.queueChanges();
+    // The end of the running transactions calls this again.
+    if (this.doc._transactionCleanups.length > 0) return;
+    this.applyUpdates();
+    this.sendChanges();
+  }
+
+  private sendChanges(): void {
+    const { isSynced, error } = this.state;
+    if (isSynced) {
+      this.tracker.recordSynced();
+      this.queueChanges();
+    }
     this.tracker.releaseSavedUpdates();
     if (error) this.sender.stop();
     else this.sender.sendUpdates();
@@ -141,47 +175,66 @@ export class DocumentSync {
   private handleRestart(reason: BivaneError): void {
     this.sender.handleRestart(reason);
     if (reason.code !== "history_lost") return;
+    this.receivedUpdates = [];
     this.tracker.resetHistory();
     this.context.reportWarning(reason);
   }
 
   private handlePage({ snapshot, edits }: Page): void {
     if (snapshot) this.compaction.snapshotBytes = snapshot.data.length;
-    const updates: Update[] = [];
     for (const { seq, data } of snapshot ? [snapshot, ...edits] : edits) {
       const update = parseUpdate(data);
       if (update) {
-        updates.push(update);
-        this.tracker.recordStored(update.changes);
+        this.receivedUpdates.push(update);
       } else if (data.length > 0) {
         const message = `skipped seq ${seq}, which is not a Yjs update`;
         this.context.reportWarning(new BivaneError("invalid_update", message));
       }
     }
-    this.applyUpdates(updates);
+    this.isReleaseDue = true;
+    this.processChanges();
   }
 
-  private adoptEdits({ edits }: RestoredEdits): Promise<void> | undefined {
+  private adoptEdits(
+    { clientId, edits }: RestoredEdits,
+    metadata?: QueueMetadata,
+  ): Promise<void> | undefined {
     const updates = edits.map(({ data }) => parseUpdate(data));
     if (!updates.every((update) => update !== undefined)) return undefined;
-    const saved = this.tracker.queueRestoredUpdates(updates);
-    this.applyUpdates(updates);
+    const wasOpened = !metadata || metadata.historyId !== undefined;
+    const saved = this.restored.addQueue(clientId, updates, wasOpened);
+    this.isReleaseDue = true;
+    // The other queues of the store follow at once, and this one may depend on them.
+    queueMicrotask(() => this.processChanges());
     return saved;
   }
 
-  /** Applies `updates` in one transaction, so that an editor redraws once. */
-  private applyUpdates(updates: Update[]): void {
-    const { doc, context } = this;
-    const applyUpdate = ({ data }: Update) => {
-      try {
-        Y.applyUpdate(doc, data);
-      } catch (cause) {
-        const message = `skipped an update that Yjs cannot apply: ${String(cause)}`;
-        context.reportWarning(new BivaneError("invalid_update", message, { cause }));
-      }
+  /** Applies the received and restored updates that are due, in one transaction. */
+  private applyUpdates(): void {
+    const { doc, context, tracker, restored } = this;
+    const { isSynced, error } = this.session.state;
+    const updates = isSynced ? this.receivedUpdates.splice(0) : [];
+    const isReleaseDue = this.isReleaseDue && !restored.isEmpty && !error;
+    this.isReleaseDue = false;
+    if (updates.length === 0 && !isReleaseDue) return;
+    const hadConflict = !!tracker.conflict;
+    const applyAll = () => {
+      // Conflicts among the document's own edits have the same winner for every reader.
+      for (const update of updates) tracker.recordReceived(update);
+      updates.forEach(this.applyUpdate);
+      restored.releaseUpdates(isSynced, this.applyUpdate);
     };
     // The application's observers run at the end of the transaction, and may throw.
-    callIsolated(() => Y.transact(doc, () => updates.forEach(applyUpdate), context.origin, false));
-    this.processChanges();
+    callIsolated(() => Y.transact(doc, applyAll, context.origin, false));
+    if (tracker.conflict && !hadConflict) context.reportWarning(tracker.conflict);
   }
+
+  private readonly applyUpdate = ({ data }: Update): void => {
+    try {
+      Y.applyUpdate(this.doc, data);
+    } catch (cause) {
+      const message = `skipped an update that Yjs cannot apply: ${String(cause)}`;
+      this.context.reportWarning(new BivaneError("invalid_update", message, { cause }));
+    }
+  };
 }

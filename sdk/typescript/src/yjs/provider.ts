@@ -7,6 +7,7 @@ import type { Session } from "../session.ts";
 import { StateEmitter, type SessionState } from "../state.ts";
 import { validateDocumentId } from "../validation.ts";
 import { AwarenessBinding } from "./awareness.ts";
+import { guardClientIds } from "./client-ids.ts";
 import { DocumentSync } from "./document-sync.ts";
 import { Subdocuments } from "./subdocuments.ts";
 
@@ -57,6 +58,7 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
   ) {
     super();
     validateDocumentId(documentId);
+    guardClientIds(doc);
     this.hasUntrackedChanges = doc.store.clients.size > 0;
     this.awareness = options.awareness ?? new Awareness(doc);
     doc.on("destroy", this.destroy);

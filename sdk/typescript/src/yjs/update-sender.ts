@@ -1,10 +1,10 @@
-import * as Y from "yjs";
+import type * as Y from "yjs";
 import { hasErrorCode, type BivaneError } from "../errors.ts";
 import { MAX_BYTES_BEFORE_TOKEN } from "../outbox.ts";
 import type { Session } from "../session.ts";
 import type { ChangeTracker } from "./change-tracker.ts";
 import { Changes } from "./id-set.ts";
-import { encodeChanges, hasIntegrated, type Update } from "./updates.ts";
+import { encodeChanges, type Update } from "./updates.ts";
 
 /** A refused upload is tried again when deletions have paused for this long. It costs a compaction. */
 const DELETION_DEBOUNCE_MS = 1000;
@@ -15,7 +15,9 @@ const RETRY_INTERVAL_MS = 300_000;
  * "appending": each update is an edit of the session.
  * "upload-due" and "uploading": the queue is too large for that, or the document has refused an
  * edit, so all of the queue goes in one request, and later updates wait.
- * "refused": the upload was refused too. Only deletions are sent, which make room in a full document.
+ * "refused": the upload was refused too. Deletions wait as well, because one that overtook an insertion
+ * could leave its parent empty, and an editor would delete that. A node judges the next upload by the
+ * size that the document has with all of it.
  */
 type Phase = "appending" | "upload-due" | "uploading" | "refused";
 
@@ -56,19 +58,16 @@ export class UpdateSender {
 
   /** Sends what the phase allows. The session's "state" event calls it again from within. */
   sendUpdates(): void {
-    const { doc, tracker, session } = this;
+    const { tracker, session } = this;
     this.nextIndex = Math.max(this.nextIndex, tracker.savedCount);
+    if (tracker.isSaved) this.refusal = undefined;
     if (this.phase === "refused" && tracker.isSaved) this.setPhase("appending");
-    for (let update; !session.state.error && (update = tracker.getUpdate(this.nextIndex));) {
-      if (this.phase === "refused") {
-        this.nextIndex++;
-        const changes = tracker.omitStored(update.changes);
-        if (!changes.insertions.isEmpty) continue;
-        this.appendUpdate({ data: encodeChanges(doc, changes), changes });
-      } else if (this.phase === "appending" && update.isNew) {
+    for (let update; this.phase === "appending" && (update = tracker.getUpdate(this.nextIndex));) {
+      if (session.state.error) break;
+      if (update.isNew) {
         this.nextIndex++;
         this.appendUpdate(update);
-      } else if (this.phase === "appending" && session.state.isSynced) {
+      } else if (session.state.isSynced) {
         // Only the sync shows which part of a cache or of restored edits the document lacks.
         this.appendUpdate(this.mergeQueue(this.nextIndex));
       } else {
@@ -109,9 +108,7 @@ export class UpdateSender {
   private appendUpdate({ data, changes }: Update): void {
     if (changes.isEmpty) return;
     // The token of an upload is checked only at its start, so it can take any time.
-    if (data.length > MAX_BYTES_BEFORE_TOKEN && this.phase === "appending") {
-      return this.setPhase("upload-due");
-    }
+    if (data.length > MAX_BYTES_BEFORE_TOKEN) return this.setPhase("upload-due");
     try {
       this.appendedUpdates.set(this.session.submit(data), { data, changes });
     } catch (error) {
@@ -123,25 +120,20 @@ export class UpdateSender {
   /** Returns what the document lacks of the updates from `firstIndex` on, and marks them as sent. */
   private mergeQueue(firstIndex: number): Update {
     const { tracker, doc } = this;
-    const [changes, integrated] = [new Changes(), new Changes()];
-    const parts: Uint8Array[] = [];
+    const changes = new Changes();
     for (let index = firstIndex, update; (update = tracker.getUpdate(index)); index++) {
-      const missing = tracker.omitStored(update.changes);
-      changes.addAll(missing);
-      // A restored update whose dependency was lost is not in the Y.Doc. Another client may have it.
-      if (hasIntegrated(doc, missing.insertions)) integrated.addAll(missing);
-      else parts.push(update.data);
+      changes.addAll(tracker.omitStored(update.changes));
     }
     this.nextIndex = tracker.queuedCount;
-    return { data: Y.mergeUpdates([encodeChanges(doc, integrated), ...parts]), changes };
+    return { data: encodeChanges(doc, changes), changes };
   }
 
   private async uploadQueue(): Promise<void> {
     this.setPhase("uploading");
     const { signal } = (this.uploadController = new AbortController());
-    const update = this.mergeQueue(this.tracker.savedCount);
     const { deletionCount } = this;
     try {
+      const update = this.mergeQueue(this.tracker.savedCount);
       if (!update.changes.isEmpty) await this.listener.uploadUpdate(update.data, signal);
       if (signal.aborted) return;
       this.recordStored(update);
@@ -149,7 +141,6 @@ export class UpdateSender {
     } catch (error) {
       if (signal.aborted) return;
       this.setPhase("refused");
-      this.nextIndex = 0;
       this.refusal = error as BivaneError;
       const hasShrunk = this.deletionCount > deletionCount;
       this.scheduleRetry(hasShrunk ? DELETION_DEBOUNCE_MS : RETRY_INTERVAL_MS);
@@ -166,7 +157,7 @@ export class UpdateSender {
   }
 
   private recordStored({ data, changes }: Update): void {
-    this.tracker.recordStored(changes);
+    this.tracker.recordAcknowledged(changes);
     this.tracker.releaseSavedUpdates();
     this.listener.handleStored(data.length);
   }

@@ -29,6 +29,20 @@ export function parseUpdate(source: Uint8Array): Update | undefined {
   }
 }
 
+/** Returns the IDs outside `update` that a Y.Doc needs in order to apply all of it. */
+export function getDependencies({ data, changes }: Update): IdSet {
+  const ids = new IdSet();
+  ids.addAll(changes.deletions);
+  for (const [client, start] of changes.insertions) ids.addRange(client, 0, start);
+  for (const struct of Y.decodeUpdate(data).structs) {
+    if (!(struct instanceof Y.Item)) continue;
+    for (const id of [struct.origin, struct.rightOrigin, struct.parent]) {
+      if (id instanceof Y.ID) ids.addRange(id.client, id.clock, id.clock + 1);
+    }
+  }
+  return ids.subtract(changes.insertions);
+}
+
 /** Returns everything that `doc` has integrated. */
 export function getDocumentChanges(doc: Y.Doc): Changes {
   const changes = new Changes();

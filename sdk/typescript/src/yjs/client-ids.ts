@@ -1,0 +1,46 @@
+import * as random from "lib0/random";
+import type * as Y from "yjs";
+
+const guardedDocs = new WeakSet<Y.Doc>();
+/** By root document, the client ID and the GUID of each subdocument instance that has written. */
+const usedKeysByRoot = new WeakMap<Y.Doc, Set<string>>();
+
+/**
+ * Keeps two instances of one subdocument from writing under one client ID, in the whole tree that
+ * `doc` is part of and for as long as it exists.
+ *
+ * Yjs gives every subdocument its parent's client ID. The empty instance that replaces an unloaded
+ * or restored one would therefore repeat that one's IDs until its content has arrived. The first
+ * writer keeps the parent's ID, by which editors recognise their own cursor.
+ */
+export function guardClientIds(doc: Y.Doc): void {
+  guardDocument(findRoot(doc));
+}
+
+function findRoot(doc: Y.Doc): Y.Doc {
+  const parent = (doc._item?.parent as Y.AbstractType<unknown> | undefined)?.doc;
+  return parent ? findRoot(parent) : doc;
+}
+
+function guardDocument(doc: Y.Doc): void {
+  if (guardedDocs.has(doc)) return;
+  guardedDocs.add(doc);
+  let claimedId: number | undefined;
+  const getKey = () => `${doc.clientID}/${doc.guid}`;
+  const claimClientId = () => {
+    if (!doc._item || doc.clientID === claimedId) return;
+    const root = findRoot(doc);
+    const usedKeys = usedKeysByRoot.get(root) ?? new Set();
+    usedKeysByRoot.set(root, usedKeys);
+    if (usedKeys.has(getKey())) doc.clientID = random.uint32();
+    usedKeys.add(getKey());
+    claimedId = doc.clientID;
+  };
+  if (doc.store.clients.has(doc.clientID)) claimClientId();
+  doc.on("beforeTransaction", ({ local }) => {
+    if (local) claimClientId();
+  });
+  // This precedes the event "subdocs", whose listeners may write already.
+  doc.on("afterTransactionCleanup", ({ subdocsAdded }) => subdocsAdded.forEach(guardDocument));
+  doc.subdocs.forEach(guardDocument);
+}

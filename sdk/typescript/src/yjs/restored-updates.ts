@@ -1,0 +1,128 @@
+import * as Y from "yjs";
+import { Deferred } from "../async.ts";
+import { BivaneError } from "../errors.ts";
+import type { ChangeTracker } from "./change-tracker.ts";
+import { findConflict } from "./conflicts.ts";
+import { IdSet } from "./id-set.ts";
+import { getDependencies, getDocumentChanges, hasIntegrated, type Update } from "./updates.ts";
+
+interface RestoredUpdate extends Update {
+  dependencies: IdSet;
+}
+
+/** The updates that one earlier session left in the local store. */
+interface RestoredQueue {
+  clientId: string;
+  /** Those that are not applied yet, in their author's order. */
+  updates: RestoredUpdate[];
+  /** The session may have received content that its queue does not contain. */
+  wasOpened: boolean;
+  /** A warning has said that the document cannot take the first of `updates`. */
+  isReported: boolean;
+  saved: Deferred;
+}
+
+/**
+ * Holds updates from the local store until a Y.Doc can take them whole and in order. Yjs applies the
+ * deletions of an update at once, even while its insertions wait for a dependency, and an editor then
+ * deletes the parents that it finds empty.
+ */
+export class RestoredUpdates {
+  private queues: RestoredQueue[] = [];
+
+  constructor(
+    private readonly doc: Y.Doc,
+    private readonly tracker: ChangeTracker,
+    private readonly reportWarning: (error: BivaneError) => void,
+  ) {}
+
+  get isEmpty(): boolean {
+    return this.queues.length === 0;
+  }
+
+  /** The number of held updates, without those that a warning has reported. */
+  get pendingCount(): number {
+    const pending = this.queues.filter(({ isReported }) => !isReported);
+    return pending.reduce((count, { updates }) => count + updates.length, 0);
+  }
+
+  /** Holds at least one update of the session `clientId`, and resolves when all are saved. */
+  addQueue(clientId: string, updates: Update[], wasOpened: boolean): Promise<void> {
+    const saved = new Deferred();
+    const held = updates.map((update) => ({ ...update, dependencies: getDependencies(update) }));
+    this.queues.push({ clientId, updates: held, wasOpened, isReported: false, saved });
+    return saved.promise;
+  }
+
+  /**
+   * Applies and queues what the Y.Doc can take, within the caller's transaction. `isSynced` says that
+   * the Y.Doc has all of the document.
+   */
+  releaseUpdates(isSynced: boolean, applyUpdate: (update: Update) => void): void {
+    // Each queue is first compared with the content of the earlier ones. The last group is for queues
+    // that need each other, as when a later session has stored again what a restore had lost.
+    for (const group of [...this.queues.map((queue) => [queue]), this.queues]) {
+      const prefixes = this.selectPrefixes(group, isSynced);
+      for (const prefix of prefixes) prefix.forEach(applyUpdate);
+      group.forEach((queue, index) => this.queueUpdates(queue, prefixes[index]!));
+    }
+    this.queues = this.queues.filter(({ updates }) => updates.length > 0);
+    if (isSynced) this.queues.forEach((queue) => this.reportQueue(queue));
+  }
+
+  /** Returns the longest prefixes of `queues` that together have all their dependencies. */
+  private selectPrefixes(queues: RestoredQueue[], isSynced: boolean): RestoredUpdate[][] {
+    const { doc } = this;
+    let deleted: IdSet | undefined;
+    // An update does not name the content that its author saw beside what it deletes. Without that
+    // content, the deletion may leave a parent empty.
+    const deletesContent = ({ changes: { insertions, deletions } }: Update) => {
+      deleted ??= getDocumentChanges(doc).deletions;
+      return !deletions.subtract(insertions).subtract(deleted).isEmpty;
+    };
+    let prefixes = queues.map(({ updates, wasOpened }) =>
+      takeWhile(
+        updates,
+        (update) =>
+          (isSynced || !wasOpened || !deletesContent(update)) && !findConflict(doc, update),
+      ),
+    );
+    for (let count = Infinity; count > prefixes.flat().length;) {
+      const candidates = prefixes.flat();
+      count = candidates.length;
+      const inserted = new IdSet();
+      for (const { changes } of candidates) inserted.addAll(changes.insertions);
+      prefixes = prefixes.map((prefix) =>
+        takeWhile(prefix, ({ dependencies }) =>
+          hasIntegrated(doc, dependencies.subtract(inserted)),
+        ),
+      );
+    }
+    return prefixes;
+  }
+
+  /** Moves `prefix` from `queue` to the tracker, up to an update on which Yjs has failed. */
+  private queueUpdates(queue: RestoredQueue, prefix: Update[]): void {
+    const applied = takeWhile(prefix, ({ changes }) => hasIntegrated(this.doc, changes.insertions));
+    if (applied.length === 0) return;
+    queue.updates = queue.updates.slice(applied.length);
+    const handleSaved = queue.updates.length === 0 ? queue.saved.resolve : undefined;
+    this.tracker.queueRestoredUpdates(applied, handleSaved);
+  }
+
+  private reportQueue(queue: RestoredQueue): void {
+    if (queue.isReported) return;
+    queue.isReported = true;
+    const cause =
+      findConflict(this.doc, queue.updates[0]!) ??
+      new BivaneError("missing_yjs_dependency", "they depend on content that the document lacks");
+    const message = `${queue.updates.length} updates of client ${queue.clientId} stay in the store: ${cause.message}`;
+    this.reportWarning(new BivaneError(cause.code, message));
+  }
+}
+
+/** Returns the elements of `values` before the first that fails `predicate`. */
+function takeWhile<T>(values: T[], predicate: (value: T) => boolean): T[] {
+  const index = values.findIndex((value) => !predicate(value));
+  return index < 0 ? values : values.slice(0, index);
+}

@@ -1,0 +1,167 @@
+/** Every Y.Doc sees a stored update whole, and after everything that its author had seen. */
+import * as prng from "lib0/prng";
+import { expect, onTestFinished, test } from "vitest";
+import * as Y from "yjs";
+import type { EditStore } from "../src/index.ts";
+import { YjsProvider } from "../src/yjs/index.ts";
+import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { useYjsDocument } from "./yjs-fixtures.ts";
+import { captureTransaction, FixedStore, OPENED_METADATA } from "./yjs-store.ts";
+
+/** A page has at most 1 MiB. */
+const PADDING = "x".repeat(1_100_000);
+const LIST_NAMES = ["first", "second", "third"];
+const getCluster = useCluster();
+const { getDocumentId, openEditor, readStoredText } = useYjsDocument(getCluster);
+
+function createStoreClient(store: EditStore, sites = selectSite(getCluster())) {
+  const client = createClient({ sites, store });
+  const codes: string[] = [];
+  client.on("warning", ({ code }) => codes.push(code));
+  return { client, codes };
+}
+
+function reloadEditor(store: EditStore, sites = selectSite(getCluster()), doc = new Y.Doc()) {
+  const { client, codes } = createStoreClient(store, sites);
+  const provider = new YjsProvider(client, getDocumentId(), doc);
+  provider.on("warning", ({ code }) => codes.push(code));
+  onTestFinished(() => doc.destroy());
+  return { client, provider, doc, text: doc.getText(), codes };
+}
+
+async function appendUpdates(updates: Uint8Array[]): Promise<void> {
+  const session = createClient({ sites: selectSite(getCluster()) }).open(getDocumentId());
+  await Promise.all(updates.map((update) => session.append(update)));
+}
+
+function getLists(doc: Y.Doc): string[][] {
+  return LIST_NAMES.map((name) => doc.getArray<string>(name).toArray());
+}
+
+/** Returns a list that receives each state of `doc` that none of its authors had. */
+function watchLists(doc: Y.Doc): string[] {
+  const violations: string[] = [];
+  doc.on("afterTransaction", () => {
+    if (doc.store.pendingStructs || doc.store.pendingDs) violations.push("a missing dependency");
+    if (doc.store.clients.size > 0 && getLists(doc).some((list) => list.length === 0)) {
+      violations.push(JSON.stringify(getLists(doc)));
+    }
+  });
+  return violations;
+}
+
+/** Returns replacements of list elements, each in one transaction or in two. No list is ever empty. */
+function generateChanges(random: prng.PRNG, doc: Y.Doc, clientIds: number[]): Uint8Array[][] {
+  return Array.from({ length: prng.int32(random, 1, 6) }, () => {
+    doc.clientID = prng.oneOf(random, clientIds);
+    const list = doc.getArray(prng.oneOf(random, LIST_NAMES));
+    const insertElement = () => {
+      if (prng.int32(random, 0, 5) === 0) doc.getText("padding").insert(0, PADDING);
+      list.push([prng.word(random, 3, 8)]);
+    };
+    const deleteElement = () => list.delete(0);
+    const steps = prng.bool(random)
+      ? [insertElement, deleteElement]
+      : [() => (insertElement(), deleteElement())];
+    return steps.map((step) => captureTransaction(doc, step));
+  });
+}
+
+const SENDERS = ["a provider"];
+const CASES = SENDERS.flatMap((sender) =>
+  Array.from({ length: 20 }, (_, seed) => [sender, seed] as const),
+);
+
+test.each(CASES)("%s sends whole changes in their order, seed %i", async (sender, seed) => {
+  const random = prng.create(seed);
+  const author = new Y.Doc();
+  const clientIds = [prng.uint32(random, 1, 1000), prng.uint32(random, 1001, 2 ** 31)];
+  author.clientID = prng.oneOf(random, clientIds);
+  const history = [
+    captureTransaction(author, () =>
+      LIST_NAMES.forEach((name) => author.getArray(name).push([""])),
+    ),
+    ...generateChanges(random, author, clientIds).flat(),
+  ];
+  const recent = generateChanges(random, author, clientIds).flat();
+  const stored = generateChanges(random, author, [prng.oneOf(random, clientIds)]).flat();
+  // A restore has lost the recent changes, or a reload came before their acks, or neither.
+  const isLost = seed % 3 === 0;
+  if (!isLost) history.push(...recent);
+  if (seed % 3 === 1) stored.unshift(...recent);
+
+  const expected = new Y.Doc();
+  let appliedCount = -history.length;
+  for (const update of [...history, ...stored]) {
+    const trial = new Y.Doc();
+    for (const data of [Y.encodeStateAsUpdate(expected), update]) Y.applyUpdate(trial, data);
+    if (trial.store.pendingStructs || trial.store.pendingDs) break;
+    Y.applyUpdate(expected, update);
+    appliedCount++;
+  }
+  const isComplete = appliedCount === stored.length;
+
+  await appendUpdates(history);
+  const viewer = openEditor("london", undefined, { readOnly: true });
+  const violations = [watchLists(viewer.doc)];
+  await viewer.provider.waitSynced();
+  const store = new FixedStore(getDocumentId(), [stored]);
+  let codes: string[];
+  if (sender === "a provider") {
+    const editor = reloadEditor(store);
+    violations.push(watchLists(editor.doc));
+    await editor.provider.waitSynced();
+    await expect.poll(() => getLists(editor.doc)).toEqual(getLists(expected));
+    ({ codes } = editor);
+  } else {
+    ({ codes } = createStoreClient(store.enableBackgroundSending()));
+  }
+  if (isComplete) await expect.poll(() => store.editCount).toBe(0);
+  else await expect.poll(() => codes).toContain("missing_yjs_dependency");
+  await expect.poll(() => getLists(viewer.doc)).toEqual(getLists(expected));
+  expect(violations.flat()).toEqual([]);
+  expect(store.editCount).toBeGreaterThanOrEqual(stored.length - appliedCount);
+});
+
+test("a stored deletion waits for the pages with the content that its author saw", async () => {
+  const author = new Y.Doc();
+  const list = author.getArray("list");
+  await appendUpdates([
+    captureTransaction(author, () => list.push(["old"])),
+    captureTransaction(author, () => author.getText().insert(0, PADDING)),
+    captureTransaction(author, () => author.getText().insert(0, PADDING)),
+    captureTransaction(author, () => list.push(["new"])),
+  ]);
+  const deletion = captureTransaction(author, () => list.delete(0));
+  const { provider, doc } = reloadEditor(new FixedStore(getDocumentId(), [[deletion]]));
+  const states: unknown[] = [];
+  doc.getArray("list").observe(({ target }) => states.push(target.toJSON()));
+  await provider.waitSaved();
+  expect(states).toEqual([["new"]]);
+});
+
+test("an offline page shows stored updates up to one that deletes content", async () => {
+  const author = new Y.Doc();
+  const updates = [
+    captureTransaction(author, () => author.getText().insert(0, "draft!")),
+    captureTransaction(author, () => author.getText().delete(5, 1)),
+  ];
+  const store = new FixedStore(getDocumentId(), [updates], OPENED_METADATA);
+  const { client, provider, text } = reloadEditor(store, []);
+  await expect.poll(() => text.toJSON()).toBe("draft!");
+  expect(provider.state).toMatchObject({ isSaved: false, pendingCount: 2 });
+  client.setSites(selectSite(getCluster()));
+  await provider.waitSaved();
+  expect(await readStoredText()).toBe("draft");
+});
+
+test("applies queues together that depend on each other", async () => {
+  const author = new Y.Doc();
+  const [lost, first, second] = ["a", "b", "c"].map((letter) =>
+    captureTransaction(author, () => author.getText().insert(0, letter)),
+  );
+  const store = new FixedStore(getDocumentId(), [[first!], [second!, lost!]]);
+  const { provider, codes } = reloadEditor(store);
+  await provider.waitSaved();
+  expect([await readStoredText(), codes]).toEqual(["cba", []]);
+});
