@@ -283,6 +283,7 @@ components:
             - expected_seq_mismatch
             - snapshot_beyond_end
             - snapshot_incomplete
+            - missing_yjs_dependency
             - history_changed
             - client_id_taken
             - move_refused

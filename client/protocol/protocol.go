@@ -57,6 +57,7 @@ const (
 	CodeInvalidRequest      = "invalid_request"
 	CodeInvalidDocumentID   = "invalid_document_id"
 	CodeInvalidYjsUpdate    = "invalid_yjs_update"
+	CodeMissingDependency   = "missing_yjs_dependency"
 	CodeInvalidClientID     = "invalid_client_id"
 	CodeProtocolViolation   = "protocol_violation"
 	CodeUnknownEndpoint     = "unknown_endpoint"

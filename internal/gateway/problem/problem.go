@@ -31,6 +31,7 @@ var statusByCode = map[string]int{
 	protocol.CodeExpectedSeqMismatch: http.StatusConflict,
 	protocol.CodeSnapshotBeyondEnd:   http.StatusConflict,
 	protocol.CodeSnapshotIncomplete:  http.StatusConflict,
+	protocol.CodeMissingDependency:   http.StatusConflict,
 	protocol.CodeHistoryChanged:      http.StatusConflict,
 	protocol.CodeMoveRefused:         http.StatusConflict,
 	protocol.CodeDeleted:             http.StatusGone,

@@ -22,7 +22,7 @@ func getAppendFlags(keepsDeleted bool) uint32 {
 // StoreUpdate implements httpapi.Yjs.
 func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
 	release := h.admitInput(len(data))
-	update, err := yjs.ParseClientUpdate(data)
+	update, err := yjs.ParseClientSequence(data)
 	release()
 	if err != nil {
 		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
@@ -43,6 +43,9 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	})
 	if failure != nil {
 		return 0, failure
+	}
+	if !loaded.document.HasDependencies(update) {
+		return 0, protocol.NewError(protocol.CodeMissingDependency, "the update depends on content that the document lacks at seq %d", loaded.seq)
 	}
 	edit, failure := h.appendUpdate(ctx, target, loaded, update)
 	if failure == nil && loaded.storedBytes+len(edit.Data) > service.MaxDocumentBytes {
