@@ -4,7 +4,8 @@ import { digest } from "lib0/hash/sha256";
 import { raceAbort } from "./async.ts";
 import type { ClaimedQueue, QueueMetadata, YjsSettings } from "./edit-store.ts";
 import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
-import { MAX_BYTES_BEFORE_TOKEN, type PendingEdit } from "./outbox.ts";
+import type { PendingEdit } from "./outbox.ts";
+import { resendUpdates } from "./resend-updates.ts";
 import type { SessionContext, SessionOptions } from "./session-types.ts";
 import type { Session } from "./session.ts";
 
@@ -96,33 +97,6 @@ async function storeMetadata(job: ResendJob, changes: QueueMetadata): Promise<vo
     job.metadata = metadata;
   } catch (cause) {
     job.reportWarning(createStoreError(cause));
-  }
-}
-
-/** Sends Yjs updates, which are idempotent and may have any size. */
-async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<void> {
-  const { context, documentId, clientId, queue, signal } = job;
-  const options = { ...yjs, author: job.metadata?.subject, signal };
-  let { edits } = job;
-  // Unless the provider merged updates, it sent them under these IDs, so the owner skips a repeat.
-  let hasOriginalIds = true;
-  while (edits.length > 0) {
-    let byteCount = 0;
-    const run = edits.filter(({ data }) => (byteCount += data.length) <= MAX_BYTES_BEFORE_TOKEN);
-    const ids: SessionOptions = hasOriginalIds
-      ? { clientId, nextClientSeq: edits[0]!.clientSeq }
-      : {};
-    let { savedCount } = await sendRun(job, run, ids);
-    if (savedCount === 0) {
-      hasOriginalIds = false;
-      // An Open shows whether the document is accessible, without the cost of an upload.
-      const { error } = await sendRun(job, [], {});
-      if (error) throw error;
-      // An upload may have any size and needs no IDs, and the node compacts a full document for it.
-      await context.uploadYjsUpdate(documentId, edits[savedCount++]!.data, options);
-    }
-    await queue.deleteEdits(edits[savedCount - 1]!.clientSeq);
-    edits = edits.slice(savedCount);
   }
 }
 

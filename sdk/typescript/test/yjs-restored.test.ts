@@ -2,7 +2,7 @@
 import * as prng from "lib0/prng";
 import { expect, onTestFinished, test } from "vitest";
 import * as Y from "yjs";
-import type { EditStore } from "../src/index.ts";
+import type { BivaneError, EditStore } from "../src/index.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
@@ -17,7 +17,7 @@ const { getDocumentId, openEditor, readStoredText } = useYjsDocument(getCluster)
 function createStoreClient(store: EditStore, sites = selectSite(getCluster())) {
   const client = createClient({ sites, store });
   const codes: string[] = [];
-  client.on("warning", ({ code }) => codes.push(code));
+  client.on("warning", (warning) => codes.push((warning as BivaneError).code));
   return { client, codes };
 }
 
@@ -67,7 +67,7 @@ function generateChanges(random: prng.PRNG, doc: Y.Doc, clientIds: number[]): Ui
   });
 }
 
-const SENDERS = ["a provider"];
+const SENDERS = ["a provider", "a client without the document"];
 const CASES = SENDERS.flatMap((sender) =>
   Array.from({ length: 20 }, (_, seed) => [sender, seed] as const),
 );
@@ -153,6 +153,61 @@ test("an offline page shows stored updates up to one that deletes content", asyn
   client.setSites(selectSite(getCluster()));
   await provider.waitSaved();
   expect(await readStoredText()).toBe("draft");
+});
+
+test("an offline page shows all updates of a session that was never opened", async () => {
+  const author = new Y.Doc();
+  const updates = [
+    captureTransaction(author, () => author.getText().insert(0, "draft!")),
+    captureTransaction(author, () => author.getText().delete(5, 1)),
+  ];
+  const metadata = { ...OPENED_METADATA, historyId: undefined };
+  const { text } = reloadEditor(new FixedStore(getDocumentId(), [updates], metadata), []);
+  await expect.poll(() => text.toJSON()).toBe("draft");
+});
+
+test("an update without its dependency blocks no typing, and is saved when that arrives", async () => {
+  const author = new Y.Doc();
+  const [saved, lost, stored] = [
+    captureTransaction(author, () => author.getText().insert(0, "old")),
+    captureTransaction(author, () => author.getText("title").insert(0, "lost")),
+    captureTransaction(author, () => {
+      author.getText().delete(0, 3);
+      author.getText().insert(0, "new");
+    }),
+  ];
+  await appendUpdates([saved]);
+  const store = new FixedStore(getDocumentId(), [[stored]]);
+  const { provider, text } = reloadEditor(store);
+  await provider.waitSynced();
+  text.insert(0, "typed ");
+  await provider.waitSaved();
+  expect(provider.state.refusal?.code).toBe("missing_yjs_dependency");
+  expect([await readStoredText(), store.editCount]).toEqual(["typed old", 1]);
+
+  await appendUpdates([lost]);
+  await expect.poll(() => store.editCount).toBe(0);
+  expect([await readStoredText(), provider.state.refusal]).toEqual(["typed new", undefined]);
+});
+
+test("stores the typing after a value that exceeds the quota, once that is deleted", async () => {
+  const store = new FixedStore(getDocumentId(), []);
+  const written = new Y.Doc();
+  store.createQueue = () => ({
+    addEdits: (edits) => {
+      if (edits.some(({ data }) => data.length > 1000)) return Promise.reject(new Error("quota"));
+      for (const { data } of edits) Y.applyUpdate(written, data);
+      return Promise.resolve();
+    },
+    deleteEdits: async () => {},
+    release() {},
+  });
+  const { doc, text, codes } = reloadEditor(store, []);
+  doc.getMap("images").set("scan", new Uint8Array(2000));
+  await expect.poll(() => codes).toContain("store_failed");
+  text.insert(0, "typed");
+  doc.getMap("images").delete("scan");
+  await expect.poll(() => written.getText().toJSON()).toBe("typed");
 });
 
 test("applies queues together that depend on each other", async () => {

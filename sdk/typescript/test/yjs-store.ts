@@ -1,5 +1,5 @@
 import type * as Y from "yjs";
-import type { ClaimedQueue, EditStore, QueueMetadata } from "../src/index.ts";
+import type { ClaimedQueue, EditQueue, EditStore, QueueMetadata } from "../src/index.ts";
 
 /** The metadata of a provider's queue, if its session was opened. */
 export const OPENED_METADATA: QueueMetadata = {
@@ -48,7 +48,7 @@ export class FixedStore implements EditStore {
     return this;
   }
 
-  createQueue() {
+  createQueue(): EditQueue {
     return { addEdits: async () => {}, deleteEdits: async () => {}, release() {} };
   }
 

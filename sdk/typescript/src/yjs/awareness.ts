@@ -8,12 +8,16 @@ import {
   removeAwarenessStates,
   type Awareness,
 } from "y-protocols/awareness";
+import type * as Y from "yjs";
 import { BivaneError } from "../errors.ts";
 import type { Presence } from "../protocol.ts";
 import type { Session } from "../session.ts";
 
 /** Peers renew their states every 18 s or less, so an answer to them precedes their timeout. */
 const RENEWAL_AGE_MS = outdatedTimeout / 3;
+
+/** The Awareness that was last bound for each Y.Doc. */
+const lastAwarenessByDoc = new WeakMap<Y.Doc, Awareness>();
 
 type AwarenessChanges = Record<"added" | "updated" | "removed", number[]>;
 
@@ -38,6 +42,7 @@ export class AwarenessBinding {
     private readonly awareness: Awareness,
     private readonly reportWarning: (error: BivaneError) => void,
   ) {
+    continueClock(awareness);
     awareness.on("update", this.handleUpdate);
     session.on("presence", (changes) => this.handlePresence(changes));
     // A peer that has removed this state ignores it until its clock rises.
@@ -129,4 +134,13 @@ export class AwarenessBinding {
     this.announcements.delete(id);
     this.owners.delete(id);
   }
+}
+
+/** A new Awareness starts at clock 0, but peers ignore its ID up to the clock of its predecessor. */
+function continueClock(awareness: Awareness): void {
+  const { doc, clientID, meta } = awareness;
+  const previousClock = lastAwarenessByDoc.get(doc)?.meta.get(clientID)?.clock ?? 0;
+  const current = meta.get(clientID);
+  if (current) current.clock = Math.max(current.clock, previousClock);
+  lastAwarenessByDoc.set(doc, awareness);
 }

@@ -1,8 +1,10 @@
 import * as Y from "yjs";
+import { coalesceCalls } from "../async.ts";
 import type { Client } from "../client.ts";
 import type { QueueMetadata } from "../edit-store.ts";
 import { callIsolated } from "../emitter.ts";
 import { BivaneError, hasErrorCode } from "../errors.ts";
+import type { PendingEdit } from "../outbox.ts";
 import type { RestoredEdits } from "../persistence.ts";
 import type { Page } from "../protocol.ts";
 import type { Session } from "../session.ts";
@@ -14,7 +16,16 @@ import { RestoredUpdates } from "./restored-updates.ts";
 import { SurrogateRepair } from "./surrogates.ts";
 import { correctOrigins } from "./undo-origins.ts";
 import { UpdateSender } from "./update-sender.ts";
-import { getDocumentChanges, getTransactionChanges, parseUpdate, type Update } from "./updates.ts";
+import {
+  getDocumentChanges,
+  getTransactionChanges,
+  parseUpdate,
+  reencodeUpdates,
+  type Update,
+} from "./updates.ts";
+
+/** Unwritten edits are merged only below this share of their size. Separate ones may fit the store in part. */
+const MAX_MERGED_SHARE = 0.75;
 
 /** What the DocumentSyncs of one provider share. */
 export interface SyncContext {
@@ -51,6 +62,7 @@ export class DocumentSync {
     const source = {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
         this.adoptEdits(restored, metadata),
+      mergeEdits: (edits: PendingEdit[]) => this.mergeEdits(edits),
       handleRestart: (reason: BivaneError) => this.handleRestart(reason),
     };
     const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
@@ -72,6 +84,7 @@ export class DocumentSync {
           signal,
         });
       },
+      handleEncodingFailure: this.handleEncodingFailure,
       handleStored: (byteCount) => this.compaction.recordEdit(byteCount),
       handleUploadResult: (refusal) => {
         this.processChanges();
@@ -98,12 +111,12 @@ export class DocumentSync {
 
   get state(): SessionState {
     const { tracker, session, restored } = this;
-    const { isSynced, error } = session.state;
+    const { isSynced, refusal, error } = session.state;
     return {
       isSynced: isSynced && this.receivedUpdates.length === 0,
       isSaved: tracker.isSaved && restored.pendingCount === 0 && !session.persistence?.isRestoring,
       pendingCount: tracker.queuedCount - tracker.savedCount + restored.pendingCount,
-      refusal: tracker.conflict ?? this.sender.refusal,
+      refusal: tracker.conflict ?? this.sender.refusal ?? restored.refusal ?? refusal,
       error,
     };
   }
@@ -123,12 +136,19 @@ export class DocumentSync {
     if (changes.isEmpty) return;
     if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);
     transaction.meta.set(this, changes);
+    this.scheduleCleanupCheck();
     this.tracker.recordChanges(changes);
     // An update without an origin is an import. Those of a cache can wait there until the sync.
     if (transaction.local || transaction.origin === null) this.newChanges ??= new Changes();
     if (transaction.local) this.newChanges!.addAll(changes);
     else if (transaction.origin !== this.context.origin) this.isReleaseDue = true;
   };
+
+  /** After an exception in a listener of "update", Yjs reports no transaction of that Y.Doc again. */
+  private readonly scheduleCleanupCheck = coalesceCalls(() => {
+    if (this.doc._transactionCleanups.length === 0) return;
+    this.endSession("a listener of the Y.Doc has thrown, and Yjs no longer reports its changes");
+  });
 
   private readonly finishTransaction = ({ meta, local, origin }: Y.Transaction): void => {
     const changes = meta.get(this) as Changes | undefined;
@@ -148,8 +168,24 @@ export class DocumentSync {
   /** Typing is stored locally even after a terminal error, for a later session to send. */
   private queueChanges(newChanges?: Changes): void {
     const { readOnly, state } = this.session;
-    if (readOnly || hasErrorCode(state.error, "closed", "deleted")) this.tracker.pruneChanges();
-    else this.tracker.queueChanges(newChanges);
+    try {
+      if (readOnly || hasErrorCode(state.error, "closed", "deleted")) this.tracker.pruneChanges();
+      else this.tracker.queueChanges(newChanges);
+    } catch (cause) {
+      this.handleEncodingFailure(cause);
+    }
+  }
+
+  private readonly handleEncodingFailure = (cause: unknown): void =>
+    this.endSession(`Yjs cannot encode a change: ${String(cause)}`, cause);
+
+  /** The constructor may get here before its caller has a listener. */
+  private endSession(message: string, cause?: unknown): void {
+    const error = new BivaneError("invalid_yjs_document", message, { cause });
+    queueMicrotask(() => {
+      this.session.endSession(error);
+      this.handleChange();
+    });
   }
 
   /** Acts on any change of the Y.Doc, the stored document or the session. */
@@ -207,6 +243,20 @@ export class DocumentSync {
     // The other queues of the store follow at once, and this one may depend on them.
     queueMicrotask(() => this.processChanges());
     return saved;
+  }
+
+  /** Content that exceeds the store's quota no longer blocks later edits once it is deleted. */
+  private mergeEdits(edits: PendingEdit[]): PendingEdit[] {
+    const updates = edits.map(({ data }) => data);
+    const byteCount = updates.reduce((sum, { length }) => sum + length, 0);
+    try {
+      const data = reencodeUpdates(this.doc, updates);
+      if (data.length < MAX_MERGED_SHARE * byteCount)
+        return [{ clientSeq: edits.at(-1)!.clientSeq, data }];
+    } catch (cause) {
+      this.handleEncodingFailure(cause);
+    }
+    return edits;
   }
 
   /** Applies the received and restored updates that are due, in one transaction. */

@@ -17,8 +17,8 @@ interface RestoredQueue {
   updates: RestoredUpdate[];
   /** The session may have received content that its queue does not contain. */
   wasOpened: boolean;
-  /** A warning has said that the document cannot take the first of `updates`. */
-  isReported: boolean;
+  /** Why the synced Y.Doc cannot take the first of `updates`. */
+  refusal?: BivaneError;
   saved: Deferred;
 }
 
@@ -40,9 +40,13 @@ export class RestoredUpdates {
     return this.queues.length === 0;
   }
 
-  /** The number of held updates, without those that a warning has reported. */
+  get refusal(): BivaneError | undefined {
+    return this.queues.find(({ refusal }) => refusal)?.refusal;
+  }
+
+  /** The number of held updates, without those of a queue with a refusal, which may last for ever. */
   get pendingCount(): number {
-    const pending = this.queues.filter(({ isReported }) => !isReported);
+    const pending = this.queues.filter(({ refusal }) => !refusal);
     return pending.reduce((count, { updates }) => count + updates.length, 0);
   }
 
@@ -50,7 +54,7 @@ export class RestoredUpdates {
   addQueue(clientId: string, updates: Update[], wasOpened: boolean): Promise<void> {
     const saved = new Deferred();
     const held = updates.map((update) => ({ ...update, dependencies: getDependencies(update) }));
-    this.queues.push({ clientId, updates: held, wasOpened, isReported: false, saved });
+    this.queues.push({ clientId, updates: held, wasOpened, saved });
     return saved.promise;
   }
 
@@ -111,13 +115,13 @@ export class RestoredUpdates {
   }
 
   private reportQueue(queue: RestoredQueue): void {
-    if (queue.isReported) return;
-    queue.isReported = true;
+    if (queue.refusal) return;
     const cause =
       findConflict(this.doc, queue.updates[0]!) ??
       new BivaneError("missing_yjs_dependency", "they depend on content that the document lacks");
     const message = `${queue.updates.length} updates of client ${queue.clientId} stay in the store: ${cause.message}`;
-    this.reportWarning(new BivaneError(cause.code, message));
+    queue.refusal = new BivaneError(cause.code, message);
+    this.reportWarning(queue.refusal);
   }
 }
 

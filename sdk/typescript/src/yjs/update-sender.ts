@@ -24,6 +24,8 @@ type Phase = "appending" | "upload-due" | "uploading" | "refused";
 /** The provider that an UpdateSender works for. */
 export interface UpdateSenderListener {
   uploadUpdate(data: Uint8Array, signal: AbortSignal): Promise<void>;
+  /** Yjs has thrown `cause` when it encoded the queue again, as for a value that was modified since. */
+  handleEncodingFailure(cause: unknown): void;
   /** An update of `byteCount` bytes is stored. */
   handleStored(byteCount: number): void;
   /** An upload has ended, with `refusal` if it failed. */
@@ -69,7 +71,9 @@ export class UpdateSender {
         this.appendUpdate(update);
       } else if (session.state.isSynced) {
         // Only the sync shows which part of a cache or of restored edits the document lacks.
-        this.appendUpdate(this.mergeQueue(this.nextIndex));
+        const merged = this.mergeQueue(this.nextIndex);
+        if (!merged) break;
+        this.appendUpdate(merged);
       } else {
         break;
       }
@@ -118,22 +122,29 @@ export class UpdateSender {
   }
 
   /** Returns what the document lacks of the updates from `firstIndex` on, and marks them as sent. */
-  private mergeQueue(firstIndex: number): Update {
+  private mergeQueue(firstIndex: number): Update | undefined {
     const { tracker, doc } = this;
     const changes = new Changes();
     for (let index = firstIndex, update; (update = tracker.getUpdate(index)); index++) {
       changes.addAll(tracker.omitStored(update.changes));
     }
-    this.nextIndex = tracker.queuedCount;
-    return { data: encodeChanges(doc, changes), changes };
+    try {
+      const data = encodeChanges(doc, changes);
+      this.nextIndex = tracker.queuedCount;
+      return { data, changes };
+    } catch (cause) {
+      this.listener.handleEncodingFailure(cause);
+      return undefined;
+    }
   }
 
   private async uploadQueue(): Promise<void> {
     this.setPhase("uploading");
     const { signal } = (this.uploadController = new AbortController());
+    const update = this.mergeQueue(this.tracker.savedCount);
+    if (!update) return;
     const { deletionCount } = this;
     try {
-      const update = this.mergeQueue(this.tracker.savedCount);
       if (!update.changes.isEmpty) await this.listener.uploadUpdate(update.data, signal);
       if (signal.aborted) return;
       this.recordStored(update);

@@ -130,6 +130,13 @@ export function encodeChanges(doc: Y.Doc, { insertions, deletions }: Changes): U
   return encoder.toUint8Array();
 }
 
+/** Encodes the union of `updates` from `doc`, which has integrated them and omits what is now deleted. */
+export function reencodeUpdates(doc: Y.Doc, updates: Uint8Array[]): Uint8Array {
+  const changes = new Changes();
+  for (const data of updates) changes.addAll(parseUpdate(data)!.changes);
+  return encodeChanges(doc, changes);
+}
+
 /** An undo manager keeps deleted content in the Y.Doc, but a redo inserts a copy of it. */
 function omitDeletedContent(doc: Y.Doc, struct: Struct): Struct {
   if (!(struct instanceof Y.Item && struct.deleted && doc.gc && doc.gcFilter(struct)))

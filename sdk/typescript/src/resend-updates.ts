@@ -1,0 +1,48 @@
+/** Sends the stored updates of a YjsProvider without a Y.Doc, and without the yjs package. */
+import { createEncoder, toUint8Array, writeUint8Array } from "lib0/encoding";
+import { raceAbort } from "./async.ts";
+import type { YjsSettings } from "./edit-store.ts";
+import { hasErrorCode } from "./errors.ts";
+import type { PendingEdit } from "./outbox.ts";
+import type { ResendJob } from "./resend.ts";
+
+/** The codes with which a node refuses an upload for its content, so that it may accept a prefix. */
+const CONTENT_REFUSALS = ["missing_yjs_dependency", "document_too_large", "invalid_yjs_update"];
+
+/**
+ * Uploads the updates of `job`, which are idempotent and may have any size. The node stores an upload
+ * as one edit, and only if the document has all that it depends on. After a refusal, this function
+ * stores the updates before the refused one, and throws.
+ */
+export async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<void> {
+  const { context, documentId, queue, signal } = job;
+  const options = { ...yjs, author: job.metadata?.subject, signal };
+  await verifyAccess(job, yjs);
+  let { edits } = job;
+  for (let batchLength = edits.length; edits.length > 0;) {
+    const batch = edits.slice(0, batchLength);
+    try {
+      await context.uploadYjsUpdate(documentId, concatenateUpdates(batch), options);
+    } catch (error) {
+      if (batch.length === 1 || !hasErrorCode(error, ...CONTENT_REFUSALS)) throw error;
+      batchLength = Math.ceil(batch.length / 2);
+      continue;
+    }
+    await queue.deleteEdits(batch.at(-1)!.clientSeq);
+    edits = edits.slice(batch.length);
+  }
+}
+
+/** An Open shows whether the document is accessible, without the cost of an upload. */
+async function verifyAccess(job: ResendJob, yjs: YjsSettings): Promise<void> {
+  const overrides = { subject: job.metadata?.subject, yjs };
+  const session = job.context.openSession(job.documentId, { skipHistory: true }, overrides);
+  session.on("warning", job.reportWarning);
+  await raceAbort(session.waitSynced(), job.signal).finally(() => session.close());
+}
+
+function concatenateUpdates(edits: PendingEdit[]): Uint8Array {
+  const encoder = createEncoder();
+  for (const { data } of edits) writeUint8Array(encoder, data);
+  return toUint8Array(encoder);
+}
