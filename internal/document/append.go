@@ -14,6 +14,11 @@ func (s *Split) Append(request *wire.Append, reply func(*wire.Response)) {
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "client_seq counts from 1, and expected_seq takes one edit"))
 		return
 	}
+	if request.FirstClientSeq > service.MaxClientSeq+1-uint64(len(request.Edits)) {
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST,
+			"the %d edits from client_seq %d exceed the limit of %d", len(request.Edits), request.FirstClientSeq, service.MaxClientSeq))
+		return
+	}
 	arrival := arrivedAppend{request: request, reply: reply, arrivedAt: s.clock.Now()}
 	if len(request.Edits) == 1 && needsStaging(request.Edits[0]) {
 		s.appendStagedEdit(arrival)

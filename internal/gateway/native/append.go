@@ -1,7 +1,6 @@
 package native
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // resultMessage holds the nested structs of the usual AppendResult, so that one needs no allocation.
@@ -75,9 +75,9 @@ func (s *session) validateAppend(request *protocol.Append) *protocol.Error {
 	case editCount == 0 || editCount > protocol.MaxUnacknowledgedEdits:
 		return protocol.NewError(protocol.CodeInvalidRequest,
 			"the Append has %d edits; it must have 1 to %d", editCount, protocol.MaxUnacknowledgedEdits)
-	case request.FirstClientSeq == 0 || request.FirstClientSeq > math.MaxInt64:
+	case request.FirstClientSeq == 0 || request.FirstClientSeq > service.MaxClientSeq:
 		return protocol.NewError(protocol.CodeInvalidRequest,
-			"first_client_seq is %d; it must be from 1 to %d", request.FirstClientSeq, int64(math.MaxInt64))
+			"first_client_seq is %d; it must be from 1 to %d", request.FirstClientSeq, service.MaxClientSeq)
 	case request.ExpectedSeq != nil && editCount > 1:
 		return protocol.NewError(protocol.CodeInvalidRequest, "the Append has expected_seq and %d edits; it must have 1", editCount)
 	}

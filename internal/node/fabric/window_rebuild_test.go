@@ -2,6 +2,7 @@ package fabric_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -92,6 +93,19 @@ func TestClientThatWasForgottenAndCompactedNeedsARecentKnownSeq(t *testing.T) {
 	c.requireSeq(12, newKnowingAppend("idle", 2, 10))
 	c.requireCode(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, newKnowingAppend("idle", 1, 1))
 	c.requireSeq(14, newPlainAppend("new", 1))
+}
+
+func TestResumedWindowStaysWithinSafeIntegers(t *testing.T) {
+	const maxSafeInteger = 1<<53 - 1
+	c := newSizedCluster(t, 3, 3)
+	c.restoreForgottenClients(10, nil)
+	for _, clientSeq := range []uint64{maxSafeInteger, math.MaxInt64, math.MaxUint64} {
+		c.requireCode(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, newKnowingAppend("idle", clientSeq, 10))
+	}
+	pair := newKnowingAppend("idle", maxSafeInteger-1, 10)
+	pair.Edits = make([][]byte, 2)
+	c.requireCode(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, pair)
+	c.requireSeq(11, newKnowingAppend("idle", maxSafeInteger-1, 10))
 }
 
 func TestReceiptWithoutHashIsNotAcknowledged(t *testing.T) {
