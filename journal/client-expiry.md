@@ -1,5 +1,8 @@
 # Bounding client windows
 
+This design lost exactly-once. [Named clients no longer expire](bug-expired-client-applied-twice.md), and
+[hashes are no longer dropped](bug-trimmed-window-acks-other-bytes.md).
+
 ## Problem
 
 A document kept 256 receipts, about 3 KB, for every client that had ever written to it. With 100,000 past clients, a document of

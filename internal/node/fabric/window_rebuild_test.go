@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // restoreForgottenClients restores edits as disk format 3 backed them up, when it had forgotten all their clients.
@@ -133,4 +134,12 @@ func TestEditThatWasForgottenAndCompactedIsNotAppliedAgain(t *testing.T) {
 		symptom = fmt.Errorf("a retry without known_seq was applied again, at seq %d", response.Acks[0].FirstSeq)
 	}
 	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestAliasOutlivesTheForgottenWindowOfItsClientID(t *testing.T) {
+	c := newSizedCluster(t, 3, 3)
+	c.restoreForgottenClients(10, []*wire.Edit{{ClientId: service.MakeAlias("taken", "alice"), ClientSeq: 1, Subject: "alice"}})
+	retry := newKnowingAppend("taken", 1, 10)
+	retry.Subject, retry.AllowsAlias = "alice", true
+	c.requireSeq(11, retry)
 }
