@@ -79,7 +79,6 @@ export interface ReadOptions extends RequestOptions {
 export class Client extends Emitter<ClientEvents> {
   private readonly context: SessionContext;
   private readonly ranking: SiteRanking;
-  private lastSubject?: string;
 
   /** Connects in the background. */
   constructor(options: ClientOptions) {
@@ -102,8 +101,6 @@ export class Client extends Emitter<ClientEvents> {
     this.context = {
       connector,
       fetchCredentials: (id) => this.fetchCredentials(getToken, id, subject),
-      readLastSubject: async () =>
-        this.lastSubject ?? this.context.storedEdits?.readSubject() ?? "",
       subject: subject ?? (getToken ? undefined : ""),
       storedEdits: store ? this.createStoredEdits(store) : undefined,
       urls: this.ranking.seedUrls.slice(0, MAX_STORED_URL_COUNT),
@@ -293,7 +290,6 @@ export class Client extends Emitter<ClientEvents> {
   ): Promise<Credentials> {
     const token = await fetchToken(getToken, documentId);
     const subject = readSubject(token) || defaultSubject;
-    this.lastSubject = subject;
     this.context.storedEdits?.recordSubject(subject);
     return { token, subject };
   }

@@ -1,4 +1,15 @@
+import { BinaryReader } from "@bufbuild/protobuf/wire";
 import * as protocol from "./protocol.ts";
+
+const MAX_SAFE_INTEGER = BigInt(Number.MAX_SAFE_INTEGER);
+
+/** Another client chooses the client_seq of its edits, and one above 2^53 must not fail every read. */
+class SaturatingReader extends BinaryReader {
+  override uint64(): bigint {
+    const value = BigInt(super.uint64());
+    return value > MAX_SAFE_INTEGER ? MAX_SAFE_INTEGER : value;
+  }
+}
 
 /** Returns the concatenation of `parts`, which have `byteCount` bytes. */
 export function concatenateParts(parts: Uint8Array[], byteCount: number): Uint8Array<ArrayBuffer> {
@@ -37,7 +48,7 @@ export class FrameAssembler {
     }
     this.byteCount = data.length - end;
     this.parts = this.byteCount > 0 ? [data.slice(end)] : [];
-    return protocol.ServerFrame.decode(data.subarray(0, end)).messages;
+    return protocol.ServerFrame.decode(new SaturatingReader(data.subarray(0, end))).messages;
   }
 }
 

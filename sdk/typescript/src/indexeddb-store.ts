@@ -4,6 +4,7 @@ import type { ClaimedQueue, EditQueue, EditStore, QueueMetadata, QueueName } fro
 import { BivaneError } from "./errors.ts";
 import {
   attachMetadata,
+  getCreationTime,
   mergeBatches,
   type Batch,
   type BatchKey,
@@ -48,12 +49,12 @@ export class IndexedDbEditStore implements EditStore {
         "storing pending edits needs a page from https or localhost; store: null disables it",
       );
     }
-    this.backup = new UnloadBackup(`${name}/${SCHEMA_VERSION}`);
+    this.backup = new UnloadBackup(name);
   }
 
   createQueue(documentId: string, clientId: string): EditQueue {
     lastCreationTimes.provisional = Math.max(Date.now(), lastCreationTimes.provisional + 1);
-    const key: QueueKey = [documentId, lastCreationTimes.provisional, clientId];
+    const key: QueueKey = [documentId, [lastCreationTimes.provisional], clientId];
     const released = new Deferred();
     this.liveKeys.add(key);
     const acquireLock = () => this.acquireLock(key, released.promise, {});
@@ -100,28 +101,29 @@ export class IndexedDbEditStore implements EditStore {
 
   /** Raises the createdAt of the new `key` above that of every stored queue, since a clock can go back. */
   private async orderQueue(key: QueueKey): Promise<void> {
-    const range = getDocumentRange(key[0]);
-    const batchKeys = this.backup.listCopies().filter((batchKey) => range.includes(batchKey));
-    const { store } = (await this.openDatabase()).transaction("edits");
-    const last = await store.openKeyCursor(range, "prev");
-    if (last) batchKeys.push(last.key as BatchKey);
-    const times = batchKeys.map(([[, createdAt]]) => createdAt);
-    key[1] = lastCreationTimes.final = Math.max(
-      key[1],
-      Math.max(lastCreationTimes.final, ...times) + 1,
-    );
+    const times = (await this.readQueueKeys(getDocumentRange(key[0]))).map(getCreationTime);
+    const newestTime = Math.max(lastCreationTimes.final, times.at(-1) ?? 0);
+    lastCreationTimes.final = Math.max(getCreationTime(key), newestTime + 1);
+    key[1] = [lastCreationTimes.final];
+  }
+
+  /** Like readQueueKeys, after the writes of the released queues. */
+  private async listQueueKeys(range: IDBKeyRange): Promise<QueueKey[]> {
+    await this.releases;
+    return this.readQueueKeys(range);
   }
 
   /** Returns the keys of the queues that have a batch in `range`, oldest first. */
-  private async listQueueKeys(range: IDBKeyRange): Promise<QueueKey[]> {
-    await this.releases;
+  private async readQueueKeys(range: IDBKeyRange): Promise<QueueKey[]> {
     // Another tab may move a copy to the database meanwhile, so the copies are read first.
     const batchKeys = [
       ...this.backup.listCopies().filter((key) => range.includes(key)),
       ...((await (await this.openDatabase()).getAllKeys("edits", range)) as BatchKey[]),
     ];
     const keys = new Map(batchKeys.map(([key]) => [JSON.stringify(key), key]));
-    return [...keys.values()].sort((first, second) => indexedDB.cmp(first, second));
+    return [...keys.values()].sort(
+      (first, second) => getCreationTime(first) - getCreationTime(second),
+    );
   }
 
   private async claimQueue(key: QueueKey): Promise<ClaimedQueue | undefined> {
@@ -263,7 +265,7 @@ export class IndexedDbEditStore implements EditStore {
 }
 
 function getDocumentRange(documentId: string): IDBKeyRange {
-  return IDBKeyRange.bound([[documentId]], [[documentId, []]]);
+  return IDBKeyRange.bound([[documentId]], [[documentId, [Infinity]]]);
 }
 
 function getEditRange(key: QueueKey, lastClientSeq: number): IDBKeyRange {

@@ -28,8 +28,6 @@ export interface SessionOptions {
 export interface SessionContext {
   connector: Connector;
   fetchCredentials(documentId: string): Promise<Credentials>;
-  /** Returns the subject of the last token of the client or its store, or "". */
-  readLastSubject(): Promise<string>;
   /** The session's user, if that is known before its first token. */
   subject?: string;
   storedEdits?: StoredEdits;

@@ -27,8 +27,8 @@ export class Session extends StateEmitter<SessionEvents> {
   private stream: SessionStream;
   /** Set while a call of getToken has no result. */
   private tokenRequest?: Promise<string>;
-  /** An edit was submitted or stored. */
-  private hasEdits = false;
+  /** The last user at the time of the first edit, if the session had no token then. */
+  private lastSubject?: Promise<string>;
   /** Set from an Open until the outbox attaches to its stream. */
   private unusedLimits?: protocol.Limits;
   /**
@@ -230,9 +230,9 @@ export class Session extends StateEmitter<SessionEvents> {
 
   /** Finds the author of the first edit at once, because another user may sign in before a retry. */
   private attributeEdits(): void {
-    if (this.hasEdits) return;
-    this.hasEdits = true;
-    if (this.subject !== undefined || this.error) return;
+    const { storedEdits } = this.context;
+    if (!storedEdits || this.subject !== undefined || this.lastSubject || this.error) return;
+    this.lastSubject = storedEdits.readLastSubject();
     this.requestToken().catch((error: BivaneError) => {
       if (!isTransientError(error)) this.endSession(error);
     });
@@ -249,11 +249,9 @@ export class Session extends StateEmitter<SessionEvents> {
       this.setSubject(subject);
       return token;
     } catch (error) {
-      if (this.hasEdits && this.subject === undefined) {
-        // Edits without a token belong to the last user, and not to whoever signs in next.
-        const lastSubject = await this.context.readLastSubject();
-        if (lastSubject) this.setSubject(lastSubject);
-      }
+      // Edits without a token belong to the last user, and not to whoever signs in next.
+      const lastSubject = await this.lastSubject;
+      if (lastSubject && this.subject === undefined) this.setSubject(lastSubject);
       throw error;
     }
   }

@@ -2,10 +2,18 @@
 import type { QueueMetadata } from "./edit-store.ts";
 import type { PendingEdit } from "./outbox.ts";
 
-export type QueueKey = [documentId: string, createdAt: number, clientId: string];
+/**
+ * Earlier releases stored createdAt as a number. In an array, it is outside their key ranges, so a tab
+ * that still runs one cannot claim the queue, whose metadata it would ignore.
+ */
+export type QueueKey = [documentId: string, createdAt: number | [number], clientId: string];
 export type BatchKey = [QueueKey, lastClientSeq: number];
 /** The last edit of a batch carries the metadata, and that of a queue's last batch is current. */
 export type Batch = (PendingEdit & { metadata?: QueueMetadata })[];
+
+export function getCreationTime([, createdAt]: QueueKey): number {
+  return Array.isArray(createdAt) ? createdAt[0] : createdAt;
+}
 
 export function attachMetadata(edits: Batch, metadata: QueueMetadata): Batch {
   return edits.with(-1, { ...edits.at(-1)!, metadata });

@@ -79,10 +79,12 @@ export class StoredEdits {
     const { signal, reportWarning } = options;
     for (const claimed of claimedQueues) {
       signal.throwIfAborted();
+      const job = { ...claimed, context: this.context, documentId, signal, reportWarning };
       try {
-        await resendQueue({ ...claimed, context: this.context, documentId, signal, reportWarning });
+        await resendQueue(job);
       } catch (error) {
         signal.throwIfAborted();
+        claimed.metadata = job.metadata;
         options.handleResult(
           claimed,
           error instanceof BivaneError ? error : createStoreError(error),
@@ -113,8 +115,9 @@ export class StoredEdits {
       .catch((cause: unknown) => this.context.reportWarning(createStoreError(cause)));
   }
 
-  /** Returns the subject of the last token of any client of the store, or "". */
-  async readSubject(): Promise<string> {
+  /** Returns the subject of the client's last token, or else of the store's, or "". */
+  async readLastSubject(): Promise<string> {
+    if (this.lastSubject !== undefined) return this.lastSubject;
     try {
       const subject = Promise.resolve(this.store.readSubject?.() ?? "");
       return await raceAbort(subject, AbortSignal.timeout(READ_TIMEOUT_MS));

@@ -22,11 +22,13 @@ interface Guard {
  * edits to localStorage, which is synchronous, and gives them to the next page.
  */
 export class UnloadBackup {
-  private readonly prefix: string;
+  /** Earlier releases read only the first, and would strip the metadata of a copy that they move. */
+  private readonly prefixes: [string, string];
   private readonly guards = new Map<QueueKey, Guard>();
 
   constructor(storeName: string) {
-    this.prefix = `bivane:${JSON.stringify(storeName)}:`;
+    const getPrefix = (format: number) => `bivane:${JSON.stringify(`${storeName}/${format}`)}:`;
+    this.prefixes = [getPrefix(1), getPrefix(2)];
     watchUnloading();
   }
 
@@ -49,11 +51,14 @@ export class UnloadBackup {
 
   /** Returns the keys of the copies of `queueKey`, or of all copies. */
   listCopies(queueKey?: QueueKey): BatchKey[] {
-    const prefix = this.prefix + (queueKey ? `[${JSON.stringify(queueKey)},` : "");
+    const keyPrefix = queueKey ? `[${JSON.stringify(queueKey)},` : "";
     // A worker has no localStorage.
-    return Object.keys(globalThis.localStorage ?? {})
-      .filter((name) => name.startsWith(prefix))
-      .map((name) => JSON.parse(name.slice(this.prefix.length)) as BatchKey);
+    const names = Object.keys(globalThis.localStorage ?? {});
+    return this.prefixes.flatMap((prefix) =>
+      names
+        .filter((name) => name.startsWith(prefix + keyPrefix))
+        .map((name) => JSON.parse(name.slice(prefix.length)) as BatchKey),
+    );
   }
 
   /** Returns the copies of `queueKey`, or all copies. */
@@ -73,7 +78,7 @@ export class UnloadBackup {
   }
 
   private getName(key: BatchKey): string {
-    return this.prefix + JSON.stringify(key);
+    return this.prefixes[Array.isArray(key[0][1]) ? 1 : 0] + JSON.stringify(key);
   }
 
   private removeGuard(key: QueueKey): void {
