@@ -1,0 +1,159 @@
+/** The order and completeness of the edits in IndexedDB, with several tabs, reloads and a full quota. */
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { selectSite } from "./fixtures.ts";
+import { MockNode } from "./mock-node.ts";
+import { countBatches, listWarnings, useBrowserProfile } from "./store-fixtures.ts";
+
+const {
+  getCluster,
+  getDocumentId,
+  startClient,
+  openPage,
+  openSession,
+  connectPage,
+  saveSession,
+  readTexts,
+} = useBrowserProfile();
+
+/** Leaves `texts` in the store as one more queue, and closes `page`. */
+async function leaveQueue(page: Page, texts: string[]): Promise<void> {
+  const batchCount = await countBatches(page);
+  await openSession(page, texts);
+  await expect.poll(() => countBatches(page)).toBe(batchCount + 1);
+  await page.close();
+}
+
+function fillQuota(page: Page): Promise<void> {
+  return page.evaluate(() => {
+    IDBObjectStore.prototype.put = () => {
+      throw new DOMException("injected failure", "QuotaExceededError");
+    };
+  });
+}
+
+test.each([
+  ["pagehide", null],
+  ["visibilitychange", null],
+  ["pagehide", "alice"],
+])("an edit from a listener of %s survives, with the user %s", async (eventName, user) => {
+  const page = await openPage(user);
+  await openSession(page, ["typed"]);
+  await expect.poll(() => countBatches(page)).toBe(1);
+  await page.evaluate(async (name) => {
+    const store = (await app.openDatabase()).transaction("edits", "readwrite").objectStore("edits");
+    const blockStore = () => void (store.count().onsuccess = blockStore);
+    blockStore();
+    addEventListener(name, () => window.session.submit(new TextEncoder().encode("flushed")));
+  }, eventName);
+  await page.reload();
+  await startClient(page);
+  await openSession(page);
+  await saveSession(page);
+  expect(await readTexts()).toEqual(["typed", "flushed"]);
+});
+
+test("a second tab sends the stored edits before its own, while the first is offline", async () => {
+  await leaveQueue(await openPage(), ["stored"]);
+  const offlinePage = await openPage();
+  await openSession(offlinePage);
+  await offlinePage.waitForFunction(() => window.session.state.pendingCount === 1);
+  const page = await openPage();
+  await openSession(page, ["new"]);
+  await saveSession(page);
+  expect(await readTexts()).toEqual(["stored", "new"]);
+  await saveSession(offlinePage);
+  expect(await readTexts()).toEqual(["stored", "new"]);
+});
+
+test("a connected tab sends the stored edits that an offline tab has claimed", async () => {
+  await leaveQueue(await openPage(), ["stored"]);
+  const offlinePage = await openPage();
+  await openSession(offlinePage);
+  await offlinePage.waitForFunction(() => window.session.state.pendingCount === 1);
+  await connectPage(await openPage());
+  await expect.poll(() => readTexts()).toEqual(["stored"]);
+});
+
+test("queues of one millisecond keep their order", async () => {
+  const texts = Array.from({ length: 12 }, (_, index) => String(index));
+  const page = await openPage();
+  await page.evaluate(() => void (Date.now = () => 1000));
+  await page.evaluate(
+    (parameters) => {
+      for (const text of parameters.texts) {
+        const session = app.client.open(parameters.id);
+        session.submit(new TextEncoder().encode(text));
+        session.close();
+      }
+    },
+    { id: getDocumentId(), texts },
+  );
+  await openSession(page);
+  await saveSession(page);
+  expect(await readTexts()).toEqual(texts);
+});
+
+test("queues keep their order if the clock goes back", async () => {
+  for (const time of [3000, 2000, 1000]) {
+    const page = await openPage();
+    await page.evaluate((value) => void (Date.now = () => value), time);
+    await leaveQueue(page, [String(time)]);
+  }
+  await connectPage(await openPage());
+  await expect.poll(() => readTexts()).toEqual(["3000", "2000", "1000"]);
+});
+
+test("a full store sends its edits, and those that it could only copy", async () => {
+  const page = await openPage();
+  await openSession(page, ["written"]);
+  await expect.poll(() => countBatches(page)).toBe(1);
+  await fillQuota(page);
+  await page.evaluate(() => window.session.submit(new TextEncoder().encode("copied")));
+  await expect.poll(() => listWarnings(page)).toContain("store_failed");
+  await page.reload();
+  await fillQuota(page);
+  await startClient(page);
+  await openSession(page, ["new"]);
+  await saveSession(page);
+  expect(await readTexts()).toEqual(["written", "copied", "new"]);
+  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+});
+
+test("the copies at unload end before the first edit that exceeds the quota", async () => {
+  const page = await openPage();
+  page.on("dialog", (dialog) => void dialog.accept());
+  await fillQuota(page);
+  await openSession(page, ["first", "x".repeat(4_000_000), "last"]);
+  await expect.poll(() => listWarnings(page)).toContain("store_failed");
+  await page.reload();
+  await startClient(page);
+  await openSession(page);
+  await saveSession(page);
+  expect(await readTexts()).toEqual(["first"]);
+});
+
+test.each(["is another site of the cluster", "has left the cluster"])(
+  "a client sends edits whose first URL %s",
+  async (situation) => {
+    const cluster = getCluster();
+    const sites =
+      situation === "has left the cluster"
+        ? [(await MockNode.start("removed")).describeSite(), ...selectSite(cluster)]
+        : selectSite(cluster, "frankfurt");
+    const page = await openPage("alice", { sites });
+    await page.evaluate(() => app.client.setSites([]));
+    await leaveQueue(page, ["stored"]);
+    await connectPage(await openPage());
+    await expect.poll(() => readTexts()).toEqual(["stored"]);
+  },
+);
+
+test("a client warns of edits whose cluster it cannot identify", async () => {
+  const sites = [(await MockNode.start("staging")).describeSite()];
+  await leaveQueue(await openPage("alice", { sites }), ["stored"]);
+  const page = await openPage();
+  await connectPage(page);
+  await expect.poll(() => listWarnings(page)).toContain("other_cluster");
+  expect(await readTexts()).toEqual([]);
+});

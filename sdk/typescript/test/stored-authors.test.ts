@@ -1,0 +1,89 @@
+/** Whose edits the store holds when a browser profile changes its user. */
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { countBatches, listWarnings, signIn, useBrowserProfile } from "./store-fixtures.ts";
+
+const { getDocumentId, openPage, openSession, connectPage, saveSession, readEdits } =
+  useBrowserProfile();
+
+/** Stores the edit "payment" without metadata, as the first release does. */
+function storeEditWithoutAuthor(page: Page, clientId: string): Promise<void> {
+  return page.evaluate(
+    async (key) => {
+      const transaction = (await app.openDatabase()).transaction("edits", "readwrite");
+      const batch = [{ clientSeq: 1, data: new TextEncoder().encode("payment") }];
+      transaction.objectStore("edits").put(batch, [key, 1]);
+      await new Promise((resolve) => (transaction.oncomplete = resolve));
+    },
+    [getDocumentId(), 1, clientId],
+  );
+}
+
+test.each(["this page", "an earlier page"])(
+  "an edit without a token stays with the user of %s when another signs in",
+  async (situation) => {
+    let page = await openPage();
+    await openSession(page, ["earlier"], `${getDocumentId()}/earlier`);
+    await saveSession(page);
+    await expect.poll(() => countBatches(page)).toBe(0);
+    if (situation === "an earlier page") {
+      await page.close();
+      page = await openPage(null);
+    }
+    await signIn(page, null);
+    await openSession(page, ["draft"]);
+    await expect.poll(() => listWarnings(page)).toContain("token_unavailable");
+
+    await signIn(page, "bob");
+    await expect(saveSession(page)).rejects.toThrow("another subject");
+    await openSession(page, ["other"]);
+    await saveSession(page);
+    await connectPage(await openPage());
+    await expect
+      .poll(() => readEdits())
+      .toEqual([
+        { text: "other", subject: "bob" },
+        { text: "draft", subject: "alice" },
+      ]);
+  },
+);
+
+test("a session without edits belongs to the user who signs in next", async () => {
+  const page = await openPage();
+  await openSession(page, ["earlier"], `${getDocumentId()}/earlier`);
+  await saveSession(page);
+  await signIn(page, null);
+  await openSession(page);
+  await expect.poll(() => listWarnings(page)).toContain("token_unavailable");
+  await signIn(page, "bob");
+  await page.evaluate(() => window.session.append(new TextEncoder().encode("draft")));
+  expect(await readEdits()).toEqual([{ text: "draft", subject: "bob" }]);
+});
+
+test.each(["in the background", "in a session"])(
+  "the next user does not repeat an applied edit of an unknown author %s",
+  async (situation) => {
+    const authorPage = await openPage();
+    await openSession(authorPage, ["payment"]);
+    await saveSession(authorPage);
+    await expect.poll(() => countBatches(authorPage)).toBe(0);
+    const clientId = await authorPage.evaluate(() => window.session.clientId);
+    await authorPage.close();
+
+    const page = await openPage("bob");
+    await storeEditWithoutAuthor(page, clientId);
+    if (situation === "in a session") await openSession(page);
+    await (situation === "in a session" ? saveSession(page) : connectPage(page));
+    await expect.poll(() => listWarnings(page)).toContain("client_id_taken");
+    await connectPage(await openPage());
+    await expect.poll(() => countBatches(page)).toBe(0);
+    expect(await readEdits()).toEqual([{ text: "payment", subject: "alice" }]);
+  },
+);
+
+test("any user sends an edit of an unknown author that was never applied", async () => {
+  const page = await openPage("bob");
+  await storeEditWithoutAuthor(page, "unused");
+  await connectPage(page);
+  await expect.poll(() => readEdits()).toEqual([{ text: "payment", subject: "bob" }]);
+});
