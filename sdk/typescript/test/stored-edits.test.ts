@@ -4,20 +4,21 @@ import type { Browser, BrowserContext, Page } from "playwright-core";
 import { afterAll, beforeAll, beforeEach, expect, test } from "vitest";
 import * as Y from "yjs";
 import { createBrowserContext, launchBrowser, serveBundle } from "../../../web/testing/browser.ts";
-import { requireTokens, signToken } from "../../../web/testing/token-server.ts";
+import { signToken } from "../../../web/testing/token-server.ts";
 import type { ClientOptions } from "../src/index.ts";
-import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { selectSite, useCluster } from "./fixtures.ts";
 import { MockNode } from "./mock-node.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
 
 const getCluster = useCluster();
-const { getDocumentId, readStoredText } = useYjsDocument(getCluster);
+const { getDocumentId, requireTokensAt, createAdminClient, readStoredText } =
+  useYjsDocument(getCluster);
 let browser: Browser;
 let context: BrowserContext;
 let pageUrl: string;
 
 beforeAll(async () => {
-  await requireTokens(getCluster(), getCluster().getNode("paris"));
+  await requireTokensAt("paris");
   browser = await launchBrowser();
 });
 afterAll(() => browser?.close());
@@ -105,7 +106,7 @@ test("an edit that was sent just before its provider was destroyed is stored onc
   await pollBatchCount(page).toBe(1);
   await connectPage(page);
   await pollBatchCount(page).toBe(0);
-  const reader = createClient({ sites: selectSite(getCluster(), "london") });
+  const reader = createAdminClient();
   expect([(await reader.read(getDocumentId())).seq, await readStoredText()]).toEqual([1, "draft"]);
 });
 
@@ -214,7 +215,7 @@ test("leaves the edits of another cluster's client alone", async () => {
 test.each(["alice", "bob"])(
   "erases the draft of a deleted document when %s connects",
   async (user) => {
-    const admin = createClient({ sites: selectSite(getCluster(), "london") });
+    const admin = createAdminClient();
     await admin.create(getDocumentId());
     await leaveDraft(await openPage());
     await admin.delete(getDocumentId());

@@ -2,6 +2,7 @@ import { randomUUID } from "node:crypto";
 import { beforeEach, onTestFinished } from "vitest";
 import * as Y from "yjs";
 import type { DevCluster } from "../../../web/testing/cluster.ts";
+import { requireTokens, signToken } from "../../../web/testing/token-server.ts";
 import { YjsProvider, type YjsProviderOptions } from "../src/yjs/index.ts";
 import { createClient, selectSite } from "./fixtures.ts";
 
@@ -10,8 +11,20 @@ export function useYjsDocument(getCluster: () => DevCluster) {
   let documentId: string;
   beforeEach(() => void (documentId = randomUUID()));
 
+  let tokenSite: string | undefined;
+
+  /** Restarts the node of `site` with token keys. The other nodes then serve no client. */
+  const requireTokensAt = (site: string) =>
+    requireTokens(getCluster(), getCluster().getNode((tokenSite = site)));
+
+  const createAdminClient = (site = "paris") =>
+    createClient({
+      sites: selectSite(getCluster(), tokenSite ?? site),
+      getToken: tokenSite ? () => signToken({ prefix: "", permissions: ["admin"] }) : undefined,
+    });
+
   const openEditor = (site = "paris", doc = new Y.Doc(), options?: YjsProviderOptions) => {
-    const client = createClient({ sites: selectSite(getCluster(), site) });
+    const client = createAdminClient(site);
     const provider = new YjsProvider(client, documentId, doc, options);
     onTestFinished(() => doc.destroy());
     return { client, provider, doc, text: doc.getText() };
@@ -23,5 +36,11 @@ export function useYjsDocument(getCluster: () => DevCluster) {
     return text.toJSON();
   };
 
-  return { getDocumentId: () => documentId, openEditor, readStoredText };
+  return {
+    getDocumentId: () => documentId,
+    requireTokensAt,
+    createAdminClient,
+    openEditor,
+    readStoredText,
+  };
 }

@@ -4,14 +4,14 @@ import { Awareness, encodeAwarenessUpdate } from "y-protocols/awareness";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { FaultProxy } from "../../../web/testing/proxy.ts";
-import { requireTokens, signToken } from "../../../web/testing/token-server.ts";
+import { signToken } from "../../../web/testing/token-server.ts";
 import { MAX_PRESENCE_BYTES } from "../src/index.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
 
 const getCluster = useCluster();
-const { getDocumentId, openEditor, readStoredText } = useYjsDocument(getCluster);
+const { getDocumentId, requireTokensAt, openEditor, readStoredText } = useYjsDocument(getCluster);
 
 test("is saved only when its offline edits are stored, and merges them", async () => {
   const [first, second] = [openEditor(), openEditor("london")];
@@ -241,7 +241,7 @@ describe("subdocuments", () => {
 });
 
 describe("with tokens", () => {
-  beforeAll(() => requireTokens(getCluster(), getCluster().getNode("amsterdam")));
+  beforeAll(() => requireTokensAt("amsterdam"));
 
   function connectUser(getSubject: () => string) {
     const claims = { document: getDocumentId(), permissions: ["write"] };
