@@ -43,6 +43,7 @@ func (d *Directory) CreateDocument(creation routing.Creation, done func(*wire.Re
 		}
 		group := &wire.KeyedRecord{Key: creation.Key, Record: location.NewRecord(d.env.NewID(), members)}
 		group.Record.Configuration.CreatedByRestore = creation.Creator.GetRestore() != nil
+		group.Record.Configuration.RequestId = creation.Creator.GetRequestId()
 		// The next attempt chooses another node in place of one whose disk has stalled.
 		d.callMembers([]*wire.KeyedRecord{group}, (*link.Peer).CallDurable, newPrepare, func(err error) {
 			if err == nil && !creation.ShouldRegister(group.Record.Configuration.GroupId) {

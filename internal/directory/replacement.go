@@ -11,6 +11,8 @@ type Loss struct {
 	Key string
 	// Registered is the home shard's record, and Newest the last one that any node knows.
 	Registered, Newest *wire.Record
+	// RequestID is that of the deletion, if one has found the loss.
+	RequestID uint64
 }
 
 // ReplaceLostDocument registers an empty group of the next generation, which serves no client until a
@@ -40,5 +42,6 @@ func (d *Directory) ReplaceLostDocument(loss Loss, done func(*wire.Record, *wire
 // DeleteLostDocument is ReplaceLostDocument with a tombstone in place of a group.
 func (d *Directory) DeleteLostDocument(loss Loss, done func(*wire.Record, *wire.Error)) {
 	tombstone := &wire.KeyedRecord{Key: loss.Key, Record: location.NewTombstone(loss.Newest)}
+	tombstone.Record.Configuration.RequestId = loss.RequestID
 	d.writeHomeShard(loss.Key, &wire.ShardCommand{Create: tombstone, Replaced: loss.Registered}, done)
 }

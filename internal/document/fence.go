@@ -11,7 +11,8 @@ import (
 // The document therefore counts fences in its log, and executes only attempts that carry the current
 // count. Before the owner gives a final answer that an abandoned attempt could falsify, it raises the
 // count. Only the request's gateway may change the count in a request, and it does so only while the
-// request has no answer, so every earlier attempt is refused from then on.
+// request has no answer, so every earlier attempt is refused from then on. As the one exception, an attempt
+// that has raised the count keeps the raised one through a redirect, which any later fence still excludes.
 
 // NeedsFencing reports whether request must run through ExecuteFenced.
 func (s *Split) NeedsFencing(request *wire.Request) bool {
@@ -31,7 +32,14 @@ func (s *Split) ExecuteFenced(request *wire.Request, reply func(*wire.Response),
 		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_FENCED, "fence_count is %d, and the document's is %d", request.FenceCount, fenceCount)
 		s.awaitReply(&pendingReply{split: s, reply: reply, response: wire.Response{Error: failure, FenceCount: fenceCount}})
 	case request.GetAppend() == nil:
-		s.executeAfterFence(request, reply, execute)
+		s.executeAfterFence(request, reply, func(reply func(*wire.Response)) {
+			execute(func(response *wire.Response) {
+				if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
+					response.FenceCount = fenceCount + 1
+				}
+				reply(response)
+			})
+		})
 	default:
 		// Every failover repeats appends, and the client's window already excludes a second effect of an accepted one.
 		execute(func(response *wire.Response) {
@@ -42,6 +50,16 @@ func (s *Split) ExecuteFenced(request *wire.Request, reply func(*wire.Response),
 			}
 		})
 	}
+}
+
+// IsFencedSince reports whether another attempt has raised the count since the owner began to execute request,
+// which is a snapshot or a move. A request that has waited must check this before it takes effect.
+func (s *Split) IsFencedSince(request *wire.Request) bool {
+	expected := request.FenceCount
+	if request.HasAbandonedAttempt {
+		expected++
+	}
+	return s.getFenceCount(request) != expected
 }
 
 // maySucceedLater reports whether failure is terminal, and the same append could be accepted afterwards.

@@ -28,6 +28,7 @@ var (
 	refusalNotInitialized = wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
 		"the node belongs to no cluster yet: run bivane init, or check its seeds")
 	refusalRecovering = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "some replicas have not recovered since the node started")
+	refusalCatchingUp = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "some replicas have not received what they missed before the node started")
 	refusalExcluded   = wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "the other nodes refuse this one")
 	refusalIsolated   = wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "the node cannot reach other sites")
 )
@@ -71,8 +72,10 @@ func (n *node) publishState() {
 	n.publishSites(now)
 	n.state.sitesExpireAt = now + siteListMaxAge
 	n.state.peerRefusal.Store(n.describePeerRefusal())
-	if readinessRefusal == refusalRecovering {
+	if readinessRefusal == refusalRecovering && n.fabric.Links().Self().IsRecovering() {
 		n.state.recoveryProgress.Store(n.fabric.Recovery().DescribeProgress())
+	} else if readinessRefusal == refusalRecovering {
+		n.state.recoveryProgress.Store(refusalCatchingUp)
 	}
 	n.state.setClientRefusal(clientRefusal)
 	if n.state.readinessRefusal.Swap(readinessRefusal) != readinessRefusal {
@@ -105,7 +108,7 @@ func (n *node) findRefusals() (client, readiness *wire.Error) {
 		return nil, refusalNotJoined
 	case links.IsDiskStalled():
 		return nil, refusalDiskStalled
-	case links.Self().IsRecovering():
+	case links.Self().IsRecovering() || n.fabric.Engine().CountReplicasBehind() > 0:
 		return nil, refusalRecovering
 	default:
 		return nil, nil

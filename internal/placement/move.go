@@ -30,16 +30,16 @@ func (p *Placer) OfferOwnership(key string, owner *link.Peer) {
 	}
 }
 
-// MoveToSite moves an owned document on an operator's command.
-func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, done func(error)) {
+// MoveToSite moves an owned document on an operator's command, unless isFenced returns true when the move would start.
+func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, isFenced func() bool, done func(error)) {
 	p.overlay.ResolveSite(siteName, func(site *overlay.Site, err error) {
 		switch {
+		case !p.migrator.CanMove(replica) || isFenced():
+			done(migration.ErrBusy)
 		case err != nil:
 			done(err)
 		case !site.CanHost():
 			done(fmt.Errorf("every node of site %q is down, draining or full", siteName))
-		case !p.migrator.CanMove(replica):
-			done(migration.ErrBusy)
 		default:
 			t := p.trackers[replica]
 			if t == nil {

@@ -197,6 +197,9 @@ func (s *survey) handleReport(asked *answer, report *wire.Report, version fenceV
 		return
 	}
 	asked.report, asked.version, asked.isAwaited = report, version, false
+	if s.isFull() && s.engine.IsRecovering(s.state) && report.GetLastIndex() > s.last.Index {
+		s.engine.MarkBehind(s.key, s.state.ReplicaId, report.LastIndex)
+	}
 	s.membership.LazyState().MergeEntries(report.GetShardIndex())
 	s.learnRecord(report.GetRecord(), report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_REMOVED)
 	s.advanceSurvey()

@@ -22,7 +22,9 @@ type endpoint struct {
 	hasAckedInTime bool
 	// isCatchUpQueued is set while the next batch for the member waits for its link.
 	isCatchUpQueued bool
-	queuedEvent     linkEvent
+	// isWatched is set while the lagTracker follows the member.
+	isWatched   bool
+	queuedEvent linkEvent
 	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
 	absentBootID uint64
 	stall        stall
@@ -101,11 +103,19 @@ func (l endpointList) hasQuorum(counts func(*endpoint) bool) bool {
 	return tally.HasQuorum()
 }
 
-// chooseSuccessor returns targetID if that voter can take the ownership, or else the first that can, or 0.
-func (l endpointList) chooseSuccessor(targetID uint64) (successorID uint64) {
-	for _, member := range l {
-		if member.isVoter && member.canTakeOwnership() && (successorID == 0 || member.replicaID == targetID) {
-			successorID = member.replicaID
+// chooseSuccessor returns the target of a move if that voter can take the ownership, or else the first that can,
+// or 0. A voter that is far behind would lose the election, so it is the last choice.
+func (r *Replica) chooseSuccessor() (successorID uint64) {
+	bestRank := 0
+	for _, member := range r.endpoints {
+		rank := 2
+		if r.engine.IsLagging(r.key, member.replicaID) || r.MemberStatus(member.replicaID).NeedsState {
+			rank = 1
+		} else if member.replicaID == r.Configuration().TargetOwnerId {
+			rank = 3
+		}
+		if member.isVoter && member.canTakeOwnership() && rank > bestRank {
+			successorID, bestRank = member.replicaID, rank
 		}
 	}
 	return successorID

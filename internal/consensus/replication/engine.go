@@ -95,6 +95,7 @@ type Engine struct {
 	outbox        raft.Outbox
 	responses     responseQueue
 	retransmitter retransmitter
+	lag           lagTracker
 	unloadTimer   *host.Timer
 	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
 	unloadCursor int
@@ -121,6 +122,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 	}
 	engine.responses.disk = env.Disk
 	engine.retransmitter.timer = env.Clock.NewTimer(engine.retransmitter.checkLeaders)
+	engine.lag = lagTracker{engine: engine, expiries: map[groupMember]time.Duration{}, timer: env.Clock.NewTimer(engine.lag.reviewMembers)}
 	engine.tails = newTailCache(env)
 	engine.states = newStateCache(env.Clock)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)

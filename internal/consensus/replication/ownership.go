@@ -87,6 +87,7 @@ func (l *leadership) markChanged() {
 func (l *leadership) flushBatches() {
 	r := l.replica
 	if l.phase == leadershipElected {
+		r.engine.lag.watchTransfers(r)
 		r.engine.handler.HandleLeaderChange(r)
 		return
 	}
@@ -98,8 +99,9 @@ func (l *leadership) flushBatches() {
 		return
 	}
 	l.hasChanged = false
+	r.engine.lag.watchTransfers(r)
 	if r.election.shouldAvoidOwnership() {
-		r.HandOver(r.endpoints.chooseSuccessor(r.Configuration().TargetOwnerId))
+		r.HandOver(r.chooseSuccessor())
 	} else {
 		r.engine.handler.HandleOwnerChange(r)
 	}
@@ -149,7 +151,7 @@ func (l *leadership) reportEnd() {
 	r.engine.maxReadCount = max(r.engine.maxReadCount, l.leader.ReadCount())
 	for index := range r.endpoints {
 		member := &r.endpoints[index]
-		member.isDraining, member.stall = false, stall{}
+		member.isDraining, member.isWatched, member.stall = false, false, stall{}
 		if member.isLost() {
 			r.engine.handler.HandleUnrepairedLoss(member.peer)
 		}

@@ -123,6 +123,7 @@ func (s *sender) deferCatchUp(replicaID uint64) bool {
 	if !s.isCatchingUp(recipient) {
 		return false
 	}
+	r.engine.lag.watchMember(r, recipient)
 	if !recipient.isCatchUpQueued {
 		recipient.isCatchUpQueued = true
 		recipient.peer.GetQueue(admission.Repair).AwaitCapacity(raft.MaxMessageBytes, func() { s.continueCatchUp(replicaID) })
@@ -143,7 +144,11 @@ func (s *sender) continueCatchUp(replicaID uint64) {
 
 func (s *sender) awaitCapacity(throttled raft.ThrottledAppend) {
 	r, leader := s.replica, s.replica.core.Leader()
-	s.chooseQueue(r.endpoints.findByID(throttled.To)).AwaitCapacity(throttled.SizeBytes, func() {
+	recipient := r.endpoints.findByID(throttled.To)
+	if s.isCatchingUp(recipient) {
+		r.engine.lag.watchMember(r, recipient)
+	}
+	s.chooseQueue(recipient).AwaitCapacity(throttled.SizeBytes, func() {
 		// The term or the membership may have ended meanwhile.
 		if progress := leader.FindProgress(throttled.To); progress != nil && r.core.Leader() == leader {
 			leader.EndThrottle(progress)

@@ -44,7 +44,7 @@ func (r *Replica) finishStep() {
 func (r *Replica) reportOwner(previous *wire.Record, hasNewLeader bool) {
 	state := r.state
 	if state.Record != previous && r.IsLeader() && !r.core.IsVoter() {
-		r.HandOver(r.endpoints.chooseSuccessor(r.Configuration().TargetOwnerId))
+		r.HandOver(r.chooseSuccessor())
 	}
 	r.applier.updateOwner()
 	if r.IsLeader() && !r.IsOwner() && state.Record.Epoch == state.Term {

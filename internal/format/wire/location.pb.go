@@ -257,7 +257,9 @@ type Configuration struct {
 	// The sites of the owner and of its nearest followers before repairs replaced any. A closed document returns there.
 	HomeSites []string `protobuf:"bytes,14,rep,name=home_sites,json=homeSites,proto3" json:"home_sites,omitempty"`
 	// The nodes that should keep the entries of their removed replicas, newest first. Some may be members again.
-	CopyHolders   []*Node `protobuf:"bytes,15,rep,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
+	CopyHolders []*Node `protobuf:"bytes,15,rep,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
+	// The request_id of the Delete that has deleted the document, or else of the Create that has created it, or 0.
+	RequestId     uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *Configuration) GetCopyHolders() []*Node {
 		return x.CopyHolders
 	}
 	return nil
+}
+
+func (x *Configuration) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 // Record is a location record. It is immutable, and its version is
@@ -693,7 +702,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xfe\x03\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\"\x9d\x04\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -711,7 +720,9 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"home_sites\x18\x0e \x03(\tR\thomeSites\x127\n" +
-	"\fcopy_holders\x18\x0f \x03(\v2\x14.bivane.wire.v1.NodeR\vcopyHolders\"~\n" +
+	"\fcopy_holders\x18\x0f \x03(\v2\x14.bivane.wire.v1.NodeR\vcopyHolders\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x10 \x01(\x06R\trequestId\"~\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +

@@ -55,6 +55,7 @@ type Message struct {
 	//	*Message_ComparisonRequest
 	//	*Message_StopToken
 	//	*Message_UnreachablePeers
+	//	*Message_LagReport
 	//	*Message_Reserve
 	//	*Message_Reservation
 	//	*Message_Chunk
@@ -340,6 +341,15 @@ func (x *Message) GetUnreachablePeers() *UnreachablePeers {
 	return nil
 }
 
+func (x *Message) GetLagReport() *LagReport {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LagReport); ok {
+			return x.LagReport
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetReserve() *Reserve {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Reserve); ok {
@@ -585,6 +595,10 @@ type Message_UnreachablePeers struct {
 	UnreachablePeers *UnreachablePeers `protobuf:"bytes,37,opt,name=unreachable_peers,json=unreachablePeers,proto3,oneof"`
 }
 
+type Message_LagReport struct {
+	LagReport *LagReport `protobuf:"bytes,38,opt,name=lag_report,json=lagReport,proto3,oneof"`
+}
+
 type Message_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,21,opt,name=reserve,proto3,oneof"`
 }
@@ -696,6 +710,8 @@ func (*Message_ComparisonRequest) isMessage_Body() {}
 func (*Message_StopToken) isMessage_Body() {}
 
 func (*Message_UnreachablePeers) isMessage_Body() {}
+
+func (*Message_LagReport) isMessage_Body() {}
 
 func (*Message_Reserve) isMessage_Body() {}
 
@@ -1128,7 +1144,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xb4\x13\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf0\x13\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1158,7 +1174,9 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\x12comparison_request\x18# \x01(\v2!.bivane.wire.v1.ComparisonRequestH\x00R\x11comparisonRequest\x12:\n" +
 	"\n" +
 	"stop_token\x18$ \x01(\v2\x19.bivane.wire.v1.StopTokenH\x00R\tstopToken\x12O\n" +
-	"\x11unreachable_peers\x18% \x01(\v2 .bivane.wire.v1.UnreachablePeersH\x00R\x10unreachablePeers\x123\n" +
+	"\x11unreachable_peers\x18% \x01(\v2 .bivane.wire.v1.UnreachablePeersH\x00R\x10unreachablePeers\x12:\n" +
+	"\n" +
+	"lag_report\x18& \x01(\v2\x19.bivane.wire.v1.LagReportH\x00R\tlagReport\x123\n" +
 	"\areserve\x18\x15 \x01(\v2\x17.bivane.wire.v1.ReserveH\x00R\areserve\x12?\n" +
 	"\vreservation\x18\x16 \x01(\v2\x1b.bivane.wire.v1.ReservationH\x00R\vreservation\x12-\n" +
 	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x127\n" +
@@ -1254,18 +1272,19 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*ComparisonRequest)(nil), // 26: bivane.wire.v1.ComparisonRequest
 	(*StopToken)(nil),         // 27: bivane.wire.v1.StopToken
 	(*UnreachablePeers)(nil),  // 28: bivane.wire.v1.UnreachablePeers
-	(*Reserve)(nil),           // 29: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 30: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 31: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),          // 32: bivane.wire.v1.ChunkAck
-	(*OperatorRequest)(nil),   // 33: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 34: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 35: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 36: bivane.wire.v1.SurveyResult
-	(*ShardSurvey)(nil),       // 37: bivane.wire.v1.ShardSurvey
-	(*ContentChunk)(nil),      // 38: bivane.wire.v1.ContentChunk
-	(*EarlyRead)(nil),         // 39: bivane.wire.v1.EarlyRead
-	(*Node)(nil),              // 40: bivane.wire.v1.Node
+	(*LagReport)(nil),         // 29: bivane.wire.v1.LagReport
+	(*Reserve)(nil),           // 30: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 31: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 32: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),          // 33: bivane.wire.v1.ChunkAck
+	(*OperatorRequest)(nil),   // 34: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 35: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 36: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 37: bivane.wire.v1.SurveyResult
+	(*ShardSurvey)(nil),       // 38: bivane.wire.v1.ShardSurvey
+	(*ContentChunk)(nil),      // 39: bivane.wire.v1.ContentChunk
+	(*EarlyRead)(nil),         // 40: bivane.wire.v1.EarlyRead
+	(*Node)(nil),              // 41: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	8,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1290,31 +1309,32 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	26, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
 	27, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
 	28, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
-	29, // 22: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	30, // 23: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	31, // 24: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	32, // 25: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
-	3,  // 26: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
-	4,  // 27: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	5,  // 28: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	6,  // 29: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	33, // 30: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	34, // 31: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	35, // 32: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	36, // 33: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	37, // 34: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
-	38, // 35: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	7,  // 36: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
-	39, // 37: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
-	2,  // 38: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 39: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	40, // 40: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 41: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	29, // 22: bivane.wire.v1.Message.lag_report:type_name -> bivane.wire.v1.LagReport
+	30, // 23: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	31, // 24: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	32, // 25: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	33, // 26: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
+	3,  // 27: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
+	4,  // 28: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	5,  // 29: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	6,  // 30: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	34, // 31: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	35, // 32: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	36, // 33: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	37, // 34: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	38, // 35: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
+	39, // 36: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	7,  // 37: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
+	40, // 38: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
+	2,  // 39: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 40: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	41, // 41: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 42: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1354,6 +1374,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_ComparisonRequest)(nil),
 		(*Message_StopToken)(nil),
 		(*Message_UnreachablePeers)(nil),
+		(*Message_LagReport)(nil),
 		(*Message_Reserve)(nil),
 		(*Message_Reservation)(nil),
 		(*Message_Chunk)(nil),

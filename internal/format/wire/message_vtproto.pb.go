@@ -241,6 +241,15 @@ func (m *Message_UnreachablePeers) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_LagReport) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_LagReport)(nil)
+	}
+	r := new(Message_LagReport)
+	r.LagReport = m.LagReport.CloneVT()
+	return r
+}
+
 func (m *Message_Reserve) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_Reserve)(nil)
@@ -1090,6 +1099,27 @@ func (m *Message_UnreachablePeers) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_LagReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_LagReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.LagReport != nil {
+		size, err := m.LagReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2052,6 +2082,18 @@ func (m *Message_UnreachablePeers) SizeVT() (n int) {
 	_ = l
 	if m.UnreachablePeers != nil {
 		l = m.UnreachablePeers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Message_LagReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LagReport != nil {
+		l = m.LagReport.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3470,6 +3512,47 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_UnreachablePeers{UnreachablePeers: v}
+			}
+			iNdEx = postIndex
+		case 38:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_LagReport); ok {
+				if err := oneof.LagReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LagReport{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_LagReport{LagReport: v}
 			}
 			iNdEx = postIndex
 		case 41:

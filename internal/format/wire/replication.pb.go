@@ -917,6 +917,112 @@ func (*ComparisonRequest) Descriptor() ([]byte, []int) {
 	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
+// LagReport tells a node of the voters of its groups that are far behind the sender, which leads those groups.
+type LagReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Voters        []*LaggingVoter        `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LagReport) Reset() {
+	*x = LagReport{}
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LagReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LagReport) ProtoMessage() {}
+
+func (x *LagReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LagReport.ProtoReflect.Descriptor instead.
+func (*LagReport) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LagReport) GetVoters() []*LaggingVoter {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+// LaggingVoter is repeated until the voter has caught up.
+type LaggingVoter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	HasCaughtUp   bool                   `protobuf:"varint,3,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaggingVoter) Reset() {
+	*x = LaggingVoter{}
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaggingVoter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaggingVoter) ProtoMessage() {}
+
+func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaggingVoter.ProtoReflect.Descriptor instead.
+func (*LaggingVoter) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LaggingVoter) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LaggingVoter) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *LaggingVoter) GetHasCaughtUp() bool {
+	if x != nil {
+		return x.HasCaughtUp
+	}
+	return false
+}
+
 // UnreachablePeers names the nodes that share a group with the sender and that it suspects. It replaces
 // the sender's previous list.
 type UnreachablePeers struct {
@@ -928,7 +1034,7 @@ type UnreachablePeers struct {
 
 func (x *UnreachablePeers) Reset() {
 	*x = UnreachablePeers{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1046,7 @@ func (x *UnreachablePeers) String() string {
 func (*UnreachablePeers) ProtoMessage() {}
 
 func (x *UnreachablePeers) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1059,7 @@ func (x *UnreachablePeers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreachablePeers.ProtoReflect.Descriptor instead.
 func (*UnreachablePeers) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnreachablePeers) GetNames() []string {
@@ -990,7 +1096,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1108,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1121,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetStatus() ReplicaStatus {
@@ -1105,7 +1211,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1223,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1236,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportBatch) GetReports() []*Report {
@@ -1211,7 +1317,14 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"stop_token\x18\x03 \x01(\x06R\tstopToken\"!\n" +
 	"\tStopToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"\x13\n" +
-	"\x11ComparisonRequest\"(\n" +
+	"\x11ComparisonRequest\"A\n" +
+	"\tLagReport\x124\n" +
+	"\x06voters\x18\x01 \x03(\v2\x1c.bivane.wire.v1.LaggingVoterR\x06voters\"c\n" +
+	"\fLaggingVoter\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\"\n" +
+	"\rhas_caught_up\x18\x03 \x01(\bR\vhasCaughtUp\"(\n" +
 	"\x10UnreachablePeers\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\xb0\x03\n" +
 	"\x06Report\x125\n" +
@@ -1259,7 +1372,7 @@ func file_bivane_wire_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(SignalKind)(0),           // 0: bivane.wire.v1.SignalKind
 	(ReplicaStatus)(0),        // 1: bivane.wire.v1.ReplicaStatus
@@ -1274,31 +1387,34 @@ var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(*QueryBatch)(nil),        // 10: bivane.wire.v1.QueryBatch
 	(*StopToken)(nil),         // 11: bivane.wire.v1.StopToken
 	(*ComparisonRequest)(nil), // 12: bivane.wire.v1.ComparisonRequest
-	(*UnreachablePeers)(nil),  // 13: bivane.wire.v1.UnreachablePeers
-	(*Report)(nil),            // 14: bivane.wire.v1.Report
-	(*ReportBatch)(nil),       // 15: bivane.wire.v1.ReportBatch
-	(*Record)(nil),            // 16: bivane.wire.v1.Record
-	(*KeyedRecord)(nil),       // 17: bivane.wire.v1.KeyedRecord
-	(*Configuration)(nil),     // 18: bivane.wire.v1.Configuration
-	(*ClusterEntry)(nil),      // 19: bivane.wire.v1.ClusterEntry
+	(*LagReport)(nil),         // 13: bivane.wire.v1.LagReport
+	(*LaggingVoter)(nil),      // 14: bivane.wire.v1.LaggingVoter
+	(*UnreachablePeers)(nil),  // 15: bivane.wire.v1.UnreachablePeers
+	(*Report)(nil),            // 16: bivane.wire.v1.Report
+	(*ReportBatch)(nil),       // 17: bivane.wire.v1.ReportBatch
+	(*Record)(nil),            // 18: bivane.wire.v1.Record
+	(*KeyedRecord)(nil),       // 19: bivane.wire.v1.KeyedRecord
+	(*Configuration)(nil),     // 20: bivane.wire.v1.Configuration
+	(*ClusterEntry)(nil),      // 21: bivane.wire.v1.ClusterEntry
 }
 var file_bivane_wire_v1_replication_proto_depIdxs = []int32{
 	2,  // 0: bivane.wire.v1.RaftMessage.entries:type_name -> bivane.wire.v1.Entry
 	0,  // 1: bivane.wire.v1.Signal.kind:type_name -> bivane.wire.v1.SignalKind
-	16, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
-	17, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
-	17, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
+	18, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
+	19, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
+	19, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
 	9,  // 5: bivane.wire.v1.QueryBatch.queries:type_name -> bivane.wire.v1.Query
-	1,  // 6: bivane.wire.v1.Report.status:type_name -> bivane.wire.v1.ReplicaStatus
-	16, // 7: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
-	18, // 8: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
-	19, // 9: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
-	14, // 10: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 6: bivane.wire.v1.LagReport.voters:type_name -> bivane.wire.v1.LaggingVoter
+	1,  // 7: bivane.wire.v1.Report.status:type_name -> bivane.wire.v1.ReplicaStatus
+	18, // 8: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
+	20, // 9: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
+	21, // 10: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
+	16, // 11: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_replication_proto_init() }
@@ -1314,7 +1430,7 @@ func file_bivane_wire_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_replication_proto_rawDesc), len(file_bivane_wire_v1_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

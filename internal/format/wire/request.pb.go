@@ -275,6 +275,8 @@ type Request struct {
 	IsFencedByClient bool `protobuf:"varint,32,opt,name=is_fenced_by_client,json=isFencedByClient,proto3" json:"is_fenced_by_client,omitempty"`
 	// If not 0, the request has also been sent in an EarlyRead, and the owner serves only one copy.
 	EarlyId uint64 `protobuf:"fixed64,45,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
+	// For Create and Delete: equal in all attempts, so that each recognizes the effect of another.
+	RequestId uint64 `protobuf:"fixed64,46,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -426,6 +428,13 @@ func (x *Request) GetIsFencedByClient() bool {
 func (x *Request) GetEarlyId() uint64 {
 	if x != nil {
 		return x.EarlyId
+	}
+	return 0
+}
+
+func (x *Request) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
 	}
 	return 0
 }
@@ -2325,7 +2334,8 @@ type Response struct {
 	Registered *Record `protobuf:"bytes,11,opt,name=registered,proto3" json:"registered,omitempty"`
 	// For a redirect: the responder reaches no quorum or not the owner, so another voter may do better.
 	IsCutOff bool `protobuf:"varint,40,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
-	// For ERROR_CODE_FENCED, the fence count for the operation. For Read, that for appends.
+	// For ERROR_CODE_FENCED, the fence count for the operation. For Read, that for appends. For a redirect, the count
+	// to which this attempt has raised it.
 	FenceCount uint64 `protobuf:"varint,43,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	// For Read: the seq of the current snapshot, and its Snapshot.is_opaque.
 	SnapshotSeq      uint64 `protobuf:"varint,60,opt,name=snapshot_seq,json=snapshotSeq,proto3" json:"snapshot_seq,omitempty"`
@@ -2934,9 +2944,11 @@ type Error struct {
 	// For UNAVAILABLE: every voter of the document was on a node that is now removed.
 	IsDocumentLost bool `protobuf:"varint,15,opt,name=is_document_lost,json=isDocumentLost,proto3" json:"is_document_lost,omitempty"`
 	// For DOCUMENT_TOO_LARGE in answer to a Backup: the size of the document.
-	SizeBytes     uint64 `protobuf:"varint,16,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizeBytes uint64 `protobuf:"varint,16,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// For DELETED: the request that has deleted the document, or 0 if that is unknown.
+	DeletionRequestId uint64 `protobuf:"fixed64,17,opt,name=deletion_request_id,json=deletionRequestId,proto3" json:"deletion_request_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -3014,6 +3026,13 @@ func (x *Error) GetIsDocumentLost() bool {
 func (x *Error) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Error) GetDeletionRequestId() uint64 {
+	if x != nil {
+		return x.DeletionRequestId
 	}
 	return 0
 }
@@ -3193,7 +3212,8 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xe5\t\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x84\n" +
+	"\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -3216,7 +3236,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x1d \x01(\rR\telapsedMs\x12-\n" +
 	"\x13is_fenced_by_client\x18  \x01(\bR\x10isFencedByClient\x12\x19\n" +
-	"\bearly_id\x18- \x01(\x06R\aearlyId\x120\n" +
+	"\bearly_id\x18- \x01(\x06R\aearlyId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18. \x01(\x06R\trequestId\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +
@@ -3441,7 +3463,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\x05 \x01(\x04R\n" +
-	"fenceCount\"\xf9\x01\n" +
+	"fenceCount\"\xa9\x02\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -3450,7 +3472,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12(\n" +
 	"\x10is_document_lost\x18\x0f \x01(\bR\x0eisDocumentLost\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x10 \x01(\x04R\tsizeBytes\"\xfc\x01\n" +
+	"size_bytes\x18\x10 \x01(\x04R\tsizeBytes\x12.\n" +
+	"\x13deletion_request_id\x18\x11 \x01(\x06R\x11deletionRequestId\"\xfc\x01\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +

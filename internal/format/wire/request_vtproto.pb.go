@@ -40,6 +40,7 @@ func (m *Request) CloneVT() *Request {
 	r.ElapsedMs = m.ElapsedMs
 	r.IsFencedByClient = m.IsFencedByClient
 	r.EarlyId = m.EarlyId
+	r.RequestId = m.RequestId
 	if rhs := m.RouteToken; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -885,6 +886,7 @@ func (m *Error) CloneVT() *Error {
 	r.RetryAfterMs = m.RetryAfterMs
 	r.IsDocumentLost = m.IsDocumentLost
 	r.SizeBytes = m.SizeBytes
+	r.DeletionRequestId = m.DeletionRequestId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -985,6 +987,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.EarlyId != 0 {
 		i -= 8
@@ -3478,6 +3488,14 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletionRequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletionRequestId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.SizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
 		i--
@@ -3747,6 +3765,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 3
 	}
 	if m.EarlyId != 0 {
+		n += 10
+	}
+	if m.RequestId != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -4729,6 +4750,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.SizeBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
 	}
+	if m.DeletionRequestId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5485,6 +5509,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EarlyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 46:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 2 {
@@ -10893,6 +10927,16 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionRequestId", wireType)
+			}
+			m.DeletionRequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletionRequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

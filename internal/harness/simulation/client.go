@@ -103,7 +103,7 @@ func (c *client) observeAppend(request *wire.Append) func(*wire.Response) {
 		allowed = append(allowed, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP)
 	}
 	firstEdit, through := &wire.Append{ClientId: c.name, FirstClientSeq: clientSeq, Edits: [][]byte{request.Edits[0]}}, c.Connection()
-	return c.wrapCallback(through.Node, false, func(response *wire.Response) {
+	return c.wrapCallback(through.Node, func(response *wire.Response) {
 		if through == c.Connection() {
 			c.checkError(response.Error, allowed...)
 		}

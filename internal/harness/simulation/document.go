@@ -57,11 +57,11 @@ func (d *document) isDeleted() bool { return d.group.Configuration().GetDeleted(
 
 // submitRequest sends request to node. done is not called if the node stops first.
 func (d *document) submitRequest(node *world.Node, request *wire.Request, done func(*wire.Response)) {
-	testbed.ConnectTo(node).Submit(d.id, request, d.wrapCallback(node, request.GetDelete() != nil, done))
+	testbed.ConnectTo(node).Submit(d.id, request, d.wrapCallback(node, done))
 }
 
 // wrapCallback adds the checks that hold for every response to a request that starts now.
-func (d *document) wrapCallback(node *world.Node, isDeletion bool, done func(*wire.Response)) func(*wire.Response) {
+func (d *document) wrapCallback(node *world.Node, done func(*wire.Response)) func(*wire.Response) {
 	didExist, wasDeleted, isAnswered := d.isCreated || d.group.Configuration() != nil, d.isDeleted(), false
 	return func(response *wire.Response) {
 		d.tracef("%s answers a client of %s: %v", node, d.key, summary{response})
@@ -74,8 +74,7 @@ func (d *document) wrapCallback(node *world.Node, isDeletion bool, done func(*wi
 			d.reportf("I6 created twice", "two requests created %s", d.id)
 		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND && didExist:
 			d.reportf("I6 false not found", "%s did not find %s", node, d.id)
-		// A deletion with an abandoned attempt cannot tell whether it was the one that took effect.
-		case wasDeleted && !isDeletion && (response.Error == nil || len(response.Acks) > 0):
+		case wasDeleted && (response.Error == nil || len(response.Acks) > 0):
 			d.reportf("I9 success after deletion", "%s served a request that began after the deletion of %s", node, d.id)
 		}
 		d.isCreated, isAnswered = d.isCreated || response.Created, true

@@ -148,7 +148,7 @@ func (r *overloadRun) addCaller(chooseDocument func() *document, request *wire.R
 	r.Dial(home, home, func() bool { return false }, func(connection testbed.Connection) { through = connection })
 	var sendRequest func(d *document, done func())
 	sendRequest = func(d *document, done func()) {
-		through.Submit(d.id, request.CloneVT(), d.wrapCallback(home, false, func(response *wire.Response) {
+		through.Submit(d.id, request.CloneVT(), d.wrapCallback(home, func(response *wire.Response) {
 			if d.checkError(response.Error); response.Error == nil {
 				done()
 			} else {

@@ -45,6 +45,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.recovery.HandleQueries(from, message)
 	case *wire.Message_UnreachablePeers:
 		w.recovery.HandleUnreachablePeers(from, body.UnreachablePeers.Names)
+	case *wire.Message_LagReport:
+		w.engine.HandleLagReport(body.LagReport)
 	case *wire.Message_StopToken:
 		w.recovery.HandleStopToken(from, message)
 	case *wire.Message_ComparisonRequest:

@@ -27,6 +27,9 @@ func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, requ
 func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
 	switch machine := replica.StateMachine().(type) {
 	case *document.Split:
+		if machine.RefuseOtherHistory(request.HistoryId, reply) {
+			return
+		}
 		if machine.NeedsFencing(request) {
 			machine.ExecuteFenced(request, reply, func(reply func(*wire.Response)) { w.serveDocument(replica, machine, from, request, reply) })
 		} else {
@@ -40,9 +43,6 @@ func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, requ
 func (w wiring) serveDocument(
 	replica *replication.Replica, split *document.Split, from *link.Peer, request *wire.Request, reply func(*wire.Response),
 ) {
-	if split.RefuseOtherHistory(request.HistoryId, reply) {
-		return
-	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Append:
 		split.Append(operation.Append, reply)
@@ -62,7 +62,7 @@ func (w wiring) serveDocument(
 	case *wire.Request_Locate, *wire.Request_Move:
 		if move := request.GetMove(); move != nil && move.Site != w.env.Self.Site {
 			// A redirect during another move would make the router resend every pending request of the document.
-			w.migrator.AwaitMoveEnd(replica, func() { w.moveDocument(replica, move.Site, reply) })
+			w.migrator.AwaitMoveEnd(replica, func() { w.moveDocument(replica, split, request, reply) })
 		} else {
 			found := &wire.Location{Reason: w.placer.DescribeReason(replica), SizeBytes: split.ContentBytes(), FenceCount: split.SnapshotFenceCount()}
 			w.locateGroup(replica, found, reply)
@@ -70,7 +70,7 @@ func (w wiring) serveDocument(
 	case *wire.Request_Relocate:
 		w.repairer.RelocateReplica(replica, operation.Relocate, reply)
 	case *wire.Request_Delete:
-		w.migrator.AwaitMoveEnd(replica, func() { w.deleteDocument(replica, reply) })
+		w.migrator.AwaitMoveEnd(replica, func() { w.deleteDocument(replica, request.RequestId, reply) })
 	default:
 		reply(newUnknownOperation())
 	}
@@ -105,22 +105,29 @@ func (w wiring) locateGroup(replica *replication.Replica, found *wire.Location, 
 }
 
 // moveDocument redirects after a move, so that the new owner answers the repeated request.
-func (w wiring) moveDocument(replica *replication.Replica, site string, reply func(*wire.Response)) {
-	w.placer.MoveToSite(replica, site, func(err error) {
+func (w wiring) moveDocument(replica *replication.Replica, split *document.Split, request *wire.Request, reply func(*wire.Response)) {
+	site := request.GetMove().Site
+	w.placer.MoveToSite(replica, site, func() bool { return split.IsFencedSince(request) }, func(err error) {
 		if err == nil || errors.Is(err, migration.ErrBusy) || errors.Is(err, migration.ErrAbandoned) {
 			reply(replication.NewRedirect())
-		} else {
-			reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, "the document cannot move to site %q: %v", site, err))
+			return
 		}
+		replica.ReplyWhenConfirmed(reply, func() *wire.Response {
+			// A move that is in progress may be that of an earlier attempt.
+			if !w.migrator.CanMove(replica) {
+				return replication.NewRedirect()
+			}
+			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, "the document cannot move to site %q: %v", site, err)
+		})
 	})
 }
 
-func (w wiring) deleteDocument(replica *replication.Replica, reply func(*wire.Response)) {
+func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, reply func(*wire.Response)) {
 	if !w.migrator.CanMove(replica) {
 		reply(replication.NewRedirect())
 		return
 	}
-	replica.ProposeConfiguration(func(next *wire.Configuration) { next.Deleted = true }, func(isApplied bool) {
+	replica.ProposeConfiguration(func(next *wire.Configuration) { next.Deleted, next.RequestId = true, requestID }, func(isApplied bool) {
 		if isApplied {
 			reply(&wire.Response{})
 		} else {
@@ -157,7 +164,7 @@ func (w wiring) CreateDocument(creation routing.Creation, done func(*wire.Record
 
 // ResolveLoss implements routing.Handler.
 func (w wiring) ResolveLoss(key string, known, registered *wire.Record, replacer *wire.Request, done func(*wire.Record, *wire.Error)) {
-	w.maintenance.ResolveLoss(directory.Loss{Key: key, Registered: registered, Newest: known}, replacer, done)
+	w.maintenance.ResolveLoss(directory.Loss{Key: key, Registered: registered, Newest: known, RequestID: replacer.GetRequestId()}, replacer, done)
 }
 
 // HandleEditorOpen implements routing.Handler.

@@ -49,7 +49,7 @@ type memberHealth int
 const (
 	memberUnreachable memberHealth = iota
 	memberDiskStalled
-	// memberDeficient is lost, or behind in a closed group.
+	// memberDeficient is lost, behind in a closed group, or far behind in an open one.
 	memberDeficient
 	// memberUnverified is on a node that may have restarted with an old or empty disk.
 	memberUnverified
@@ -63,7 +63,7 @@ func (r *Repairer) assessMember(key string, member *wire.Member) memberHealth {
 		return memberUnreachable
 	case !peer.IsAvailable():
 		return memberDiskStalled
-	case r.Recovery.IsDeficient(key, member.ReplicaId),
+	case r.Recovery.IsDeficient(key, member.ReplicaId), r.Engine.IsLagging(key, member.ReplicaId),
 		replica != nil && replica.IsOwner() && replica.MemberStatus(member.ReplicaId).IsLost:
 		return memberDeficient
 	case r.Recovery.IsUnverified(peer):

@@ -64,6 +64,7 @@ func (t *route) handleResponse(pending *pendingRequest, response *wire.Response)
 		pending.redirectCount++
 		t.router.statistics.Redirects++
 		t.handleFailure(pending, response)
+		pending.adoptFence(response.FenceCount)
 	case code == wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED:
 		t.failures.cause = response.Error
 		t.handleFailure(pending, response)
@@ -121,7 +122,7 @@ func (t *route) scheduleResend() {
 
 // CopyRequest returns a new attempt of request: the fields that reach the owner unchanged.
 func CopyRequest(request *wire.Request) *wire.Request {
-	return &wire.Request{Operation: request.Operation, HistoryId: request.HistoryId, FenceCount: request.FenceCount}
+	return &wire.Request{Operation: request.Operation, HistoryId: request.HistoryId, FenceCount: request.FenceCount, RequestId: request.RequestId}
 }
 
 // stampRequest returns an attempt of request that follows record. hasAbandoned says whether this node

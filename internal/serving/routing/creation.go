@@ -43,6 +43,10 @@ func (t *route) createDocument(creator *pendingRequest, isSpeculative bool, done
 }
 
 func (p *pendingRequest) hasCreated(record *wire.Record) bool {
+	if p.request.GetCreate() != nil {
+		// Any earlier attempt may have prepared the group, also at another router.
+		return record.GetConfiguration().GetRequestId() == p.request.RequestId
+	}
 	return record != nil && record.Configuration.GetGroupId() == p.createdGroupID
 }
 

@@ -39,7 +39,7 @@ func (a *arrival) serveOrForward() {
 	}
 	switch record := router.findRecord(key); {
 	case record.GetConfiguration().GetDeleted():
-		a.sendResponse(&wire.Response{Error: NewDeletedError()}, record)
+		a.sendResponse(&wire.Response{Error: NewDeletedError(record)}, record)
 	case a.mayForward(replica, record):
 		a.forwardRequest(record)
 	case replica != nil && a.lacksQuorum(replica):
@@ -115,8 +115,9 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 		if response.GetRecord() != nil {
 			router.engine.UpdateForwardingPointer(key, response.Record)
 			router.learnRecord(key, response.Record)
-		} else if a.isInDoubt && !isOwnersRefusal(response.GetError()) {
-			// The owner has failed or has no better record, so a replica here may be elected.
+		} else if a.isInDoubt && !isOwnersRefusal(response.GetError()) && response.GetFenceCount() == 0 {
+			// The owner has failed or has no better record, so a replica here may be elected. An attempt
+			// that has raised the fence returns to its router instead, which needs the new count.
 			a.dispatchRequest()
 			return
 		}

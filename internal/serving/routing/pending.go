@@ -55,6 +55,15 @@ func (p *pendingRequest) recordFailure(response *wire.Response) {
 	}
 }
 
+// adoptFence takes the count to which a redirected call has raised the fence, or 0. That fence excludes every
+// earlier call, and would otherwise exclude the next one too.
+func (p *pendingRequest) adoptFence(fenceCount uint64) {
+	if fenceCount > p.request.FenceCount {
+		p.request, p.effect = CopyRequest(p.request), effectPossible
+		p.request.FenceCount = fenceCount
+	}
+}
+
 // staysInFlight reports whether the call outlasts a change of the target. A large one would still occupy
 // the link if it were cancelled. The batch reads of recoveries stay unless an attempt has failed: they need
 // no order, and the burst of their responses is what makes a new owner overdue.
@@ -71,11 +80,11 @@ func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
 }
 
 // ResolveRetry corrects the response to a request whose earlier attempt may have taken effect, or still
-// may. If the document is deleted, a deletion has succeeded, and the outcome of an append is unknown.
+// may. If the document is deleted, the deletion that its tombstone names has succeeded, and the outcome of an append is unknown.
 // If it does not exist, no log could hold a fence, so the outcome of every write is unknown.
 func ResolveRetry(request *wire.Request, response *wire.Response) {
 	switch code := response.Error.GetCode(); {
-	case code == wire.ErrorCode_ERROR_CODE_DELETED && request.GetDelete() != nil:
+	case code == wire.ErrorCode_ERROR_CODE_DELETED && request.GetDelete() != nil && response.Error.DeletionRequestId == request.RequestId:
 		response.Error = nil
 	case code == wire.ErrorCode_ERROR_CODE_DELETED && request.GetAppend() != nil:
 		response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,

@@ -126,7 +126,7 @@ func (t *route) sendRequests() {
 // startAttempt enters routeSending, unless it fails the requests or finds no target.
 func (t *route) startAttempt() {
 	if t.record.GetConfiguration().GetDeleted() {
-		t.failRequests(t.requests, NewDeletedError())
+		t.failRequests(t.requests, NewDeletedError(t.record))
 		if !t.isClosed() {
 			// Their callbacks have added requests.
 			t.retryTimer.Reset(0)
@@ -192,7 +192,9 @@ func (t *route) followRecord(record *wire.Record) {
 	}
 }
 
-// NewDeletedError returns the error for any request to a deleted document.
-func NewDeletedError() *wire.Error {
-	return wire.NewError(wire.ErrorCode_ERROR_CODE_DELETED, "the document was deleted")
+// NewDeletedError returns the error for any request to the deleted document whose record is tombstone.
+func NewDeletedError(tombstone *wire.Record) *wire.Error {
+	failure := wire.NewError(wire.ErrorCode_ERROR_CODE_DELETED, "the document was deleted")
+	failure.DeletionRequestId = tombstone.Configuration.RequestId
+	return failure
 }

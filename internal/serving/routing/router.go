@@ -104,11 +104,19 @@ func GetTimeout(sizeBytes int) time.Duration {
 // GetTimeout. Requests for one key are first sent in order. done is called once and never from Submit;
 // responder is the peer that answered, or nil. The caller has admitted the request, or bounds its own.
 func (r *Router) Submit(key string, request *wire.Request, done func(response *wire.Response, responder *link.Peer)) {
+	r.AssignRequestID(request)
 	sizeBytes, receivedAt := request.SizeVT(), r.env.Clock.Now()-request.GetElapsed()
 	pending := pendingRequest{request: request, done: done, sizeBytes: sizeBytes, receivedAt: receivedAt, deadline: receivedAt + GetTimeout(sizeBytes)}
 	r.statistics.PendingRequests++
 	if !r.local.serveIfOwned(key, &pending) {
 		r.routeRequest(key, new(pending))
+	}
+}
+
+// AssignRequestID gives a creation or a deletion its request_id, before its first attempt.
+func (r *Router) AssignRequestID(request *wire.Request) {
+	if request.RequestId == 0 && (request.GetCreate() != nil || request.GetDelete() != nil) {
+		request.RequestId = r.env.NewID()
 	}
 }
 

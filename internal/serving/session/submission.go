@@ -44,6 +44,7 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 		m.env.Clock.AfterFunc(0, func() { done(&wire.Response{Error: failure}, nil) })
 		return
 	}
+	m.router.AssignRequestID(request)
 	submitted := submission{manager: m, key: key, request: request, done: done, receivedAt: m.env.Clock.Now() - request.GetElapsed()}
 	if !request.IsFencedByClient {
 		request.FenceCount = m.fenceCounts[submitted.getFenceID()]
