@@ -10,6 +10,8 @@ const (
 	halfSpeedDelay = 4 * time.Millisecond
 	// maxSlowdown gives each class its minimum share of a node that is always short of CPU.
 	maxSlowdown = 64
+	// maxPauseStep is how often a pause is computed again, because the delay that determines it changes.
+	maxPauseStep = 250 * time.Millisecond
 	// editActivityPeriod is how long after an edit the node expects another.
 	editActivityPeriod = 2 * time.Second
 )
@@ -66,6 +68,6 @@ func (c *Controller) runSteps(class Class) {
 	}
 	if len(p.steps) > 0 {
 		remaining := p.sliceStartedAt + c.GetInterval(class, p.usedCost) - now
-		c.config.Clock.Schedule(max(remaining, time.Microsecond), func() { c.runSteps(class) })
+		c.config.Clock.Schedule(min(max(remaining, time.Microsecond), maxPauseStep), func() { c.runSteps(class) })
 	}
 }
