@@ -1,0 +1,62 @@
+package fabric_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/operations"
+)
+
+// This follows the runbook for BivaneDocumentsUnreachable.
+func TestOriginalDisksReturnAfterARevivalIfEachNodeIsDrainedFirst(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Second)
+	emptied := c.listHolders()
+	var images []world.Image
+	for _, node := range emptied {
+		node.Crash()
+		images = append(images, node.Disk.CopyImage())
+		node.Disk.Wipe()
+		node.Start()
+	}
+	c.RunFor(10 * time.Second)
+	inspectedCount, revivedCount := 0, 0
+	for index := range location.ShardCount {
+		c.startInspection(location.ShardKey(index), true, func(diagnosis *wire.Diagnosis) {
+			if inspectedCount++; diagnosis.Condition == wire.Condition_CONDITION_REVIVED {
+				revivedCount++
+			}
+		})
+	}
+	require.True(t, c.RunUntil(2*time.Minute, func() bool { return inspectedCount == location.ShardCount }))
+	require.Positive(t, revivedCount)
+
+	waitForStatus := func(isExpected func(*wire.ClusterStatus) bool) {
+		for deadline := c.Now() + 2*time.Minute; !isExpected(c.collectStatus()); c.RunFor(2 * time.Second) {
+			require.Less(t, c.Now(), deadline)
+		}
+	}
+	for index, node := range emptied {
+		target := &wire.Target{Node: node.Self.Name}
+		require.NoError(t, c.setDraining(target, true))
+		waitForStatus(func(status *wire.ClusterStatus) bool {
+			listed := findNodeStatus(status, node.Self.Name)
+			return listed.State == operations.StateDraining && listed.Replicas == 0
+		})
+		node.Disk.RollBack(images[index])
+		node.Start()
+		for deadline := c.Now() + time.Minute; c.setDraining(target, false) != nil; c.RunFor(time.Second) {
+			require.Less(t, c.Now(), deadline)
+		}
+	}
+	waitForStatus(func(status *wire.ClusterStatus) bool {
+		return status.UnavailableSplits+status.UnderReplicatedSplits == 0
+	})
+	require.Equal(t, []string{"a"}, c.readEdits(6, 0))
+}
