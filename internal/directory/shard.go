@@ -163,8 +163,8 @@ func (s *Shard) NotifyApplied() {
 
 func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Record) {
 	for _, update := range command.Updates {
-		if isUpdateOf(update.Record, s.FindRecord(update.Key)) {
-			s.replica.Values().Set(recordPrefix+update.Key, disk.Encode(update.Record))
+		if known := s.FindRecord(update.Key); isUpdateOf(update.Record, known) || isMissedRegistration(update.Record, known) {
+			s.storeRecord(update, known)
 		}
 	}
 	if group := command.Abort; group != nil {
@@ -178,24 +178,35 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 		registered = s.FindRecord(group.Key)
 		// A compare-and-set, in which the zero version stands for a free name.
 		if location.VersionOf(registered) == location.VersionOf(command.Replaced) && !isAborted {
-			if registered == nil {
-				s.recordCount++
-			}
+			s.storeRecord(group, registered)
 			registered = group.Record
-			s.replica.Values().Set(recordPrefix+group.Key, disk.Encode(registered))
 		}
 	}
 	return registered
+}
+
+// isMissedRegistration reports whether the shard has lost the registration of record's group in a revival.
+// Only a group that has started sends updates, and it starts only after its registration.
+func isMissedRegistration(record, registered *wire.Record) bool {
+	return registered == nil || record.Configuration.CreatedByRestore && !registered.Configuration.Deleted &&
+		record.Configuration.Generation > registered.Configuration.Generation
+}
+
+// storeRecord writes the count together with the record, because a command that is applied again adds none.
+func (s *Shard) storeRecord(group *wire.KeyedRecord, previous *wire.Record) {
+	s.replica.Values().Set(recordPrefix+group.Key, disk.Encode(group.Record))
+	if previous == nil {
+		s.recordCount++
+		s.replica.Values().Set(countName, binary.AppendUvarint(nil, s.recordCount))
+	}
 }
 
 func makeAbortName(group *wire.KeyedRecord) string {
 	return string(binary.BigEndian.AppendUint64([]byte(abortPrefix), group.Record.Configuration.GroupId)) + group.Key
 }
 
-// Checkpoint implements replication.StateMachine.
-func (s *Shard) Checkpoint() {
-	s.replica.Values().Set(countName, binary.AppendUvarint(nil, s.recordCount))
-}
+// Checkpoint implements replication.StateMachine. A shard has no unwritten state.
+func (s *Shard) Checkpoint() {}
 
 // StopOwnership implements replication.StateMachine.
 func (s *Shard) StopOwnership() {

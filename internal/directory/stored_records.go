@@ -20,13 +20,25 @@ const (
 
 // PublishStoredRecords calls done when the home shards have committed the configuration of every document that
 // this node stores, or a later one. It needs neither an owner nor a recovery, because a stored record is committed.
-func (d *Directory) PublishStoredRecords(done func()) { d.scanStoredRecords("", nil, done) }
+func (d *Directory) PublishStoredRecords(done func()) {
+	d.scanStoredRecords("", nil, func(_ string, state *wire.ReplicaState) bool {
+		// The creation has registered the configuration with index 1.
+		return state.Record.Configuration.Index > 1 && !replication.IsPublished(state)
+	}, done)
+}
 
-func (d *Directory) scanStoredRecords(startKey string, updates []*wire.KeyedRecord, done func()) {
+// RepublishStoredRecords is PublishStoredRecords for the documents of some home shards, which may have lost
+// what they had committed.
+func (d *Directory) RepublishStoredRecords(hasShardKey map[string]bool, done func()) {
+	d.scanStoredRecords("", nil, func(key string, _ *wire.ReplicaState) bool { return hasShardKey[location.HomeShardKey(key)] }, done)
+}
+
+func (d *Directory) scanStoredRecords(
+	startKey string, updates []*wire.KeyedRecord, isSelected func(key string, state *wire.ReplicaState) bool, done func(),
+) {
 	scannedCount := 0
 	d.engine.ScanStates(startKey, func(key string, state *wire.ReplicaState) bool {
-		// The creation has registered the configuration with index 1.
-		if !location.IsShardKey(key) && state.Record.Configuration.Index > 1 && !replication.IsPublished(state) {
+		if !location.IsShardKey(key) && isSelected(key, state) {
 			updates = append(updates, &wire.KeyedRecord{Key: key, Record: state.Record})
 		}
 		startKey = key + "\x00"
@@ -37,9 +49,9 @@ func (d *Directory) scanStoredRecords(startKey string, updates []*wire.KeyedReco
 	case scannedCount < storedScanSize:
 		d.writeUpdates(updates, done)
 	case len(updates) >= maxStoredUpdateCount:
-		d.writeUpdates(updates, func() { d.scanStoredRecords(startKey, nil, done) })
+		d.writeUpdates(updates, func() { d.scanStoredRecords(startKey, nil, isSelected, done) })
 	default:
-		d.env.Clock.AfterFunc(time.Millisecond, func() { d.scanStoredRecords(startKey, updates, done) })
+		d.env.Clock.AfterFunc(time.Millisecond, func() { d.scanStoredRecords(startKey, updates, isSelected, done) })
 	}
 }
 

@@ -205,7 +205,9 @@ type MaintenanceResult struct {
 	Diagnosis *Diagnosis             `protobuf:"bytes,2,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	Sites     []string               `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	// For list_sites: the node's wire format, which determines the fields of a document. Earlier releases omit it.
-	WireVersion   uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
+	WireVersion uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
+	// For list_sites: why the home shards may not list every document, or empty.
+	ListingGap    string `protobuf:"bytes,5,opt,name=listing_gap,json=listingGap,proto3" json:"listing_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *MaintenanceResult) GetWireVersion() uint32 {
 		return x.WireVersion
 	}
 	return 0
+}
+
+func (x *MaintenanceResult) GetListingGap() string {
+	if x != nil {
+		return x.ListingGap
+	}
+	return ""
 }
 
 // Inspection finds out whether a group has lost its quorum permanently.
@@ -515,12 +524,14 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"list_sites\x18\x04 \x01(\bH\x00R\tlistSites\x12\x1d\n" +
 	"\n" +
 	"entry_site\x18\x05 \x01(\tR\tentrySiteB\v\n" +
-	"\toperation\"\xbb\x01\n" +
+	"\toperation\"\xdc\x01\n" +
 	"\x11MaintenanceResult\x124\n" +
 	"\bresponse\x18\x01 \x01(\v2\x18.bivane.wire.v1.ResponseR\bresponse\x127\n" +
 	"\tdiagnosis\x18\x02 \x01(\v2\x19.bivane.wire.v1.DiagnosisR\tdiagnosis\x12\x14\n" +
 	"\x05sites\x18\x03 \x03(\tR\x05sites\x12!\n" +
-	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\"T\n" +
+	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\x12\x1f\n" +
+	"\vlisting_gap\x18\x05 \x01(\tR\n" +
+	"listingGap\"T\n" +
 	"\n" +
 	"Inspection\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x16\n" +

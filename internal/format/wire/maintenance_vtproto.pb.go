@@ -78,6 +78,7 @@ func (m *MaintenanceResult) CloneVT() *MaintenanceResult {
 	r.Response = m.Response.CloneVT()
 	r.Diagnosis = m.Diagnosis.CloneVT()
 	r.WireVersion = m.WireVersion
+	r.ListingGap = m.ListingGap
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -300,6 +301,13 @@ func (m *MaintenanceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ListingGap) > 0 {
+		i -= len(m.ListingGap)
+		copy(dAtA[i:], m.ListingGap)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ListingGap)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.WireVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WireVersion))
@@ -602,6 +610,10 @@ func (m *MaintenanceResult) SizeVT() (n int) {
 	}
 	if m.WireVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WireVersion))
+	}
+	l = len(m.ListingGap)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1055,6 +1067,38 @@ func (m *MaintenanceResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListingGap", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListingGap = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -156,6 +156,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	}
 	f.initializer.Resume()
 	f.directory.FindForgottenReplicas(config.InitialShards)
+	f.maintenance.FollowShardRevivals()
 	return f
 }
 

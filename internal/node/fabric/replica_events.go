@@ -70,6 +70,8 @@ func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wir
 		// Its voters are far apart, so an election would add much to each creation.
 		replica.Pin()
 		w.repairer.HandleShardOwnership()
+		// Earlier releases did not announce a revival.
+		w.maintenance.AnnounceShardRevival(replica)
 	} else {
 		w.startDocumentOwnership(replica, cause, previousSite)
 	}

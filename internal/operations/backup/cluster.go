@@ -108,12 +108,16 @@ func (c *Cluster) recordFailure(key string, err error) error {
 	if _, isFatal := errors.AsType[callError](err); err == nil || isFatal {
 		return err
 	}
+	c.addFailure(fmt.Sprintf("%s: %v", describeKey(key), err))
+	return nil
+}
+
+func (c *Cluster) addFailure(description string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.Progress.FailureCount.Add(1) <= maxListedFailures {
-		c.failures = append(c.failures, fmt.Sprintf("%s: %v", describeKey(key), err))
+		c.failures = append(c.failures, description)
 	}
-	return nil
 }
 
 // ListFailures returns the first errors of the documents and home shards that have failed.

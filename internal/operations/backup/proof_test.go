@@ -119,3 +119,17 @@ func TestDocumentWithASnapshotAndNoWindowIsRecognized(t *testing.T) {
 		require.Equal(t, expected, LacksClientWindows(&archive.Document{Parts: [][]byte{disk.Encode(part)}}), "%v", part)
 	}
 }
+
+func TestBackupIsIncompleteWhileTheHomeShardsMayLackDocuments(t *testing.T) {
+	cluster := newFakeCluster(link.WireVersion, servePages(func() uint64 { return 1 }))
+	callNode := cluster.Call
+	cluster.Call = func(ctx context.Context, call *wire.MaintenanceCall) (*wire.MaintenanceResult, error) {
+		result, err := callNode(ctx, call)
+		result.ListingGap = "a node is down"
+		return result, err
+	}
+	summary, err := archive.Scan(writeFile(t, cluster), func(*archive.Document) error { return nil })
+	require.NoError(t, err)
+	require.EqualValues(t, 1, summary.DocumentCount)
+	require.Equal(t, []string{"documents may be missing, because a node is down"}, summary.Failures)
+}

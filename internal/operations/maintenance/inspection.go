@@ -9,6 +9,8 @@ import (
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 // shardLookupTimeout is the time in which the overlay converges after a fault (P5).
@@ -27,6 +29,9 @@ type inspection struct {
 	outstandingCount int
 	// isRepeated is true once the members have been asked a second time.
 	isRepeated bool
+	// hasRereadRecord is true once rereadRecord has run, and recordError is why it has failed.
+	hasRereadRecord bool
+	recordError     error
 }
 
 type answer struct {
@@ -72,17 +77,32 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 // findShardRecord repeats the lookup of a home shard until deadline. One empty result proves nothing: the node
 // at the shard's position may have an empty disk, and know only some of its ring neighbours yet.
 func (e *Executor) findShardRecord(key string, deadline time.Duration, done func(record *wire.Record, lookupFailure string)) {
-	e.Overlay.Route(location.Position(key), wire.NewLookupMessage(key, true), callTimeout, func(reply *wire.Message, _ int, err error) {
+	e.Overlay.Route(location.Position(key), wire.NewLookupMessage(key, true), callTimeout, func(reply *wire.Message, _ int, _ error) {
 		switch record := reply.GetLookupResult().GetShardRecord(); {
 		case record != nil:
 			done(record, "")
 		case e.Env.Clock.Now() < deadline:
 			e.Env.Clock.AfterFunc(pollInterval, func() { e.findShardRecord(key, deadline, done) })
-		case err != nil:
-			done(nil, err.Error())
 		default:
-			done(nil, "the sites at the home shard's position have none")
+			e.searchAllNodes(key, func(record *wire.Record) { done(record, "no reachable node has one") })
 		}
+	})
+}
+
+// searchAllNodes finds a home shard whose surviving replicas are not next to its position on the ring.
+func (e *Executor) searchAllNodes(shardKey string, done func(*wire.Record)) {
+	e.Overlay.CrawlSites(func(reached, _ []*overlay.Site) {
+		var nodes []*overlay.Node
+		for _, site := range reached {
+			nodes = append(nodes, site.Nodes()...)
+		}
+		var newest *wire.Record
+		host.RunForEach(nodes, func(node *overlay.Node, finish func()) {
+			e.Links.GetPeer(node.Node).Call(wire.NewLookupMessage(shardKey, false), callTimeout, func(reply *wire.Message, _ error) {
+				newest = location.Newest(newest, reply.GetLookupResult().GetShardRecord())
+				finish()
+			})
+		}, func() { done(newest) })
 	})
 }
 
@@ -108,9 +128,33 @@ func (i *inspection) queryMembers() {
 			}
 		}
 	}
-	if i.outstandingCount == 0 {
-		i.done(required)
+	if i.outstandingCount > 0 {
+		return
 	}
+	if !i.hasRereadRecord && i.hasRevivedHomeShard(i.key) && i.lacksQuorumPermanently(required) {
+		i.rereadRecord()
+		return
+	}
+	i.done(required)
+}
+
+func (i *inspection) lacksQuorumPermanently(answers []*answer) bool {
+	diagnosis, _ := i.diagnoseGroup(answers)
+	return diagnosis.Condition == wire.Condition_CONDITION_REVIVABLE || diagnosis.Condition == wire.Condition_CONDITION_DESTROYED
+}
+
+// rereadRecord finds a move that the revived home shard had missed.
+func (i *inspection) rereadRecord() {
+	i.hasRereadRecord = true
+	i.awaitReregistration(func(err error) {
+		i.Directory.ReadHomeShard(i.key, func(registered *wire.Record, failure *wire.Error) {
+			i.newest, i.recordError = location.Newest(i.newest, registered), err
+			if failure != nil {
+				i.recordError = fmt.Errorf("its home shard does not answer: %s", failure.Message)
+			}
+			i.queryMembers()
+		})
+	})
 }
 
 func (i *inspection) queryMember(member *wire.Member) {
@@ -143,6 +187,9 @@ func (i *inspection) diagnoseGroup(answers []*answer) (diagnosis *wire.Diagnosis
 	absent := slices.DeleteFunc(slices.Clone(answers), (*answer).isPresent)
 	if location.HasQuorum(configuration, isPresent) && (!location.IsShardKey(i.key) || len(absent) < 2) {
 		return &wire.Diagnosis{}, nil
+	}
+	if i.recordError != nil && !configuration.Deleted {
+		return newUndecided("%v", i.recordError), nil
 	}
 	diagnosis = &wire.Diagnosis{Condition: wire.Condition_CONDITION_DESTROYED}
 	for _, candidate := range answers {

@@ -29,6 +29,8 @@ const (
 	requestCost      = 500 * time.Microsecond
 	readCostPerByte  = 5 * time.Nanosecond
 	writeCostPerByte = 20 * time.Nanosecond
+	// maxRequestCost keeps the pause of a busy node after one large part below the command's timeout.
+	maxRequestCost = time.Second
 )
 
 // Executor runs maintenance calls on the event loop.
@@ -42,6 +44,8 @@ type Executor struct {
 	Cache      *cache.Cache
 	Directory  *directory.Directory
 	Placer     *placement.Placer
+
+	reregistration reregistration
 }
 
 // Execute runs call at the pace of background work, and calls done exactly once.
@@ -50,7 +54,7 @@ func (e *Executor) Execute(call *wire.MaintenanceCall, done func(*wire.Maintenan
 		e.runCall(call, done)
 		return
 	}
-	e.Env.Admission.Defer(admission.Background, requestCost+writeCostPerByte*time.Duration(call.SizeVT()), func() {
+	e.Env.Admission.Defer(admission.Background, min(maxRequestCost, requestCost+writeCostPerByte*time.Duration(call.SizeVT())), func() {
 		e.runCall(call, func(result *wire.MaintenanceResult) {
 			e.Env.Admission.Defer(admission.Background, readCostPerByte*time.Duration(result.SizeVT()), func() { done(result) })
 		})
@@ -116,7 +120,12 @@ func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
 				result.Sites = append(result.Sites, site.Name())
 			}
 		}
-		done(result)
+		e.awaitReregistration(func(err error) {
+			if err != nil {
+				result.ListingGap = err.Error()
+			}
+			done(result)
+		})
 	})
 }
 

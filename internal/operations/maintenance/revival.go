@@ -105,6 +105,8 @@ func (e *Executor) HandleRevive(from *link.Peer, message *wire.Message) {
 	} else {
 		if split, isSplit := replica.StateMachine().(*document.Split); isSplit {
 			response.Page.Seq = split.Seq()
+		} else {
+			e.AnnounceShardRevival(replica)
 		}
 		e.Env.Logger.Warn("revived a group from this replica; later acknowledged writes may be lost",
 			"key", message.Key, "seq", response.Page.Seq)

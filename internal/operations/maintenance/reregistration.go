@@ -1,0 +1,152 @@
+package maintenance
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
+)
+
+// The survivor of a home shard may have missed creations and moves. After its revival every node therefore
+// registers its documents again, and until all have, a record in that shard does not prove where a document is (I9).
+
+const (
+	// revivalKeyPrefix and a home shard's key name the cluster entry whose version is the shard's generation.
+	revivalKeyPrefix = "revival/"
+	// reregisteredKeyPrefix and a node's name name the entry for the revivals after which it has registered its documents.
+	reregisteredKeyPrefix = "reregistered/"
+	// reregistrationDelay lets one scan of the store serve the home shards that a command revives together.
+	reregistrationDelay = 500 * time.Millisecond
+	// reregistrationTimeout is how long a command waits for the other nodes.
+	reregistrationTimeout = 10 * time.Second
+)
+
+type reregistration struct {
+	// startedVersions holds, for each revival entry, the version for which this boot has started a scan.
+	startedVersions  map[string]uint64
+	runningScanCount int
+	// confirmedDigest identifies the revivals for which every node was found to have finished.
+	confirmedDigest string
+	// waiters share one check of the other nodes.
+	waiters []func(error)
+}
+
+// FollowShardRevivals registers this node's documents again after each revival of their home shard, also one
+// that happened while the node was down.
+func (e *Executor) FollowShardRevivals() {
+	e.reregistration.startedVersions = map[string]uint64{}
+	timer := e.Env.Clock.NewTimer(e.reregisterDocuments)
+	e.Membership.Subscribe(revivalKeyPrefix, func(*wire.ClusterEntry) { timer.RunWithin(reregistrationDelay) })
+	if revivals := e.Membership.ListEntries(revivalKeyPrefix); e.hasReregistered(e.Env.Self, digestRevivals(revivals)) {
+		for _, entry := range revivals {
+			e.reregistration.startedVersions[entry.Key] = entry.Version
+		}
+	} else if len(revivals) > 0 {
+		timer.RunWithin(0)
+	}
+}
+
+// AnnounceShardRevival does nothing for a home shard that has never been revived.
+func (e *Executor) AnnounceShardRevival(shard *replication.Replica) {
+	if generation := shard.Configuration().Generation; generation > 0 {
+		e.Membership.MergeEntries(&wire.ClusterEntry{Key: revivalKeyPrefix + shard.Key(), Version: generation})
+	}
+}
+
+func digestRevivals(revivals []*wire.ClusterEntry) string {
+	digest := xxhash.New()
+	for _, entry := range revivals {
+		_, _ = digest.Write(disk.Encode(entry)) // A hash does not fail.
+	}
+	return string(binary.BigEndian.AppendUint64(nil, digest.Sum64()))
+}
+
+func (e *Executor) hasReregistered(node *wire.Node, digest string) bool {
+	return string(e.Membership.GetEntry(reregisteredKeyPrefix+node.Name).GetValue()) == digest
+}
+
+func (e *Executor) reregisterDocuments() {
+	state, hasShardKey := &e.reregistration, map[string]bool{}
+	for _, entry := range e.Membership.ListEntries(revivalKeyPrefix) {
+		if entry.Version > state.startedVersions[entry.Key] {
+			state.startedVersions[entry.Key] = entry.Version
+			hasShardKey[strings.TrimPrefix(entry.Key, revivalKeyPrefix)] = true
+		}
+	}
+	if len(hasShardKey) == 0 {
+		return
+	}
+	state.runningScanCount++
+	e.Directory.RepublishStoredRecords(hasShardKey, func() {
+		state.runningScanCount--
+		e.announceReregistration()
+	})
+}
+
+func (e *Executor) announceReregistration() {
+	state, revivals := &e.reregistration, e.Membership.ListEntries(revivalKeyPrefix)
+	finished := &wire.ClusterEntry{Key: reregisteredKeyPrefix + e.Env.Self.Name, Value: []byte(digestRevivals(revivals))}
+	for _, entry := range revivals {
+		if state.runningScanCount > 0 || entry.Version > state.startedVersions[entry.Key] {
+			return
+		}
+		finished.Version += entry.Version
+	}
+	e.Membership.MergeEntries(finished)
+}
+
+func (e *Executor) hasRevivedHomeShard(key string) bool {
+	return !location.IsShardKey(key) && e.Membership.GetEntry(revivalKeyPrefix+location.HomeShardKey(key)) != nil
+}
+
+// awaitReregistration reports an error unless, within reregistrationTimeout, every node that is not removed
+// has registered its documents since the last revival of a home shard.
+func (e *Executor) awaitReregistration(done func(error)) {
+	state := &e.reregistration
+	if revivals := e.Membership.ListEntries(revivalKeyPrefix); len(revivals) == 0 || digestRevivals(revivals) == state.confirmedDigest {
+		done(nil)
+		return
+	}
+	if state.waiters = append(state.waiters, done); len(state.waiters) > 1 {
+		return
+	}
+	e.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
+		e.pollReregistration(append(reached, unreachable...), e.Env.Clock.Now()+reregistrationTimeout)
+	})
+}
+
+func (e *Executor) pollReregistration(sites []*overlay.Site, deadline time.Duration) {
+	state, digest := &e.reregistration, digestRevivals(e.Membership.ListEntries(revivalKeyPrefix))
+	err := e.checkReregistration(sites, digest)
+	if err != nil && e.Env.Clock.Now() < deadline {
+		e.Env.Clock.AfterFunc(pollInterval, func() { e.pollReregistration(sites, deadline) })
+		return
+	}
+	if err == nil {
+		state.confirmedDigest = digest
+	}
+	waiters := state.waiters
+	state.waiters = nil
+	for _, done := range waiters {
+		done(err)
+	}
+}
+
+func (e *Executor) checkReregistration(sites []*overlay.Site, digest string) error {
+	for _, site := range sites {
+		for _, node := range site.Nodes() {
+			if !e.hasReregistered(node.Node, digest) && !e.Membership.IsLost(node.Node) {
+				return fmt.Errorf("node %q has not registered its documents since a home shard was revived: start it, or declare it lost", node.Node.Name)
+			}
+		}
+	}
+	return nil
+}
