@@ -20,14 +20,14 @@ func getAddedFlags(request *wire.Append, state *wire.DocumentState) uint32 {
 	return request.Flags
 }
 
-// confirmAfterKeepingDeleted commits wire.FlagKeepDeleted, and then runs the read.
-func (s *Split) confirmAfterKeepingDeleted(request *wire.Read, reply func(*wire.Response)) {
+// confirmAfterAddingFlags commits the flags of request, and then runs the read.
+func (s *Split) confirmAfterAddingFlags(request *wire.Read, reply func(*wire.Response)) {
 	if failure := s.checkRestored(); failure != nil {
 		reply(&wire.Response{Error: failure})
 		return
 	}
-	if p := s.getPipeline(); p.state.Flags&wire.FlagKeepDeleted == 0 {
-		p.addFlags(s.reserveBatch(editOverheadBytes), wire.FlagKeepDeleted)
+	if p := s.getPipeline(); request.GetFlags()&^p.state.Flags != 0 {
+		p.addFlags(s.reserveBatch(editOverheadBytes), request.GetFlags())
 	}
 	s.awaitPipeline(waiterFunc(func(isApplied bool) {
 		if isApplied && s.pipeline != nil {

@@ -16,6 +16,9 @@ const (
 
 // checkEdit returns why data cannot be the next edit.
 func (s *Split) checkEdit(data []byte, request *wire.Append) *wire.Error {
+	if failure := s.checkSnapshotGuard(request.SnapshotGuard, uint64(len(data))); failure != nil {
+		return failure
+	}
 	state, isYjs := s.pipeline.state, request.Flags&wire.FlagYjs != 0
 	switch {
 	case needsStaging(data) && (!isYjs || len(request.Edits) > 1 || len(data) > service.MaxDocumentBytes):

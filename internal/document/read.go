@@ -17,8 +17,8 @@ const (
 
 // Confirm replies with the linearizable state of the document, which names its content but has none.
 func (s *Split) Confirm(request *wire.Read, reply func(*wire.Response)) {
-	if request.KeepDeleted && s.state.Flags&wire.FlagKeepDeleted == 0 {
-		s.confirmAfterKeepingDeleted(request, reply)
+	if request.GetFlags()&^s.state.Flags != 0 {
+		s.confirmAfterAddingFlags(request, reply)
 		return
 	}
 	s.log.ReplyWhenConfirmed(reply, func() *wire.Response {

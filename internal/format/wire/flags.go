@@ -9,3 +9,14 @@ const (
 
 // HasYjsContent reports whether a document with flags is known to hold Yjs updates.
 func HasYjsContent(flags uint32) bool { return flags&(FlagYjs|FlagYjsWriter) != 0 }
+
+// GetFlags returns the flags that are committed before the read.
+func (r *Read) GetFlags() (flags uint32) {
+	if r.KeepDeleted {
+		flags |= FlagKeepDeleted
+	}
+	if r.MarksYjs {
+		flags |= FlagYjs
+	}
+	return flags
+}

@@ -744,7 +744,9 @@ type Append struct {
 	// The gateway has generated client_id for this one request, so it chooses known_seq itself.
 	IsAnonymous bool `protobuf:"varint,23,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
 	// For an append in a session: the initial Request.elapsed_ms.
-	ElapsedMs     uint32 `protobuf:"varint,24,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs uint32 `protobuf:"varint,24,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// Set if the only edit is what an application's snapshot adds to a Yjs document.
+	SnapshotGuard *SnapshotGuard `protobuf:"bytes,30,opt,name=snapshot_guard,json=snapshotGuard,proto3" json:"snapshot_guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +893,85 @@ func (x *Append) GetElapsedMs() uint32 {
 	return 0
 }
 
+func (x *Append) GetSnapshotGuard() *SnapshotGuard {
+	if x != nil {
+		return x.SnapshotGuard
+	}
+	return nil
+}
+
+// SnapshotGuard describes the snapshot that follows an Append. The owner refuses the edit with
+// EXPECTED_SEQ_MISMATCH if that is fenced or obsolete, and with DOCUMENT_TOO_LARGE if it would not fit.
+type SnapshotGuard struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Seq       uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Unset unless the client has chosen the snapshot's Request.fence_count.
+	FenceCount *uint64 `protobuf:"varint,3,opt,name=fence_count,json=fenceCount,proto3,oneof" json:"fence_count,omitempty"`
+	// The snapshot also replaces the edit if that gets seq + 1.
+	ReplacesNextEdit bool `protobuf:"varint,4,opt,name=replaces_next_edit,json=replacesNextEdit,proto3" json:"replaces_next_edit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SnapshotGuard) Reset() {
+	*x = SnapshotGuard{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotGuard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotGuard) ProtoMessage() {}
+
+func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotGuard.ProtoReflect.Descriptor instead.
+func (*SnapshotGuard) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SnapshotGuard) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *SnapshotGuard) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *SnapshotGuard) GetFenceCount() uint64 {
+	if x != nil && x.FenceCount != nil {
+		return *x.FenceCount
+	}
+	return 0
+}
+
+func (x *SnapshotGuard) GetReplacesNextEdit() bool {
+	if x != nil {
+		return x.ReplacesNextEdit
+	}
+	return false
+}
+
 // CompactedSize is the size of a snapshot of the edits up to seq and the appended one.
 type CompactedSize struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -902,7 +983,7 @@ type CompactedSize struct {
 
 func (x *CompactedSize) Reset() {
 	*x = CompactedSize{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +995,7 @@ func (x *CompactedSize) String() string {
 func (*CompactedSize) ProtoMessage() {}
 
 func (x *CompactedSize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1008,7 @@ func (x *CompactedSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactedSize.ProtoReflect.Descriptor instead.
 func (*CompactedSize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompactedSize) GetSeq() uint64 {
@@ -961,6 +1042,8 @@ type Read struct {
 	SkipOpaque bool `protobuf:"varint,14,opt,name=skip_opaque,json=skipOpaque,proto3" json:"skip_opaque,omitempty"`
 	// DOCUMENT_FLAG_KEEP_DELETED is committed before the read.
 	KeepDeleted bool `protobuf:"varint,20,opt,name=keep_deleted,json=keepDeleted,proto3" json:"keep_deleted,omitempty"`
+	// DOCUMENT_FLAG_YJS is committed before the read.
+	MarksYjs bool `protobuf:"varint,30,opt,name=marks_yjs,json=marksYjs,proto3" json:"marks_yjs,omitempty"`
 	// If not 0, content that does not fit the response follows in ContentChunks with this ID.
 	TransferId uint64 `protobuf:"varint,21,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	// What the sender has already of the requested content.
@@ -973,7 +1056,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1068,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1081,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -1050,6 +1133,13 @@ func (x *Read) GetKeepDeleted() bool {
 	return false
 }
 
+func (x *Read) GetMarksYjs() bool {
+	if x != nil {
+		return x.MarksYjs
+	}
+	return false
+}
+
 func (x *Read) GetTransferId() uint64 {
 	if x != nil {
 		return x.TransferId
@@ -1090,7 +1180,7 @@ type CachedContent struct {
 
 func (x *CachedContent) Reset() {
 	*x = CachedContent{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1192,7 @@ func (x *CachedContent) String() string {
 func (*CachedContent) ProtoMessage() {}
 
 func (x *CachedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1205,7 @@ func (x *CachedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
 func (*CachedContent) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CachedContent) GetHistoryId() uint64 {
@@ -1171,7 +1261,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1273,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1286,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fragment) GetOffset() uint64 {
@@ -1236,7 +1326,7 @@ type ContentChunk struct {
 
 func (x *ContentChunk) Reset() {
 	*x = ContentChunk{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1338,7 @@ func (x *ContentChunk) String() string {
 func (*ContentChunk) ProtoMessage() {}
 
 func (x *ContentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1351,7 @@ func (x *ContentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
 func (*ContentChunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ContentChunk) GetTransferId() uint64 {
@@ -1335,7 +1425,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1437,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1450,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -1403,7 +1493,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1505,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1518,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -1456,7 +1546,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1558,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1571,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -1500,7 +1590,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1602,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1615,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -1537,7 +1627,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1639,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1652,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -1575,7 +1665,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1677,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1690,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Move) GetSite() string {
@@ -1621,7 +1711,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1723,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1736,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -1682,7 +1772,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1784,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1797,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -1755,7 +1845,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1857,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1870,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -1802,7 +1892,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1904,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1917,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -1849,7 +1939,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1951,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1964,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -1908,7 +1998,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2010,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2023,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -1954,7 +2044,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2056,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2069,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -2010,7 +2100,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2112,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2125,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -2068,7 +2158,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2170,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2183,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -2164,7 +2254,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2266,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2279,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -2249,7 +2339,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2351,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2364,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -2361,7 +2451,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2463,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2476,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Response) GetError() *Error {
@@ -2580,7 +2670,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2682,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2695,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -2664,7 +2754,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2766,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2779,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -2752,7 +2842,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2854,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2867,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -2867,7 +2957,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2969,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2982,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -2953,7 +3043,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3055,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3068,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -3059,7 +3149,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3161,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3174,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -3152,7 +3242,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3254,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3267,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -3261,7 +3351,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.bivane.wire.v1.RequestR\arequest\x12 \n" +
 	"\fis_for_owner\x18\x04 \x01(\bR\n" +
-	"isForOwner\"\xe7\x04\n" +
+	"isForOwner\"\xad\x05\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -3279,14 +3369,23 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\rrefuses_alias\x18\x19 \x01(\bR\frefusesAlias\x12!\n" +
 	"\fis_anonymous\x18\x17 \x01(\bR\visAnonymous\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x18 \x01(\rR\telapsedMsB\x0f\n" +
+	"elapsed_ms\x18\x18 \x01(\rR\telapsedMs\x12D\n" +
+	"\x0esnapshot_guard\x18\x1e \x01(\v2\x1d.bivane.wire.v1.SnapshotGuardR\rsnapshotGuardB\x0f\n" +
 	"\r_expected_seqB\f\n" +
 	"\n" +
-	"_known_seq\"@\n" +
+	"_known_seq\"\xa4\x01\n" +
+	"\rSnapshotGuard\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12$\n" +
+	"\vfence_count\x18\x03 \x01(\x04H\x00R\n" +
+	"fenceCount\x88\x01\x01\x12,\n" +
+	"\x12replaces_next_edit\x18\x04 \x01(\bR\x10replacesNextEditB\x0e\n" +
+	"\f_fence_count\"@\n" +
 	"\rCompactedSize\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xfa\x02\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\x97\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x16\n" +
@@ -3295,7 +3394,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tknown_seq\x18\x0f \x01(\x04R\bknownSeq\x12\x1f\n" +
 	"\vskip_opaque\x18\x0e \x01(\bR\n" +
 	"skipOpaque\x12!\n" +
-	"\fkeep_deleted\x18\x14 \x01(\bR\vkeepDeleted\x12\x1f\n" +
+	"\fkeep_deleted\x18\x14 \x01(\bR\vkeepDeleted\x12\x1b\n" +
+	"\tmarks_yjs\x18\x1e \x01(\bR\bmarksYjs\x12\x1f\n" +
 	"\vtransfer_id\x18\x15 \x01(\x04R\n" +
 	"transferId\x125\n" +
 	"\x06cached\x18\x16 \x01(\v2\x1d.bivane.wire.v1.CachedContentR\x06cached\x12.\n" +
@@ -3536,7 +3636,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),          // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),             // 1: bivane.wire.v1.ErrorCode
@@ -3544,96 +3644,98 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Request)(nil),            // 3: bivane.wire.v1.Request
 	(*EarlyRead)(nil),          // 4: bivane.wire.v1.EarlyRead
 	(*Append)(nil),             // 5: bivane.wire.v1.Append
-	(*CompactedSize)(nil),      // 6: bivane.wire.v1.CompactedSize
-	(*Read)(nil),               // 7: bivane.wire.v1.Read
-	(*CachedContent)(nil),      // 8: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),           // 9: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),       // 10: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),           // 11: bivane.wire.v1.Snapshot
-	(*CompactionSource)(nil),   // 12: bivane.wire.v1.CompactionSource
-	(*Create)(nil),             // 13: bivane.wire.v1.Create
-	(*Delete)(nil),             // 14: bivane.wire.v1.Delete
-	(*Locate)(nil),             // 15: bivane.wire.v1.Locate
-	(*Move)(nil),               // 16: bivane.wire.v1.Move
-	(*Relocate)(nil),           // 17: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),       // 18: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),          // 19: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),     // 20: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil), // 21: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),          // 22: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),       // 23: bivane.wire.v1.ShardListing
-	(*Backup)(nil),             // 24: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),      // 25: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),       // 26: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),            // 27: bivane.wire.v1.Restore
-	(*Response)(nil),           // 28: bivane.wire.v1.Response
-	(*Ack)(nil),                // 29: bivane.wire.v1.Ack
-	(*Edit)(nil),               // 30: bivane.wire.v1.Edit
-	(*Page)(nil),               // 31: bivane.wire.v1.Page
-	(*Location)(nil),           // 32: bivane.wire.v1.Location
-	(*Error)(nil),              // 33: bivane.wire.v1.Error
-	(*Interest)(nil),           // 34: bivane.wire.v1.Interest
-	(*Delivery)(nil),           // 35: bivane.wire.v1.Delivery
-	(*Node)(nil),               // 36: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),        // 37: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),             // 38: bivane.wire.v1.Record
+	(*SnapshotGuard)(nil),      // 6: bivane.wire.v1.SnapshotGuard
+	(*CompactedSize)(nil),      // 7: bivane.wire.v1.CompactedSize
+	(*Read)(nil),               // 8: bivane.wire.v1.Read
+	(*CachedContent)(nil),      // 9: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),           // 10: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),       // 11: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),           // 12: bivane.wire.v1.Snapshot
+	(*CompactionSource)(nil),   // 13: bivane.wire.v1.CompactionSource
+	(*Create)(nil),             // 14: bivane.wire.v1.Create
+	(*Delete)(nil),             // 15: bivane.wire.v1.Delete
+	(*Locate)(nil),             // 16: bivane.wire.v1.Locate
+	(*Move)(nil),               // 17: bivane.wire.v1.Move
+	(*Relocate)(nil),           // 18: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),       // 19: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),          // 20: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),     // 21: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil), // 22: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),          // 23: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),       // 24: bivane.wire.v1.ShardListing
+	(*Backup)(nil),             // 25: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),      // 26: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),       // 27: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),            // 28: bivane.wire.v1.Restore
+	(*Response)(nil),           // 29: bivane.wire.v1.Response
+	(*Ack)(nil),                // 30: bivane.wire.v1.Ack
+	(*Edit)(nil),               // 31: bivane.wire.v1.Edit
+	(*Page)(nil),               // 32: bivane.wire.v1.Page
+	(*Location)(nil),           // 33: bivane.wire.v1.Location
+	(*Error)(nil),              // 34: bivane.wire.v1.Error
+	(*Interest)(nil),           // 35: bivane.wire.v1.Interest
+	(*Delivery)(nil),           // 36: bivane.wire.v1.Delivery
+	(*Node)(nil),               // 37: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),        // 38: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),             // 39: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
-	7,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	11, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	13, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	14, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	15, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	16, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	18, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	19, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	20, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	22, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	27, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	17, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	8,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
+	12, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	14, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	15, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	16, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	17, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	19, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	20, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	21, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	23, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	28, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	18, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
 	3,  // 13: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	6,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	34, // 15: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	8,  // 16: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	24, // 17: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	31, // 18: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	9,  // 19: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	33, // 20: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	12, // 21: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	36, // 22: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	37, // 23: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	37, // 24: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	37, // 25: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	38, // 26: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	21, // 27: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	37, // 28: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	25, // 29: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	11, // 30: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	30, // 31: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	26, // 32: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	33, // 33: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	38, // 34: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	29, // 35: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	31, // 36: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	32, // 37: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	38, // 38: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	9,  // 39: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	23, // 40: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	25, // 41: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	11, // 42: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	30, // 43: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	38, // 44: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 45: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 46: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 47: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	31, // 48: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	33, // 49: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	7,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	6,  // 15: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	35, // 16: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	9,  // 17: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	25, // 18: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	32, // 19: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	10, // 20: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	34, // 21: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	13, // 22: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	37, // 23: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	38, // 24: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	38, // 25: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	38, // 26: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	39, // 27: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	22, // 28: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	38, // 29: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	26, // 30: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	12, // 31: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	31, // 32: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	27, // 33: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	34, // 34: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	39, // 35: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	30, // 36: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	32, // 37: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	33, // 38: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	39, // 39: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	10, // 40: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	24, // 41: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	26, // 42: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	12, // 43: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	31, // 44: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	39, // 45: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 46: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 47: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 48: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	32, // 49: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	34, // 50: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -3658,15 +3760,16 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_Relocate)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[21].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

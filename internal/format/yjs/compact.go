@@ -161,6 +161,18 @@ func (d *Document) PlanMerge(updates []*Update) (added *Update, sizeBytes int) {
 	return d.Subtract(ParseValidUpdate(encoded)), len(encoded)
 }
 
+// IsChangedBy reports whether update adds more than the deletions that Yjs derives from the document itself.
+func (d *Document) IsChangedBy(update *Update) bool {
+	added := d.Subtract(update)
+	if added.IsEmpty() || added.HasInsertions() {
+		return added.HasInsertions()
+	}
+	collected := d.Clone()
+	collected.KeepsDeleted = false
+	collected.EncodeDifference(nil)
+	return !collected.Subtract(added).IsEmpty()
+}
+
 // HasContentDiscardedBy reports whether update has only a tombstone for an element whose content the document has.
 func (d *Document) HasContentDiscardedBy(update *Update) bool {
 	for _, insertion := range update.insertions {

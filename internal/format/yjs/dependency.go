@@ -5,34 +5,37 @@ import "slices"
 // HasDependencies reports whether the document and update together hold every element that the new part
 // of update follows, refers to or deletes. Otherwise Yjs would apply only a part of it.
 func (d *Document) HasDependencies(update *Update) bool {
-	added := d.Subtract(update)
-	extendedClocks := make(map[uint64]uint64, len(added.insertions))
-	for _, insertion := range added.insertions {
-		inserted := make(rangeSet, 0, 1)
+	_, hasDependencies := d.ExtendVector(nil, d.Subtract(update))
+	return hasDependencies
+}
+
+// ExtendVector treats the elements below vector as part of the document. It returns the entries that
+// the state vector has with update, for the clients that insert in it, and whether that state includes all
+// of update and every element that update refers to or deletes.
+func (d *Document) ExtendVector(vector StateVector, update *Update) (extension StateVector, hasDependencies bool) {
+	extension, hasDependencies = make(StateVector, len(update.insertions)), true
+	for _, insertion := range update.insertions {
+		inserted, clock := d.getClient(insertion.client).inserted, vector[insertion.client]
 		for _, next := range insertion.blocks {
-			inserted = inserted.appendRange(next.clockRange)
+			if clock = inserted.findGap(clock); next.start > clock {
+				hasDependencies = false
+				break
+			}
+			clock = max(clock, next.end)
 		}
-		prefix := slices.Clone(d.getClient(insertion.client).inserted).addSet(inserted)[0]
-		if prefix.start > 0 || prefix.end < inserted[len(inserted)-1].end {
-			return false
-		}
-		extendedClocks[insertion.client] = prefix.end
+		extension[insertion.client] = clock
 	}
 	isMissing := func(id itemID) bool {
-		inserted := d.getClient(id.client).inserted
-		isStored := len(inserted) > 0 && inserted[0].start == 0 && id.clock < inserted[0].end
-		return !isStored && id.clock >= extendedClocks[id.client]
+		return id.clock >= d.getClient(id.client).inserted.findGap(max(vector[id.client], extension[id.client]))
 	}
-	for _, insertion := range added.insertions {
+	for _, insertion := range update.insertions {
 		for _, next := range insertion.blocks {
-			if header := next.decode(); header.flags&flagOrigin != 0 && isMissing(header.origin) ||
-				header.flags&flagRightOrigin != 0 && isMissing(header.rightOrigin) ||
-				header.hasParent && isMissing(header.parent) {
-				return false
+			if _, found := next.findDependency(isMissing); found {
+				return extension, false
 			}
 		}
 	}
-	return !slices.ContainsFunc(added.deletions, func(deletion clientRanges) bool {
+	return extension, hasDependencies && !slices.ContainsFunc(update.deletions, func(deletion clientRanges) bool {
 		return isMissing(itemID{deletion.client, deletion.ranges[len(deletion.ranges)-1].end - 1})
 	})
 }

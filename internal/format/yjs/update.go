@@ -61,8 +61,7 @@ func IsDeletion(data []byte) bool {
 // ParseClientUpdate also bounds the clients, structs and deleted ranges of an update, because one takes
 // as little as 2 bytes to encode and about 50 to hold.
 func ParseClientUpdate(data []byte) (*Update, error) {
-	const minEntryLimit, maxEntryLimit, bytesPerEntry = 1 << 20, 1 << 23, 4
-	return parseUpdate(data, min(max(len(data)/bytesPerEntry, minEntryLimit), maxEntryLimit), nil)
+	return parseUpdate(data, getClientEntryLimit(data), nil)
 }
 
 func parseUpdate(data []byte, maxEntries int, yield yielder) (*Update, error) {

@@ -135,7 +135,7 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	c.target.Subject, c.target.IsBot = grant.Subject(), grant.IsBot()
+	c.target.Subject, c.target.IsBot, c.target.MayAppend = grant.Subject(), grant.IsBot(), grant.Allows(c.target.DocumentID, auth.Write)
 	if failure = c.parseInput(selected); failure != nil {
 		return failure
 	}

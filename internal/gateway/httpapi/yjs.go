@@ -20,8 +20,8 @@ var ErrYjsUpdateTooLarge = protocol.NewError(protocol.CodeEditTooLarge,
 
 // Yjs runs the operations that interpret a document's edits as Yjs updates.
 type Yjs interface {
-	// PrepareSnapshot refuses a snapshot that is known to lose edits. It may change snapshot.
-	PrepareSnapshot(ctx context.Context, target Target, snapshot *wire.Snapshot) *protocol.Error
+	// PrepareSnapshot refuses a snapshot that is known to lose edits. It may change snapshot. fence may be nil.
+	PrepareSnapshot(ctx context.Context, target Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error
 	// StoreUpdate returns a seq up to which the document's edits hold all of the update.
 	StoreUpdate(ctx context.Context, target Target, update []byte) (seq uint64, failure *protocol.Error)
 	CompactDocument(ctx context.Context, target Target) (Compaction, *protocol.Error)
@@ -35,7 +35,11 @@ type Target struct {
 	Subject   string
 	// IsBot is set if the token's edits do not affect placement.
 	IsBot bool
-	// ClientID, unless it is empty, is the unused ID under which the request appends its edit.
+	// MayAppend is set if the token of an HTTP request grants write.
+	MayAppend bool
+	// RequiresDependencies refuses every update with a missing dependency, and not only a replacement.
+	RequiresDependencies bool
+	// ClientID, unless it is empty, is the result of service.MakeRequestClientID under which the request appends its edit.
 	ClientID string
 	// KeepsDeleted makes the document keep deleted content from now on.
 	KeepsDeleted bool

@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // maxUploadBytes is the limit of a message with ClientMessage.yjs_update.
@@ -69,7 +70,7 @@ func (c *connection) readUpload(size int64) error {
 	if _, isUpdate := message.Body.(*protocol.ClientMessage_YjsUpdate); !isUpdate || message.Id != announced.id {
 		return newViolation("the message after the StoreYjsUpdate with ID %d is not its yjs_update", announced.id)
 	}
-	announced.target.ClientID = rand.Text()
+	announced.target.ClientID, announced.target.RequiresDependencies = service.MakeRequestClientID(rand.Text()), true
 	c.omitUploadEcho(announced)
 	return c.startUpdate(announced, message.GetYjsUpdate())
 }

@@ -44,6 +44,8 @@ type Limits struct {
 type Options struct {
 	// Subprotocol is accepted if the client offers it.
 	Subprotocol string
+	// AcceptsAnySubprotocol selects the first that the client offers. A browser fails a handshake that selects none of its offers.
+	AcceptsAnySubprotocol bool
 	// Coalesce lets consecutive Sends share one WebSocket message.
 	Coalesce bool
 	// PartBytes, unless it is 0, is the size at which a binary message ends and continues in the next one.
@@ -106,7 +108,7 @@ func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (
 		return nil, failure
 	}
 	upgrader := ws.HTTPUpgrader{
-		Timeout: h.limits.WriteTimeout, Protocol: func(offered string) bool { return offered == options.Subprotocol },
+		Timeout: h.limits.WriteTimeout, Protocol: func(offered string) bool { return options.AcceptsAnySubprotocol || offered == options.Subprotocol },
 	}
 	stream, buffers, _, err := upgrader.Upgrade(r, w)
 	if err != nil {

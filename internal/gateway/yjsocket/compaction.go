@@ -54,7 +54,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 	memory := h.config.Gate.NewReservation(admission.Background)
 	defer memory.Release()
 	loaded, failure := h.loadHistory(ctx, historyRead{
-		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{KeepDeleted: target.KeepsDeleted}, memory: memory,
+		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{}, memory: memory, keepsDeleted: target.KeepsDeleted,
 		visit: func(entry *wire.Edit, update, added *yjs.Update) {
 			if update == nil {
 				invalidEntries = append(invalidEntries, entry)
@@ -63,6 +63,9 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 			}
 		},
 	})
+	if failure == nil && target.KeepsDeleted && loaded.isCompactable() {
+		failure = h.commitFlags(ctx, target.DocumentID, loaded, true)
+	}
 	if failure != nil {
 		return result, failure
 	}

@@ -65,7 +65,7 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	}}
 	// A browser cannot read the status of a refused handshake, so refusals are close codes.
 	var err error
-	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain}); err != nil {
+	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true}); err != nil {
 		return
 	}
 	documentID, idFailure := httpapi.ParseDocumentID(escapedID)

@@ -22,6 +22,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -82,6 +83,8 @@ type Handler struct {
 	compactor *compactor
 	eraser    *eraser
 	refusals  *refusals
+	// markings is indexed by document ID.
+	markings singleflight.Group
 	// unfinishedDownloads holds the start of each client's first transfer since its last complete one.
 	unfinishedDownloads *lru.Cache[downloadKey, time.Time]
 

@@ -115,6 +115,8 @@ type historyRead struct {
 	// historyID is 0 or the history that the document must have.
 	historyID uint64
 	first     *wire.Read
+	// keepsDeleted makes the history keep deleted content, although the document may not yet.
+	keepsDeleted bool
 	// memory grows by the size of the history. The caller releases it.
 	memory *capacity.Reservation
 	// prepare, unless it is nil, runs when the first page has arrived, and may end the read.
@@ -130,7 +132,7 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 	}
 	loaded := &storedHistory{historyID: options.historyID}
 	worker := h.config.Gate.NewWorker(admission.Background)
-	loaded.document.Yield = worker.Yield
+	loaded.document.Yield, loaded.document.KeepsDeleted = worker.Yield, options.keepsDeleted
 	var lastSeq uint64
 	for read := options.first; ; read = (&wire.Read{After: loaded.seq}) {
 		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read}}

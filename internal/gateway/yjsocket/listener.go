@@ -110,6 +110,9 @@ type connectionListener struct {
 
 func (l *connectionListener) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
 	l.isOpened = true
+	if l.appender != nil {
+		l.handler.markYjsDocument(l.room.documentID, head)
+	}
 	l.room.inbox.updateEvents(func(pending *events) {
 		if pending.memberHeads == nil {
 			pending.memberHeads = map[*connection]*wire.Page{}

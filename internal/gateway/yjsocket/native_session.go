@@ -25,6 +25,9 @@ type nativeSession struct {
 // OpenSession is Service.Open for a Yjs client of the native protocol. It calls
 // listener.HandlePresence on any goroutine. The caller closes the session once.
 func (h *Handler) OpenSession(options service.OpenOptions, listener service.Listener) service.Session {
+	if options.Editor {
+		listener = markingListener{listener, h, options.DocumentID}
+	}
 	s := &nativeSession{Session: h.eraser.Open(options, listener), handler: h, options: options}
 	s.presence = lease{
 		timeout: h.config.Limits.AwarenessTimeout, mutex: &s.mutex,

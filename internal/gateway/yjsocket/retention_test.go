@@ -136,7 +136,7 @@ func TestPatchStoresOnlyWhatIsNew(t *testing.T) {
 		require.JSONEq(t, `{"seq":1}`, f.sendRequest(http.MethodPatch, "/yjs/notes?gc=false", update, http.StatusOK))
 	}
 	require.Equal(t, string(update), f.readStoredText())
-	require.Equal(t, wire.FlagKeepDeleted, f.service.ReadAll(documentID).Flags)
+	require.Equal(t, wire.FlagYjs|wire.FlagKeepDeleted, f.service.ReadAll(documentID).Flags)
 	require.Contains(t, f.sendRequest(http.MethodPatch, "/yjs/notes", v2Update, http.StatusBadRequest), "invalid_yjs_update")
 	f.sendRequest(http.MethodPatch, "/yjs/notes?history_id=7", update, http.StatusConflict)
 	f.sendRequest(http.MethodPatch, "/yjs/notes?gc=no", emptyUpdate, http.StatusBadRequest)

@@ -14,13 +14,14 @@ import (
 // Yjs document up to its seq. Committed edits never change, so that stays true until it is written.
 //
 // A subscriber that has passed that seq never receives the snapshot. So whatever the snapshot adds to
-// the document is first appended as an edit.
-func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, snapshot *wire.Snapshot) *protocol.Error {
+// the document is first appended as an edit, which the owner accepts only if it would accept the snapshot.
+func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
 	var (
 		candidate  yjs.Document
 		update     *yjs.Update
 		err        error
 		missingSeq uint64
+		hasYjsEdit bool
 	)
 	memory := h.config.Gate.NewReservation(admission.Background)
 	defer memory.Release()
@@ -39,13 +40,14 @@ func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, sn
 			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !candidate.Subtract(stored).IsEmpty() {
 				missingSeq = entry.Seq
 			}
+			hasYjsEdit = hasYjsEdit || entry.ClientId != "" && stored != nil && stored.HasInsertions()
 		},
 	})
 	// The next check of an opaque document does not read the snapshot.
 	snapshot.IsOpaque = err != nil && len(snapshot.Data) > 0
 	switch {
-	case failure != nil || snapshot.Seq > loaded.seq || loaded.format == formatOpaque:
-		return failure // The owner refuses a snapshot beyond the last seq.
+	case failure != nil || snapshot.Seq > loaded.seq || snapshot.Seq < loaded.snapshotSeq || loaded.format == formatOpaque:
+		return failure // The owner refuses a snapshot beyond the last seq, and ignores an obsolete one.
 	case loaded.format == formatYjs && err != nil:
 		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the document holds Yjs updates, and the snapshot is an %v", err)
 	case loaded.format == formatYjs && missingSeq != 0:
@@ -54,24 +56,43 @@ func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, sn
 		return nil
 	case loaded.document.KeepsDeleted && loaded.document.HasContentDiscardedBy(update):
 		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the document keeps deleted content, and the snapshot lacks some; use gc: false")
-	case loaded.invalidCount > 0 && loaded.source.Flags&wire.FlagYjs == 0, !update.HasInsertions():
+	case loaded.invalidCount > 0 && !hasYjsEdit && !wire.HasYjsContent(loaded.source.Flags), !update.HasInsertions() && loaded.format != formatYjs:
 		return nil // The application may encode its edits differently from its snapshots.
 	}
 	// Y.mergeUpdates keeps deleted content, which later readers would receive with the snapshot.
-	if wire.HasYjsContent(loaded.source.Flags) && !loaded.document.KeepsDeleted {
+	if !loaded.document.KeepsDeleted {
 		if compacted, err := candidate.Compact(); err == nil && candidate.HasDiscardedContent() {
 			snapshot.Data = compacted
 		}
 	}
-	return h.appendAddedContent(ctx, target, loaded, snapshot, update)
+	if target.MayAppend {
+		return h.appendAddedContent(ctx, target, loaded, snapshot, update, fence)
+	}
+	if loaded.document.IsChangedBy(update) {
+		return protocol.NewError(protocol.CodePermissionDenied, "the snapshot changes the document's content, which requires the permission write")
+	}
+	return nil
 }
 
 func (h *Handler) appendAddedContent(
-	ctx context.Context, target httpapi.Target, loaded *storedHistory, snapshot *wire.Snapshot, update *yjs.Update,
+	ctx context.Context, target httpapi.Target, loaded *storedHistory, snapshot *wire.Snapshot, update *yjs.Update, fence *protocol.Fence,
 ) *protocol.Error {
-	edit, failure := h.appendUpdate(ctx, target, loaded, update)
-	if len(edit.GetData()) > largeInputBytes && edit.Seq == snapshot.Seq+1 {
-		snapshot.Seq++ // Otherwise an imported document would be stored and read twice.
+	request, failure := loaded.planUpdate(update)
+	if request == nil {
+		return failure
+	}
+	// A large import would otherwise be stored and read twice.
+	guard := &wire.SnapshotGuard{Seq: snapshot.Seq, SizeBytes: uint64(len(snapshot.Data)), ReplacesNextEdit: len(request.Edits[0]) > largeInputBytes}
+	if fence != nil {
+		guard.FenceCount = new(fence.GetCount())
+	}
+	request.SnapshotGuard = guard
+	seq, failure := h.submitAppend(ctx, target, loaded, request)
+	if failure.GetCode() == protocol.CodeExpectedSeqMismatch {
+		return nil // The snapshot is fenced or obsolete for good, and the owner answers it accordingly.
+	}
+	if guard.ReplacesNextEdit && seq == snapshot.Seq+1 {
+		snapshot.Seq++
 	}
 	return failure
 }

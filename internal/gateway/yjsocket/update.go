@@ -3,10 +3,12 @@ package yjsocket
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -33,52 +35,87 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	if failure := memory.TryResize(max(0, update.MemoryBytes()-len(data))); failure != nil {
 		return 0, failure
 	}
-	if update.HasDeletions() {
+	if update.HasDeletions() || update.HasMapWrites() {
 		h.compactor.addWriter(target.DocumentID)
 		defer h.compactor.removeWriter(target.DocumentID)
 	}
-	loaded, failure := h.loadHistory(ctx, historyRead{
-		documentID: target.DocumentID, historyID: target.HistoryID, memory: memory,
-		first: &wire.Read{Create: target.HistoryID == 0, KeepDeleted: target.KeepsDeleted},
-	})
+	loaded, failure := h.loadForUpdate(ctx, target, update, memory)
 	if failure != nil {
 		return 0, failure
 	}
-	if !loaded.document.HasDependencies(update) {
-		return 0, protocol.NewError(protocol.CodeMissingDependency, "the update depends on content that the document lacks at seq %d", loaded.seq)
-	}
-	edit, failure := h.appendUpdate(ctx, target, loaded, update)
-	if failure == nil && loaded.storedBytes+len(edit.Data) > service.MaxDocumentBytes {
-		h.compactor.compactFullDocument(target.DocumentID)
-	}
-	return edit.GetSeq(), failure
-}
-
-// appendUpdate stores the part of update that loaded lacks as one edit. If there is none, the result
-// has the seq of loaded and no data.
-func (h *Handler) appendUpdate(
-	ctx context.Context, target httpapi.Target, loaded *storedHistory, update *yjs.Update,
-) (*wire.Edit, *protocol.Error) {
-	if loaded.document.Subtract(update).IsEmpty() {
-		return &wire.Edit{Seq: loaded.seq}, nil
-	}
-	request, failure := loaded.planAppend(update)
+	request, failure := loaded.planUpdate(update)
 	if failure != nil {
-		return nil, failure
+		return 0, failure
 	}
-	request.ClientId, request.FirstClientSeq, request.Subject = cmp.Or(target.ClientID, generateClientID()), 1, target.Subject
-	request.IsBot = target.IsBot
-	data, hasCompactedSize := request.Edits[0], request.CompactedSize != nil
-	response, failure := h.submitRequest(ctx, target.DocumentID,
-		&wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Append{Append: request}})
-	switch {
+	if request == nil {
+		return loaded.seq, h.commitFlags(ctx, target.DocumentID, loaded, target.KeepsDeleted)
+	}
+	storedBytes, hasCompactedSize := loaded.storedBytes+len(request.Edits[0]), request.CompactedSize != nil
+	switch seq, failure = h.submitAppend(ctx, target, loaded, request); {
 	case failure.GetCode() == protocol.CodeDocumentTooLarge && hasCompactedSize:
 		h.compactor.compactFullDocument(target.DocumentID)
-		return nil, protocol.NewError(protocol.CodeUnavailable, "the document has grown since seq %d, at which the update would fit", loaded.seq)
+		return 0, protocol.NewError(protocol.CodeUnavailable, "the document has grown since seq %d, at which the update would fit", loaded.seq)
 	case failure != nil:
+		return 0, failure
+	case storedBytes > service.MaxDocumentBytes:
+		h.compactor.compactFullDocument(target.DocumentID)
+	}
+	_ = h.commitFlags(ctx, target.DocumentID, loaded, false) // The update is stored, and the next one tries again.
+	return seq, nil
+}
+
+// loadForUpdate refuses an update that Yjs would apply in part. It creates a missing document only for an
+// update that an empty one accepts.
+func (h *Handler) loadForUpdate(
+	ctx context.Context, target httpapi.Target, update *yjs.Update, memory *capacity.Reservation,
+) (*storedHistory, *protocol.Error) {
+	empty := history{document: yjs.Document{KeepsDeleted: target.KeepsDeleted}}
+	refusal := empty.checkDependencies(target, update)
+	if refusal == nil && update.MemoryBytes() > service.MaxDocumentBytes {
+		_, refusal = empty.planAppend(update)
+	}
+	loaded, failure := h.loadHistory(ctx, historyRead{
+		documentID: target.DocumentID, historyID: target.HistoryID, memory: memory, keepsDeleted: target.KeepsDeleted,
+		first: &wire.Read{Create: target.HistoryID == 0 && refusal == nil},
+	})
+	switch {
+	case failure == nil:
+		return loaded, loaded.checkDependencies(target, update)
+	case failure.Code == protocol.CodeNotFound && target.HistoryID == 0:
+		return nil, cmp.Or(refusal, failure)
+	default:
 		return nil, failure
 	}
-	return &wire.Edit{Seq: response.Acks[0].FirstSeq, Data: data}, nil
+}
+
+// checkDependencies lets the PATCH requests of a job arrive in any order, unless one would lose the content
+// that it replaces while its insertions stay pending.
+func (h *history) checkDependencies(target httpapi.Target, update *yjs.Update) *protocol.Error {
+	added := h.document.Subtract(update)
+	if (target.RequiresDependencies || added.HasInsertions() && added.HasDeletions()) && !h.document.HasDependencies(added) {
+		return protocol.NewError(protocol.CodeMissingDependency, "the update depends on content that the document lacks at seq %d", h.seq)
+	}
+	return nil
+}
+
+// submitAppend stores the result of planAppend.
+func (h *Handler) submitAppend(ctx context.Context, target httpapi.Target, loaded *storedHistory, request *wire.Append) (seq uint64, failure *protocol.Error) {
+	request.ClientId, request.FirstClientSeq, request.IsAnonymous = cmp.Or(target.ClientID, service.MakeRequestClientID(rand.Text())), 1, true
+	request.Subject, request.IsBot = target.Subject, target.IsBot
+	response, failure := h.submitRequest(ctx, target.DocumentID,
+		&wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Append{Append: request}})
+	if failure != nil {
+		return 0, failure
+	}
+	return response.Acks[0].FirstSeq, nil
+}
+
+// planUpdate is planAppend, but returns no append if the document has all of update.
+func (h *history) planUpdate(update *yjs.Update) (*wire.Append, *protocol.Error) {
+	if h.document.Subtract(update).IsEmpty() {
+		return nil, nil
+	}
+	return h.planAppend(update)
 }
 
 // planAppend returns an append, without a client, of one edit with everything that updates add. The
@@ -86,12 +123,14 @@ func (h *Handler) appendUpdate(
 // inserts stays atomic in a full document.
 func (h *history) planAppend(updates ...*yjs.Update) (*wire.Append, *protocol.Error) {
 	added, sizeBytes := h.document.PlanMerge(updates)
-	if sizeBytes > service.MaxDocumentBytes {
+	isFitting := sizeBytes <= service.MaxDocumentBytes
+	// The owner has a reserve for an edit that only deletes.
+	if !isFitting && added.HasInsertions() {
 		return nil, protocol.NewError(protocol.CodeDocumentTooLarge,
 			"the document would have %d bytes, and the limit is %d (128 MiB)", sizeBytes, service.MaxDocumentBytes)
 	}
 	request := &wire.Append{Edits: [][]byte{added.Encode()}, Flags: getAppendFlags(h.document.KeepsDeleted)}
-	if h.isCompactable() {
+	if isFitting && h.isCompactable() {
 		request.CompactedSize = &wire.CompactedSize{Seq: h.seq, SizeBytes: uint64(sizeBytes)}
 	}
 	return request, nil

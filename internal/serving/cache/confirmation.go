@@ -20,11 +20,12 @@ const (
 
 // confirmerID holds everything of a read that affects its confirmation.
 type confirmerID struct {
-	key                   string
-	upstream              Upstream
-	historyID             uint64
-	creates, keepsDeleted bool
-	backup                *wire.Backup
+	key       string
+	upstream  Upstream
+	historyID uint64
+	creates   bool
+	flags     uint32
+	backup    *wire.Backup
 }
 
 // confirmer sends one confirmation for all the readers that have arrived since its last. A reader never
@@ -48,7 +49,7 @@ type reader struct {
 // confirmRead gets the linearizable state of the document for request. The caller holds d until done.
 func (d *document) confirmRead(request *wire.Request, upstream Upstream, done func(*wire.Response)) {
 	read, clock := request.GetRead(), d.cache.env.Clock
-	id := confirmerID{d.key, upstream, request.HistoryId, read.Create, read.KeepDeleted, read.Backup}
+	id := confirmerID{d.key, upstream, request.HistoryId, read.Create, read.GetFlags(), read.Backup}
 	c := d.cache.confirmers[id]
 	if c == nil {
 		c = &confirmer{confirmerID: id, document: d}

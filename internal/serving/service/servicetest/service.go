@@ -178,9 +178,7 @@ func (s *Service) executeRequest(documentID string, request *wire.Request) *wire
 	case *wire.Request_Append:
 		response.Acks, response.Error = document.appendEdits(operation.Append)
 	case *wire.Request_Read:
-		if operation.Read.KeepDeleted {
-			document.flags |= wire.FlagKeepDeleted
-		}
+		document.flags |= operation.Read.GetFlags()
 		response.Page = document.readPage(operation.Read.After, operation.Read.Limit)
 	case *wire.Request_Snapshot:
 		response.Error = document.applySnapshot(operation.Snapshot)
