@@ -177,11 +177,16 @@ func TestTrimmedWindowAcknowledgesOnlyComparedBytes(t *testing.T) {
 	expirable.Edits = make([][]byte, 10)
 	c.requireSeq(runLength+1, expirable)
 	c.appendEdits(0, runLength+1, make([]string, runLength)...)
+	mixedSeq, mixed := c.readSeq()+1, newKnowingAppend("mixed", 2, 1)
+	mixed.Edits = make([][]byte, 10)
+	c.requireSeq(mixedSeq, newPlainAppend("mixed", 1))
+	c.requireSeq(mixedSeq+1, mixed)
 	c.appendAsNamedClients("other", 1500, service.ClientWindowSize)
 	_, windowBytes := c.measureStoredWindows()
 	require.Less(t, windowBytes, 1<<20)
 	c.requireSeq(runLength+7, newKnowingAppend("expirable", 7, 1))
 	c.requireCode(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, newKnowingAppend("expirable", 6, 1))
+	c.requireSeq(mixedSeq, newPlainAppend("mixed", 1))
 
 	c.copyThroughBackup()
 	for _, id := range []string{documentID, "copy/" + documentID} {
