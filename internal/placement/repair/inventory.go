@@ -60,7 +60,7 @@ func (r *Repairer) listUnavailable(inventory *Inventory, key string, configurati
 			return NodeRemoved
 		case r.assessMember(key, member) <= memberDiskStalled:
 			return NodeUnreachable
-		case r.assessMember(key, member) == memberDeficient:
+		case r.assessMember(key, member) == memberDeficient && !r.Engine.IsLagging(key, member.ReplicaId):
 			return NodeEmptied
 		default:
 			return ReplicaPresent

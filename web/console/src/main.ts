@@ -6,6 +6,7 @@ import { StatusView } from "./status-view.ts";
 // A refresh queries every node, so a larger cluster is refreshed less often.
 const MIN_REFRESH_INTERVAL_MS = 2000;
 const REFRESH_INTERVAL_PER_NODE_MS = 3;
+const SLOW_REFRESH_MS = 5000;
 
 const view = new StatusView();
 let refreshIntervalMs = MIN_REFRESH_INTERVAL_MS;
@@ -33,6 +34,11 @@ function showStatus(status: ClusterStatus): void {
 
 /** Refreshes the page while it is visible, until the node asks for a token. */
 async function pollStatus(): Promise<void> {
+  const slowRefreshTimer = setTimeout(() => {
+    showFailure(
+      `The status is out of date: the node has not answered for ${SLOW_REFRESH_MS / 1000} s`,
+    );
+  }, SLOW_REFRESH_MS);
   try {
     if (!document.hidden) showStatus(await fetchJson("v1/status", { fresh: "false" }));
   } catch (error) {
@@ -44,6 +50,8 @@ async function pollStatus(): Promise<void> {
       getElement("#token").focus();
       return;
     }
+  } finally {
+    clearTimeout(slowRefreshTimer);
   }
   setTimeout(() => void pollStatus(), refreshIntervalMs);
 }

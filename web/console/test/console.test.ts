@@ -106,6 +106,24 @@ test("asks for an admin token, and a monitor token reads only the metrics", asyn
     .fill(await runBivane("token", "--all", "--permissions", "admin"));
   await page.keyboard.press("Enter");
   await pollFirstText(page, "#totals").toMatch(/Sites reachable\s+5 \/ 5/);
+
+  // The other nodes serve again once no node has token keys.
+  await cluster.killNode(node);
+  await cluster.restartNode(node);
+  for (const { admin_url } of cluster.nodes)
+    await expect.poll(async () => (await fetch(`${admin_url}/readyz`)).status).toBe(200);
+});
+
+test("reports that its node is paused", async () => {
+  const page = await openConsole("london");
+  await pollFirstText(page, "#source").toContain("seen from london");
+  process.kill(cluster.getNode("london").pid, "SIGSTOP");
+  try {
+    await expect.poll(() => page.locator("#failure").textContent()).toContain("out of date");
+  } finally {
+    process.kill(cluster.getNode("london").pid, "SIGCONT");
+  }
+  await expect.poll(() => page.locator("#failure").isHidden()).toBe(true);
 });
 
 test("lists a failed site first, and reports the failure of its own node", async () => {

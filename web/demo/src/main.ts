@@ -53,15 +53,15 @@ class Demo {
 
   private async locateDocument(): Promise<void> {
     const client = this.panes.find((pane) => pane.client.endpoint)?.client;
-    if (!client || this.isLocating) return;
+    if (!client) return this.placement.markUnconfirmed();
+    if (this.isLocating) return;
     this.isLocating = true;
     const signal = AbortSignal.timeout(LOCATE_TIMEOUT_MS);
-    // After a failure the map keeps the last location; the panes show the session's errors.
     const documentLocation = await client
       .locate(this.documentId, { signal })
       .catch(() => undefined);
     this.isLocating = false;
-    if (!documentLocation) return;
+    if (!documentLocation) return this.placement.markUnconfirmed();
     this.epoch = documentLocation.epoch;
     this.placement.setLocation(documentLocation);
   }

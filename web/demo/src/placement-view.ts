@@ -42,6 +42,11 @@ export class PlacementView {
     this.renderMaps();
   }
 
+  /** Keeps the last location on the map, and says that it may be out of date. */
+  markUnconfirmed(): void {
+    if (this.owner) getElement("#epoch").textContent = "last known; the cluster does not answer";
+  }
+
   private recordPreviousOwner(site: DemoSite): void {
     if (this.previousOwners.push(site) > MAX_PREVIOUS_OWNERS) this.previousOwners.shift();
     const names = this.previousOwners.map(({ name }) => formatName(name));

@@ -145,3 +145,12 @@ test("editing continues when the owner's site is killed", async () => {
   await pollText(page, "#owner").toMatch(/New York|Washington|Toronto/);
   await pollText(left, ".connection").toMatch(/New York|Washington|Toronto/);
 });
+
+test("does not show a stopped cluster as live", async () => {
+  const { page, left } = await openDemo();
+  await pollText(page, "#epoch").toContain("epoch");
+  const running = cluster.nodes.filter(({ site }) => site !== "boston");
+  await Promise.all(running.map((node) => cluster.killNode(node)));
+  await pollText(left, ".status").toBe("Offline");
+  await pollText(page, "#epoch").toContain("does not answer");
+});

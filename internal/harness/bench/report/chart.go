@@ -47,12 +47,15 @@ func newLinearAxis(maximum float64, intervalCount int) axis {
 	return result
 }
 
-// newLogarithmicAxis returns whole decades, none below lowest, that cover the finite values of lines.
+// newLogarithmicAxis returns whole decades, none below lowest, that cover the finite values of lines. An
+// infinite value gets one more interval, whose end is labelled as such.
 func newLogarithmicAxis(lines []series, lowest float64) axis {
-	minimum, maximum := math.Inf(1), lowest
+	minimum, maximum, hasInfinity := math.Inf(1), lowest, false
 	for _, line := range lines {
 		for _, point := range line.points {
-			if !math.IsInf(point.y, 0) {
+			if math.IsInf(point.y, 0) {
+				hasInfinity = true
+			} else {
 				minimum, maximum = min(minimum, point.y), max(maximum, point.y)
 			}
 		}
@@ -62,6 +65,10 @@ func newLogarithmicAxis(lines []series, lowest float64) axis {
 	result := axis{minimum: math.Pow10(first), maximum: math.Pow10(last), isLogarithmic: true}
 	for exponent := first; exponent <= last; exponent++ {
 		result.ticks = append(result.ticks, tick{math.Pow10(exponent), Number(math.Pow10(exponent)).String()})
+	}
+	if hasInfinity {
+		result.maximum *= 10
+		result.ticks = append(result.ticks, tick{result.maximum, Number(math.Inf(1)).String()})
 	}
 	return result
 }
