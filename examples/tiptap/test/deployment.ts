@@ -1,5 +1,6 @@
 import { once } from "node:events";
 import { rm } from "node:fs/promises";
+import { isDeepStrictEqual } from "node:util";
 import { gunzipSync } from "node:zlib";
 import { Client } from "@bivane/client";
 import { YjsProvider } from "@bivane/client/yjs";
@@ -29,7 +30,9 @@ export class Deployment {
       for (const node of cluster.nodes) await this.restartNode(cluster, node);
       // A site map lags behind a restart. An editor that learned a direct URL would bypass the faults.
       for (const node of cluster.nodes) {
-        await waitUntil(`${node.name} lists only proxies`, () => this.listsOnlyProxies(node));
+        await waitUntil(`${node.name} lists every proxy and nothing else`, () =>
+          this.listsOnlyProxies(node),
+        );
       }
     };
     await Promise.all(this.clusters.map(configureCluster));
@@ -112,9 +115,10 @@ export class Deployment {
     socket.close();
     const hello = ServerFrame.decode(frame).messages[0]?.hello;
     if (!hello?.siteMap) return false;
-    return [...hello.sites, ...SiteMap.decode(gunzipSync(hello.siteMap)).sites]
-      .flatMap((site) => site.urls)
-      .every((listedUrl) => this.proxies.some((proxy) => proxy.url === listedUrl));
+    const proxyUrls = this.proxies.map((proxy) => proxy.url).sort();
+    return [hello.sites, SiteMap.decode(gunzipSync(hello.siteMap)).sites].every((sites) =>
+      isDeepStrictEqual(sites.flatMap((site) => site.urls).sort(), proxyUrls),
+    );
   }
 
   private async restartNode(

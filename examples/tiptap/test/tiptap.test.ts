@@ -30,6 +30,10 @@ test.each(SEEDS)("what says Saved is stored, with seed %i", { timeout: 900_000 }
   const documentId = `tiptap-${seed}`;
   const pageUrl = await serveBundle(join(import.meta.dirname, ".."), "main.ts");
   const context = await createBrowserContext(browser);
+  const contactedHosts = new Set<string>();
+  const recordUrl = (url: string) => contactedHosts.add(new URL(url).host);
+  context.on("request", (request) => recordUrl(request.url()));
+  context.on("page", (page) => page.on("websocket", (socket) => recordUrl(socket.url())));
   const editors: EditorPage[] = [];
   for (const user of TAB_USERS[seed % TAB_USERS.length]!) {
     const query = new URLSearchParams({ doc: documentId, user, tokenUrl: tokenServer.url });
@@ -45,5 +49,10 @@ test.each(SEEDS)("what says Saved is stored, with seed %i", { timeout: 900_000 }
   onTestFailed(() => console.log(scenario.log.join("\n")));
   await scenario.runSteps();
   expect(scenario.comparisonCount).toBeGreaterThan(editors.length);
+  // A connection to a node itself would bypass the network faults.
+  for (const url of [pageUrl, tokenServer.url]) contactedHosts.delete(new URL(url).host);
+  expect(contactedHosts.size).toBeGreaterThan(0);
+  for (const { url } of deployment.proxies) contactedHosts.delete(new URL(url).host);
+  expect([...contactedHosts]).toEqual([]);
   await deployment.runAsAdmin((client) => client.delete(documentId));
 });
