@@ -23,11 +23,14 @@ A new ID for every subdocument would be simpler, but editors recognise their own
 An application can also reuse an ID, by setting `clientID`, and a cache or a store may hold such content from the earlier release.
 So the provider no longer takes an equal ID for proof. It compares the content, origins and parent of each ID that a page brings and
 the `Y.Doc` already has. A difference cannot be merged, and is reported as `yjs_id_conflict`, with `isSaved` false. An ack counts
-only after the first sync, which makes that comparison. A stored update with such an ID stays in the store.
+only once the session is synced, which makes that comparison. A stored update with such an ID stays in the store.
+
+The first version also compared every value. A `Y.Doc` keeps the application's own objects, so one that was modified in place looked like a
+conflict after a reconnect. Values that the `Y.Doc` has once exchanged with the document are no longer compared; text, types and positions always are.
 
 ## Cost
 
-A `Y.Doc` that was loaded from a cache decodes the snapshot twice. The first `isSaved` of a provider waits for the download.
+A `Y.Doc` that was loaded from a cache decodes the snapshot twice. After each connection, `isSaved` waits for the download.
 
 ## Test
 

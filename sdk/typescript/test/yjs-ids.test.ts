@@ -81,6 +81,32 @@ test.each<[string, (doc: Y.Doc, value: string) => unknown]>([
   expect([...claims, provider.state.isSaved]).not.toContain(true);
 });
 
+test("is not saved if another Y.Doc has used its IDs while it was offline", async () => {
+  const [first, second] = [openEditor("paris", createDoc(7)), openEditor("paris", createDoc(7))];
+  await second.provider.waitSynced();
+  second.client.setSites([]);
+  second.text.insert(0, "two");
+  first.text.insert(0, "one");
+  await first.provider.waitSaved();
+  const claims: boolean[] = [];
+  second.provider.on("state", ({ isSaved }) => claims.push(isSaved));
+  second.client.setSites(selectSite(getCluster()));
+  await expect.poll(() => second.provider.state.refusal?.code).toBe("yjs_id_conflict");
+  expect(claims).not.toContain(true);
+});
+
+test("an object that the application modifies in its Y.Doc is no conflict", async () => {
+  const { provider, doc } = openEditor();
+  for (const key of ["before the sync", "after the sync"]) {
+    doc.getMap<{ x: number }>("shapes").set(key, { x: 1 }).x++;
+    await provider.waitSaved();
+  }
+  provider.disconnect();
+  provider.connect();
+  await provider.waitSynced();
+  expect(provider.state).toMatchObject({ isSaved: true, refusal: undefined });
+});
+
 test("keeps a stored update whose IDs the document has for other content", async () => {
   const author = openEditor("paris", createDoc(7));
   author.text.insert(0, "saved");

@@ -1,7 +1,5 @@
 import type * as Y from "yjs";
-import type { BivaneError } from "../errors.ts";
 import type { Persistence } from "../persistence.ts";
-import { findConflict } from "./conflicts.ts";
 import { Changes } from "./id-set.ts";
 import { encodeChanges, getDocumentChanges, omitImpliedDeletions, type Update } from "./updates.ts";
 
@@ -21,12 +19,10 @@ export class ChangeTracker {
   /** The number of updates that were ever queued, and of those that have left the queue. */
   queuedCount = 0;
   savedCount = 0;
-  /** Set if the document has other content under an ID of the Y.Doc, which can then never be saved. */
-  conflict?: BivaneError;
   /** What pages and acks have shown the document's current history to contain. */
   private stored = new Changes();
-  /** What has an ack, until the first sync shows that the document had no other content with its IDs. */
-  private unverified?: Changes = new Changes();
+  /** What has an ack, until a sync shows that the document had no other content with its IDs. */
+  private unverified = new Changes();
   /** The union of the updates that were queued since the queue was last empty. */
   private queued = new Changes();
   private unqueued = new Changes();
@@ -38,7 +34,7 @@ export class ChangeTracker {
   ) {}
 
   get isSaved(): boolean {
-    return this.queue.size === 0 && this.unqueued.isEmpty && !this.conflict;
+    return this.queue.size === 0 && this.unqueued.isEmpty;
   }
 
   /** Returns the queued update with `index`, which counts from 0, unless it is saved. */
@@ -56,21 +52,20 @@ export class ChangeTracker {
     this.unqueued.addAll(this.omitStored(changes).subtract(this.queued));
   }
 
-  /** Takes note that the document contains `update`, just before the Y.Doc receives it. */
-  recordReceived(update: Update): void {
-    this.conflict ??= findConflict(this.doc, update, this.stored.insertions);
-    this.stored.addAll(update.changes);
+  /** Takes note that the document contains `changes`. */
+  recordStored(changes: Changes): void {
+    this.stored.addAll(changes);
   }
 
   /** Takes note that the document has accepted an update with `changes`. */
   recordAcknowledged(changes: Changes): void {
-    (this.unverified ?? this.stored).addAll(changes);
+    this.unverified.addAll(changes);
   }
 
   /** Takes note that the Y.Doc has received all of the document. */
   recordSynced(): void {
-    if (this.unverified) this.stored.addAll(this.unverified);
-    this.unverified = undefined;
+    this.stored.addAll(this.unverified);
+    this.unverified = new Changes();
   }
 
   /** Forgets what is stored, because a restore or a revival may have lost any of it. */
@@ -87,7 +82,6 @@ export class ChangeTracker {
 
   /** Removes the updates that the document contains from the start of the queue. */
   releaseSavedUpdates(): void {
-    if (this.conflict) return;
     for (let update; (update = this.queue.get(this.savedCount));) {
       update.changes = this.omitStored(update.changes);
       if (!update.changes.isEmpty) return;

@@ -1,5 +1,6 @@
 /** Finds IDs that name different content in a Y.Doc and in an update. Yjs ignores the second content. */
 import { equalFlat } from "lib0/array";
+import { setIfUndefined } from "lib0/map";
 import * as Y from "yjs";
 import { BivaneError } from "../errors.ts";
 import { IdSet } from "./id-set.ts";
@@ -8,38 +9,88 @@ import { iterateStructs, type Update } from "./updates.ts";
 /** Yjs and UTF-8 both turn half of a surrogate pair into U+FFFD. */
 const SURROGATES = /[\ud800-\udfff]/g;
 
-/** Returns an error if `doc` has other content under an ID that `update` inserts, outside `verified`. */
-export function findConflict(
-  doc: Y.Doc,
-  { data, changes }: Update,
-  verified = new IdSet(),
-): BivaneError | undefined {
-  const common = new IdSet();
-  for (const [client, start, end] of changes.insertions.subtract(verified)) {
-    common.addRange(client, start, Math.min(end, Y.getState(doc.store, client)));
+const knownValuesByDoc = new WeakMap<Y.Doc, Map<string, IdSet>>();
+
+/** Compares one Y.Doc with the updates of the document `documentId`. */
+export class ConflictDetector {
+  /** The first conflict with the document's own content. The Y.Doc can then never be saved. */
+  conflict?: BivaneError;
+  /** The IDs that pages have brought. Among the document's edits, every reader has the same winner. */
+  private received = new IdSet();
+  /**
+   * The IDs whose values are not compared, also by later providers. A Y.Doc keeps the application's own
+   * objects, so a difference there shows that one was modified after it had been encoded.
+   */
+  private readonly knownValues: IdSet;
+
+  constructor(
+    private readonly doc: Y.Doc,
+    documentId: string,
+  ) {
+    const byDocumentId = knownValuesByDoc.get(doc) ?? new Map<string, IdSet>();
+    knownValuesByDoc.set(doc, byDocumentId);
+    this.knownValues = setIfUndefined(byDocumentId, documentId, () => new IdSet());
   }
-  if (common.isEmpty) return undefined;
-  for (const remote of Y.decodeUpdate(data).structs) {
-    if (!(remote instanceof Y.Item)) continue;
-    const { client, clock } = remote.id;
-    const ids = new IdSet();
-    ids.addRange(client, clock, clock + remote.length);
-    for (const [local, start, end] of iterateStructs(doc, ids.subtract(ids.subtract(common)))) {
-      if (!(local instanceof Y.Item) || areItemsEqual(local, remote, start, end)) continue;
-      const message = `two Y.Docs have written different content with clientID ${client} at clock ${start}`;
-      return new BivaneError("yjs_id_conflict", message);
+
+  /** Compares an update of the document, before the Y.Doc receives it. */
+  recordReceived(update: Update): void {
+    const { insertions } = update.changes;
+    this.conflict ??= this.findConflict(update, insertions.subtract(this.received));
+    this.received.addAll(insertions);
+  }
+
+  /** Takes note that the document has, or will get, the values of `ids` from this Y.Doc. */
+  recordKnownValues(ids: IdSet): void {
+    if (!this.conflict) this.knownValues.addAll(ids);
+  }
+
+  resetHistory(): void {
+    this.received = new IdSet();
+  }
+
+  /** Returns an error if the Y.Doc has other content than `update` under one of `inserted`. */
+  findConflict({ data, changes }: Update, inserted = changes.insertions): BivaneError | undefined {
+    const { doc } = this;
+    const common = new IdSet();
+    for (const [client, start, end] of inserted) {
+      common.addRange(client, start, Math.min(end, Y.getState(doc.store, client)));
     }
+    if (common.isEmpty) return undefined;
+    for (const remote of Y.decodeUpdate(data).structs) {
+      if (!(remote instanceof Y.Item)) continue;
+      const { client, clock } = remote.id;
+      const ids = new IdSet();
+      ids.addRange(client, clock, clock + remote.length);
+      for (const [local, start, end] of iterateStructs(doc, ids.subtract(ids.subtract(common)))) {
+        if (!(local instanceof Y.Item)) continue;
+        const isKnown = this.knownValues.hasRange(client, start, end) && hasMutableContent(local);
+        if (
+          haveSamePosition(local, remote, start) &&
+          (isKnown || haveSameContent(local, remote, start, end))
+        )
+          continue;
+        const message = `two Y.Docs have written different content with clientID ${client} at clock ${start}`;
+        return new BivaneError("yjs_id_conflict", message);
+      }
+    }
+    return undefined;
   }
-  return undefined;
 }
 
-/** Compares the clocks from `start` to `end` of an integrated item and of a decoded one. */
-function areItemsEqual(local: Y.Item, remote: Y.Item, start: number, end: number): boolean {
+function hasMutableContent({ content }: Y.Item): boolean {
+  return !(content instanceof Y.ContentString || content instanceof Y.ContentType);
+}
+
+/** Compares an integrated item and a decoded one at the clock `start`. */
+function haveSamePosition(local: Y.Item, remote: Y.Item, start: number): boolean {
   const getOrigin = ({ id, origin }: Y.Item) =>
     start > id.clock ? Y.createID(id.client, start - 1) : origin;
   if (!Y.compareIDs(getOrigin(local), getOrigin(remote))) return false;
   if (!Y.compareIDs(local.rightOrigin, remote.rightOrigin)) return false;
-  if (!getOrigin(remote) && !remote.rightOrigin && !haveSameParent(local, remote)) return false;
+  return !!(getOrigin(remote) ?? remote.rightOrigin) || haveSameParent(local, remote);
+}
+
+function haveSameContent(local: Y.Item, remote: Y.Item, start: number, end: number): boolean {
   if ([local, remote].some(({ content }) => content instanceof Y.ContentDeleted)) return true;
   return (
     local.content.getRef() === remote.content.getRef() &&

@@ -11,6 +11,7 @@ import type { Session } from "../session.ts";
 import type { SessionState } from "../state.ts";
 import { ChangeTracker } from "./change-tracker.ts";
 import { CompactionTrigger } from "./compaction.ts";
+import { ConflictDetector } from "./conflicts.ts";
 import { Changes } from "./id-set.ts";
 import { RestoredUpdates } from "./restored-updates.ts";
 import { SurrogateRepair } from "./surrogates.ts";
@@ -43,9 +44,13 @@ export class DocumentSync {
   private readonly sender: UpdateSender;
   private readonly compaction: CompactionTrigger;
   private readonly surrogateRepair: SurrogateRepair;
+  private readonly detector: ConflictDetector;
   private readonly restored: RestoredUpdates;
   /** The updates of pages, until the session is synced. An editor would act on an earlier state. */
   private receivedUpdates: Update[] = [];
+  /** The received updates that this session has sent. */
+  private readonly ownUpdates = new WeakSet<Update>();
+  private hasSynced = false;
   /** The Y.Doc or the session may now have what restored updates wait for. */
   private isReleaseDue = false;
   /** The changes of the running local transactions, if those or an import are to be queued at once. */
@@ -67,7 +72,8 @@ export class DocumentSync {
     };
     const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
     this.tracker = new ChangeTracker(doc, session.persistence);
-    this.restored = new RestoredUpdates(doc, this.tracker, reportWarning);
+    this.detector = new ConflictDetector(doc, documentId);
+    this.restored = new RestoredUpdates(doc, this.tracker, this.detector, reportWarning);
     this.surrogateRepair = new SurrogateRepair(doc, reportWarning);
     this.compaction = new CompactionTrigger(
       () => client.compactYjsDocument(documentId),
@@ -111,12 +117,14 @@ export class DocumentSync {
 
   get state(): SessionState {
     const { tracker, session, restored } = this;
+    const { conflict } = this.detector;
+    const isRestoring = restored.pendingCount > 0 || session.persistence?.isRestoring;
     const { isSynced, refusal, error } = session.state;
     return {
       isSynced: isSynced && this.receivedUpdates.length === 0,
-      isSaved: tracker.isSaved && restored.pendingCount === 0 && !session.persistence?.isRestoring,
+      isSaved: tracker.isSaved && !isRestoring && !conflict,
       pendingCount: tracker.queuedCount - tracker.savedCount + restored.pendingCount,
-      refusal: tracker.conflict ?? this.sender.refusal ?? restored.refusal ?? refusal,
+      refusal: conflict ?? this.sender.refusal ?? restored.refusal ?? refusal,
       error,
     };
   }
@@ -153,6 +161,7 @@ export class DocumentSync {
   private readonly finishTransaction = ({ meta, local, origin }: Y.Transaction): void => {
     const changes = meta.get(this) as Changes | undefined;
     if (!changes) return;
+    if (local && this.hasSynced) this.detector.recordKnownValues(changes.insertions);
     if (local) this.surrogateRepair.repairChanges(changes, origin);
     else this.surrogateRepair.recordInsertions(changes.insertions);
     if (!changes.deletions.isEmpty) this.sender.handleDeletion();
@@ -199,10 +208,12 @@ export class DocumentSync {
   private sendChanges(): void {
     const { isSynced, error } = this.state;
     if (isSynced) {
+      if (!this.hasSynced) this.detector.recordKnownValues(getDocumentChanges(this.doc).insertions);
+      this.hasSynced = true;
       this.tracker.recordSynced();
       this.queueChanges();
     }
-    this.tracker.releaseSavedUpdates();
+    if (!this.detector.conflict) this.tracker.releaseSavedUpdates();
     if (error) this.sender.stop();
     else this.sender.sendUpdates();
     this.handleChange();
@@ -212,16 +223,20 @@ export class DocumentSync {
     this.sender.handleRestart(reason);
     if (reason.code !== "history_lost") return;
     this.receivedUpdates = [];
+    this.detector.resetHistory();
     this.tracker.resetHistory();
     this.context.reportWarning(reason);
   }
 
   private handlePage({ snapshot, edits }: Page): void {
     if (snapshot) this.compaction.snapshotBytes = snapshot.data.length;
-    for (const { seq, data } of snapshot ? [snapshot, ...edits] : edits) {
+    for (const entry of snapshot ? [snapshot, ...edits] : edits) {
+      const { seq, data } = entry;
       const update = parseUpdate(data);
       if (update) {
         this.receivedUpdates.push(update);
+        const isOwn = "clientId" in entry && entry.clientId === this.session.clientId;
+        if (isOwn) this.ownUpdates.add(update);
       } else if (data.length > 0) {
         const message = `skipped seq ${seq}, which is not a Yjs update`;
         this.context.reportWarning(new BivaneError("invalid_update", message));
@@ -261,22 +276,26 @@ export class DocumentSync {
 
   /** Applies the received and restored updates that are due, in one transaction. */
   private applyUpdates(): void {
-    const { doc, context, tracker, restored } = this;
+    const { doc, context, tracker, detector, restored } = this;
     const { isSynced, error } = this.session.state;
     const updates = isSynced ? this.receivedUpdates.splice(0) : [];
     const isReleaseDue = this.isReleaseDue && !restored.isEmpty && !error;
     this.isReleaseDue = false;
     if (updates.length === 0 && !isReleaseDue) return;
-    const hadConflict = !!tracker.conflict;
+    const hadConflict = !!detector.conflict;
     const applyAll = () => {
-      // Conflicts among the document's own edits have the same winner for every reader.
-      for (const update of updates) tracker.recordReceived(update);
+      for (const update of updates) {
+        if (this.ownUpdates.has(update)) detector.recordKnownValues(update.changes.insertions);
+        detector.recordReceived(update);
+        tracker.recordStored(update.changes);
+      }
       updates.forEach(this.applyUpdate);
       restored.releaseUpdates(isSynced, this.applyUpdate);
+      for (const { changes } of updates) detector.recordKnownValues(changes.insertions);
     };
     // The application's observers run at the end of the transaction, and may throw.
     callIsolated(() => Y.transact(doc, applyAll, context.origin, false));
-    if (tracker.conflict && !hadConflict) context.reportWarning(tracker.conflict);
+    if (detector.conflict && !hadConflict) context.reportWarning(detector.conflict);
   }
 
   private readonly applyUpdate = ({ data }: Update): void => {

@@ -16,6 +16,12 @@ export class IdSet {
     }
   }
 
+  hasRange(client: number, start: number, end: number): boolean {
+    const clocks = this.boundaries.get(client) ?? [];
+    const index = countBelow(clocks, start + 1);
+    return index % 2 === 1 && end <= clocks[index]!;
+  }
+
   addRange(client: number, start: number, end: number): void {
     if (start >= end) return;
     const clocks = this.boundaries.get(client);

@@ -2,7 +2,7 @@ import * as Y from "yjs";
 import { Deferred } from "../async.ts";
 import { BivaneError } from "../errors.ts";
 import type { ChangeTracker } from "./change-tracker.ts";
-import { findConflict } from "./conflicts.ts";
+import type { ConflictDetector } from "./conflicts.ts";
 import { IdSet } from "./id-set.ts";
 import { getDependencies, getDocumentChanges, hasIntegrated, type Update } from "./updates.ts";
 
@@ -33,6 +33,7 @@ export class RestoredUpdates {
   constructor(
     private readonly doc: Y.Doc,
     private readonly tracker: ChangeTracker,
+    private readonly detector: ConflictDetector,
     private readonly reportWarning: (error: BivaneError) => void,
   ) {}
 
@@ -88,7 +89,8 @@ export class RestoredUpdates {
       takeWhile(
         updates,
         (update) =>
-          (isSynced || !wasOpened || !deletesContent(update)) && !findConflict(doc, update),
+          (isSynced || !wasOpened || !deletesContent(update)) &&
+          !this.detector.findConflict(update),
       ),
     );
     for (let count = Infinity; count > prefixes.flat().length;) {
@@ -117,7 +119,7 @@ export class RestoredUpdates {
   private reportQueue(queue: RestoredQueue): void {
     if (queue.refusal) return;
     const cause =
-      findConflict(this.doc, queue.updates[0]!) ??
+      this.detector.findConflict(queue.updates[0]!) ??
       new BivaneError("missing_yjs_dependency", "they depend on content that the document lacks");
     const message = `${queue.updates.length} updates of client ${queue.clientId} stay in the store: ${cause.message}`;
     queue.refusal = new BivaneError(cause.code, message);

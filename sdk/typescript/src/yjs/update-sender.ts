@@ -169,7 +169,6 @@ export class UpdateSender {
 
   private recordStored({ data, changes }: Update): void {
     this.tracker.recordAcknowledged(changes);
-    this.tracker.releaseSavedUpdates();
     this.listener.handleStored(data.length);
   }
 }
