@@ -19,10 +19,21 @@ export async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<v
   const options = { ...yjs, author: job.metadata?.subject, signal };
   await verifyAccess(job, yjs);
   let { edits } = job;
+  // The author has seen these updates, so its own must not overtake them. Its deletions may make them fit.
+  const earlierEdits = job.failedQueues
+    .filter(
+      ({ claimed, error }) =>
+        claimed.metadata?.yjs && !hasErrorCode(error, "missing_yjs_dependency"),
+    )
+    .flatMap(({ claimed }) => claimed.edits);
   for (let batchLength = edits.length; edits.length > 0;) {
     const batch = edits.slice(0, batchLength);
     try {
-      await context.uploadYjsUpdate(documentId, concatenateUpdates(batch), options);
+      await context.uploadYjsUpdate(
+        documentId,
+        concatenateUpdates([...earlierEdits, ...batch]),
+        options,
+      );
     } catch (error) {
       if (batch.length === 1 || !hasErrorCode(error, ...CONTENT_REFUSALS)) throw error;
       batchLength = Math.ceil(batch.length / 2);

@@ -36,6 +36,8 @@ export interface ResendJob extends ClaimedQueue {
   documentId: string;
   signal: AbortSignal;
   reportWarning: (error: BivaneError) => void;
+  /** The older queues of the document that this attempt has failed to send. */
+  failedQueues: { claimed: ClaimedQueue; error: unknown }[];
 }
 
 /** The form of a generated client ID. */

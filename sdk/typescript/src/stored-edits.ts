@@ -1,7 +1,7 @@
 import { raceAbort, sleep } from "./async.ts";
 import type { ClaimedQueue, EditStore, QueueMetadata } from "./edit-store.ts";
 import { BivaneError, createStoreError, hasErrorCode } from "./errors.ts";
-import { resendQueue, type ResendContext } from "./resend.ts";
+import { resendQueue, type ResendContext, type ResendJob } from "./resend.ts";
 import { canSendEdits } from "./subject.ts";
 
 /** Another tab can close at any time, and nothing tells this one. */
@@ -77,14 +77,23 @@ export class StoredEdits {
     options: ResendOptions,
   ): Promise<void> {
     const { signal, reportWarning } = options;
+    const failedQueues: ResendJob["failedQueues"] = [];
     for (const claimed of claimedQueues) {
       signal.throwIfAborted();
-      const job = { ...claimed, context: this.context, documentId, signal, reportWarning };
+      const job = {
+        ...claimed,
+        context: this.context,
+        documentId,
+        signal,
+        reportWarning,
+        failedQueues,
+      };
       try {
         await resendQueue(job);
       } catch (error) {
         signal.throwIfAborted();
         claimed.metadata = job.metadata;
+        failedQueues.push({ claimed, error });
         options.handleResult(
           claimed,
           error instanceof BivaneError ? error : createStoreError(error),

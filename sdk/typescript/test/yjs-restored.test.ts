@@ -210,6 +210,21 @@ test("stores the typing after a value that exceeds the quota, once that is delet
   await expect.poll(() => written.getText().toJSON()).toBe("typed");
 });
 
+test("a client without the document lets no queue overtake a refused one", async () => {
+  const author = new Y.Doc();
+  const [list, map] = [author.getArray("list"), author.getMap("map")];
+  await appendUpdates([captureTransaction(author, () => list.push(["old"]))]);
+  const refused = captureTransaction(author, () => {
+    list.push(["new"]);
+    map.set("nested", JSON.parse("[".repeat(600) + "]".repeat(600)));
+  });
+  const deletion = captureTransaction(author, () => list.delete(0));
+  const store = new FixedStore(getDocumentId(), [[refused], [deletion]]);
+  const { client, codes } = createStoreClient(store.enableBackgroundSending());
+  await expect.poll(() => codes.length).toBeGreaterThanOrEqual(2);
+  expect([(await client.read(getDocumentId())).seq, store.editCount]).toEqual([1, 2]);
+});
+
 test("applies queues together that depend on each other", async () => {
   const author = new Y.Doc();
   const [lost, first, second] = ["a", "b", "c"].map((letter) =>
