@@ -15,16 +15,15 @@ that a document is lost relies on the shard having every move (I9), which a revi
   says so in an entry of its own. A shard that an earlier release revived is announced by its next owner.
 - The shard registers a group that it hears of in an update, because only a registered group starts.
 - Until every node has finished or is removed, no document of that shard is revived, replaced or deleted as lost, and a backup says that it may be incomplete.
+  Nor does the shard call a name free, because the document could otherwise be created a second time.
 
 Having the `revive` command ask the nodes was rejected, because it can be interrupted and cannot reach a node that is down.
 
 The test also showed that a home shard could not be revived if its survivor was far from its ring position and every hint was gone. The inspection now asks every node before it gives up.
 
 **Cost.** Each node scans its catalog once for each half second in which shards are revived. A node that is down after such a revival
-blocks the restore of lost documents, and makes backups exit with 1, until it is started or removed.
+blocks creations in those shards and the restore of their lost documents, and makes backups exit with 1, until it is started or removed.
 
-**Still open.** A document whose creation was missed can be created a second time while all its nodes are down. Refusing creations until
-every node has answered would let any absent node stop them.
-
-**Tests.** `TestRevivedHomeShardRegainsADocumentWhoseCreationItMissed`, `TestDocumentWhoseMoveARevivedHomeShardMissedIsNotLost`,
+**Tests.** `TestRevivedHomeShardRegainsADocumentWhoseCreationItMissed`, `TestRevivedHomeShardCreatesNoSecondDocumentWhileTheFirstOnesNodesAreDown`,
+`TestDocumentWhoseMoveARevivedHomeShardMissedIsNotLost`,
 `TestBackupIsIncompleteWhileTheHomeShardsMayLackDocuments`.

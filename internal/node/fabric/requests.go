@@ -77,6 +77,10 @@ func (w wiring) serveDocument(
 }
 
 func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard, request *wire.Request, reply func(*wire.Response)) {
+	if failure := w.maintenance.CheckShardRequest(replica.Key(), shard, request); failure != nil {
+		reply(&wire.Response{Error: failure})
+		return
+	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_ShardCommand:
 		shard.Write(operation.ShardCommand, reply)

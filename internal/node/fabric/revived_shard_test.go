@@ -117,6 +117,38 @@ func TestRevivedHomeShardRegainsADocumentWhoseCreationItMissed(t *testing.T) {
 	require.Len(t, c.listHomeShard(), 1, "a backup copies what the shard lists")
 }
 
+func TestRevivedHomeShardCreatesNoSecondDocumentWhileTheFirstOnesNodesAreDown(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	rollBack, areas := c.prepareShardRollback(), c.listAreasWithoutShard()
+	c.appendEdits(areas[0], 1, "a")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	rollBack()
+	for _, node := range c.Nodes() {
+		if node.Crash(); !slices.Contains(holders, node) {
+			node.Start()
+		}
+	}
+	c.RunFor(10 * time.Second)
+	c.reviveHomeShard()
+	for _, response := range []*wire.Response{c.submitRead(areas[1], 0), c.submitAppend(areas[1], newAppend(1, "other"))} {
+		require.True(t, response.Error.IsRetryable(), "%v", response)
+		require.Contains(t, response.Error.Message, "has not registered its documents")
+	}
+	for _, node := range holders {
+		node.Start()
+	}
+	c.RunFor(10 * time.Second)
+	require.Equal(t, []string{"a"}, c.readEdits(areas[1], 0))
+}
+
+func TestNameIsFreeRightAfterTheRevivalOfItsHomeShard(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	c.prepareShardRollback()()
+	c.reviveHomeShard()
+	c.appendEdits(0, 1, "a")
+}
+
 func TestDocumentWhoseMoveARevivedHomeShardMissedIsNotLost(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	areas := c.listAreasWithoutShard()

@@ -1,15 +1,18 @@
 package maintenance
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
-	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -20,7 +23,9 @@ import (
 
 const (
 	// revivalKeyPrefix and a home shard's key name the cluster entry whose version is the shard's generation.
-	revivalKeyPrefix = "revival/"
+	// Its value becomes reregistrationComplete when some node has found that all have finished.
+	revivalKeyPrefix       = "revival/"
+	reregistrationComplete = "1"
 	// reregisteredKeyPrefix and a node's name name the entry for the revivals after which it has registered its documents.
 	reregisteredKeyPrefix = "reregistered/"
 	// reregistrationDelay lets one scan of the store serve the home shards that a command revives together.
@@ -33,8 +38,8 @@ type reregistration struct {
 	// startedVersions holds, for each revival entry, the version for which this boot has started a scan.
 	startedVersions  map[string]uint64
 	runningScanCount int
-	// confirmedDigest identifies the revivals for which every node was found to have finished.
-	confirmedDigest string
+	// lastError is the last result of checkReregistration.
+	lastError error
 	// waiters share one check of the other nodes.
 	waiters []func(error)
 }
@@ -61,10 +66,28 @@ func (e *Executor) AnnounceShardRevival(shard *replication.Replica) {
 	}
 }
 
+func isIncomplete(revival *wire.ClusterEntry) bool {
+	return revival != nil && string(revival.Value) != reregistrationComplete
+}
+
+// CheckShardRequest refuses a request whose answer would take a name for free that a node may still register.
+func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, request *wire.Request) *wire.Error {
+	command := request.GetShardCommand()
+	key := cmp.Or(command.GetCreate().GetKey(), command.GetAbort().GetKey(), request.GetShardRead().GetKey())
+	if key == "" || !isIncomplete(e.Membership.GetEntry(revivalKeyPrefix+shardKey)) || shard.FindRecord(key) != nil {
+		return nil
+	}
+	if len(e.reregistration.waiters) == 0 {
+		e.awaitReregistration(func(error) {})
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "whether the document exists is unknown, because %v",
+		cmp.Or(e.reregistration.lastError, errors.New("its home shard has just been revived")))
+}
+
 func digestRevivals(revivals []*wire.ClusterEntry) string {
 	digest := xxhash.New()
 	for _, entry := range revivals {
-		_, _ = digest.Write(disk.Encode(entry)) // A hash does not fail.
+		_, _ = fmt.Fprintln(digest, entry.Key, entry.Version) // A hash does not fail.
 	}
 	return string(binary.BigEndian.AppendUint64(nil, digest.Sum64()))
 }
@@ -78,10 +101,13 @@ func (e *Executor) reregisterDocuments() {
 	for _, entry := range e.Membership.ListEntries(revivalKeyPrefix) {
 		if entry.Version > state.startedVersions[entry.Key] {
 			state.startedVersions[entry.Key] = entry.Version
-			hasShardKey[strings.TrimPrefix(entry.Key, revivalKeyPrefix)] = true
+			if isIncomplete(entry) {
+				hasShardKey[strings.TrimPrefix(entry.Key, revivalKeyPrefix)] = true
+			}
 		}
 	}
 	if len(hasShardKey) == 0 {
+		e.announceReregistration()
 		return
 	}
 	state.runningScanCount++
@@ -93,6 +119,9 @@ func (e *Executor) reregisterDocuments() {
 
 func (e *Executor) announceReregistration() {
 	state, revivals := &e.reregistration, e.Membership.ListEntries(revivalKeyPrefix)
+	if !slices.ContainsFunc(revivals, isIncomplete) {
+		return
+	}
 	finished := &wire.ClusterEntry{Key: reregisteredKeyPrefix + e.Env.Self.Name, Value: []byte(digestRevivals(revivals))}
 	for _, entry := range revivals {
 		if state.runningScanCount > 0 || entry.Version > state.startedVersions[entry.Key] {
@@ -111,8 +140,12 @@ func (e *Executor) hasRevivedHomeShard(key string) bool {
 // has registered its documents since the last revival of a home shard.
 func (e *Executor) awaitReregistration(done func(error)) {
 	state := &e.reregistration
-	if revivals := e.Membership.ListEntries(revivalKeyPrefix); len(revivals) == 0 || digestRevivals(revivals) == state.confirmedDigest {
+	if !slices.ContainsFunc(e.Membership.ListEntries(revivalKeyPrefix), isIncomplete) {
 		done(nil)
+		return
+	}
+	if !e.Overlay.IsJoined() {
+		done(errors.New("this node is still joining, so it may not know every node that must register its documents"))
 		return
 	}
 	if state.waiters = append(state.waiters, done); len(state.waiters) > 1 {
@@ -124,14 +157,18 @@ func (e *Executor) awaitReregistration(done func(error)) {
 }
 
 func (e *Executor) pollReregistration(sites []*overlay.Site, deadline time.Duration) {
-	state, digest := &e.reregistration, digestRevivals(e.Membership.ListEntries(revivalKeyPrefix))
-	err := e.checkReregistration(sites, digest)
-	if err != nil && e.Env.Clock.Now() < deadline {
+	state, revivals := &e.reregistration, e.Membership.ListEntries(revivalKeyPrefix)
+	err := e.checkReregistration(sites, revivals)
+	if state.lastError = err; err != nil && e.Env.Clock.Now() < deadline {
 		e.Env.Clock.AfterFunc(pollInterval, func() { e.pollReregistration(sites, deadline) })
 		return
 	}
 	if err == nil {
-		state.confirmedDigest = digest
+		var completed []*wire.ClusterEntry
+		for _, entry := range revivals {
+			completed = append(completed, &wire.ClusterEntry{Key: entry.Key, Version: entry.Version, Value: []byte(reregistrationComplete)})
+		}
+		e.Membership.MergeEntries(completed...)
 	}
 	waiters := state.waiters
 	state.waiters = nil
@@ -140,7 +177,11 @@ func (e *Executor) pollReregistration(sites []*overlay.Site, deadline time.Durat
 	}
 }
 
-func (e *Executor) checkReregistration(sites []*overlay.Site, digest string) error {
+func (e *Executor) checkReregistration(sites []*overlay.Site, revivals []*wire.ClusterEntry) error {
+	if !slices.ContainsFunc(revivals, isIncomplete) {
+		return nil
+	}
+	digest := digestRevivals(revivals)
 	for _, site := range sites {
 		for _, node := range site.Nodes() {
 			if !e.hasReregistered(node.Node, digest) && !e.Membership.IsLost(node.Node) {
