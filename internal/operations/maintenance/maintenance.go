@@ -31,6 +31,8 @@ const (
 	writeCostPerByte = 20 * time.Nanosecond
 	// maxRequestCost keeps the pause of a busy node after one large part below the command's timeout.
 	maxRequestCost = time.Second
+	// maxRelayedPartBytes is the size above which a part of a restore does not pass through its entry site.
+	maxRelayedPartBytes = 16 << 10
 )
 
 // Executor runs maintenance calls on the event loop.
@@ -77,10 +79,34 @@ func (e *Executor) runCall(call *wire.MaintenanceCall, done func(*wire.Maintenan
 	case call.GetRequest().GetRead() != nil:
 		e.Cache.ReadForBackup(call.Key, call.GetRequest(), respond)
 	case call.EntrySite == "":
-		e.Router.Submit(call.Key, call.GetRequest(), func(response *wire.Response, _ *link.Peer) { respond(response) })
+		e.submitAtOwner(call, respond)
+	case call.GetRequest().GetRestore().SizeVT() > maxRelayedPartBytes:
+		e.submitLargePart(call, respond)
 	default:
 		e.submitAtSite(call, respond)
 	}
+}
+
+func (e *Executor) submitAtOwner(call *wire.MaintenanceCall, done func(*wire.Response)) {
+	e.Router.Submit(call.Key, call.GetRequest(), func(response *wire.Response, _ *link.Peer) { done(response) })
+}
+
+// submitLargePart uses the entry site only to create the document. If this node is the owner, the part
+// would otherwise come back, and wait for ever for the memory that its own call holds.
+func (e *Executor) submitLargePart(call *wire.MaintenanceCall, done func(*wire.Response)) {
+	if call.GetRequest().GetRestore().PartIndex > 0 {
+		e.submitAtOwner(call, done)
+		return
+	}
+	// A restore without parts creates a missing document, and its owner then refuses it.
+	creation := &wire.MaintenanceCall_Request{Request: &wire.Request{Operation: &wire.Request_Restore{Restore: &wire.Restore{}}}}
+	e.submitAtSite(&wire.MaintenanceCall{Key: call.Key, EntrySite: call.EntrySite, Operation: creation}, func(response *wire.Response) {
+		if response.Error.IsRetryable() {
+			done(response)
+		} else {
+			e.submitAtOwner(call, done)
+		}
+	})
 }
 
 func validateCall(call *wire.MaintenanceCall) error {
