@@ -105,8 +105,10 @@ type PresenceUpdate struct {
 	Changes     []*Presence `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The sender needs the receiver's complete state.
 	RequestsState bool `protobuf:"varint,6,opt,name=requests_state,json=requestsState,proto3" json:"requests_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender, which is the feed above, has no capacity for the states of these clients from the receiver.
+	RefusedClientIds []string `protobuf:"bytes,7,rep,name=refused_client_ids,json=refusedClientIds,proto3" json:"refused_client_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PresenceUpdate) Reset() {
@@ -181,6 +183,13 @@ func (x *PresenceUpdate) GetRequestsState() bool {
 	return false
 }
 
+func (x *PresenceUpdate) GetRefusedClientIds() []string {
+	if x != nil {
+		return x.RefusedClientIds
+	}
+	return nil
+}
+
 var File_bivane_wire_v1_presence_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_presence_proto_rawDesc = "" +
@@ -190,14 +199,15 @@ const file_bivane_wire_v1_presence_proto_rawDesc = "" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x18\n" +
-	"\asubject\x18\x04 \x01(\tR\asubject\"\xee\x01\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\"\x9c\x02\n" +
 	"\x0ePresenceUpdate\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x1a\n" +
 	"\bdownward\x18\x02 \x01(\bR\bdownward\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.bivane.wire.v1.PresenceR\achanges\x12%\n" +
-	"\x0erequests_state\x18\x06 \x01(\bR\rrequestsStateB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x0erequests_state\x18\x06 \x01(\bR\rrequestsState\x12,\n" +
+	"\x12refused_client_ids\x18\a \x03(\tR\x10refusedClientIdsB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_presence_proto_rawDescOnce sync.Once

@@ -60,6 +60,11 @@ func (m *PresenceUpdate) CloneVT() *PresenceUpdate {
 		}
 		r.Changes = tmpContainer
 	}
+	if rhs := m.RefusedClientIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RefusedClientIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -165,6 +170,15 @@ func (m *PresenceUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RefusedClientIds) > 0 {
+		for iNdEx := len(m.RefusedClientIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RefusedClientIds[iNdEx])
+			copy(dAtA[i:], m.RefusedClientIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedClientIds[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.RequestsState {
 		i--
 		if m.RequestsState {
@@ -266,6 +280,12 @@ func (m *PresenceUpdate) SizeVT() (n int) {
 	}
 	if m.RequestsState {
 		n += 2
+	}
+	if len(m.RefusedClientIds) > 0 {
+		for _, s := range m.RefusedClientIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -600,6 +620,38 @@ func (m *PresenceUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsState = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedClientIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedClientIds = append(m.RefusedClientIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,11 +1,13 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // Presence floods the fan-out tree: each feed tells each neighbour what it has from all the others.
@@ -32,6 +34,8 @@ type presenceEdge struct {
 	// isUpdateDue forces an update without changes, whose versions reveal whether both ends agree.
 	isUpdateDue, requestsState bool
 	isUpstream                 bool
+	// refusedClientIDs holds the refusals that the next update passes down.
+	refusedClientIDs []string
 }
 
 // feedPresence is the presence of one feed.
@@ -130,6 +134,9 @@ func (p *feedPresence) applyUpdate(edge *presenceEdge, update *wire.PresenceUpda
 	if update.RequestsState {
 		edge.sentVersion, edge.isUpdateDue = 0, true
 	}
+	for _, clientID := range update.RefusedClientIds {
+		p.refuseState(clientID)
+	}
 	switch {
 	case update.Version <= edge.receivedVersion:
 		return
@@ -144,7 +151,28 @@ func (p *feedPresence) applyUpdate(edge *presenceEdge, update *wire.PresenceUpda
 	}
 	edge.receivedVersion = update.Version
 	for _, change := range update.Changes {
-		p.table.applyChange(edge, change)
+		if !p.table.applyChange(edge, change) {
+			edge.addRefusal(change.ClientId)
+		}
+	}
+}
+
+func (e *presenceEdge) addRefusal(clientID string) {
+	e.refusedClientIDs, e.isUpdateDue = append(e.refusedClientIDs, clientID), true
+}
+
+// refuseState removes the states of clientID that have come from below, and tells their sources.
+func (p *feedPresence) refuseState(clientID string) {
+	for _, entry := range p.table.entries[clientID] {
+		if entry.source.isUpstream {
+			continue
+		}
+		p.table.applyChange(entry.source, &wire.Presence{ClientId: clientID, Removed: true})
+		if index := slices.IndexFunc(p.feed.sessions, func(s *session) bool { return &s.presence == entry.source }); index >= 0 {
+			service.ReportPresenceRefusal(p.feed.sessions[index].listener, errPresenceFull)
+		} else {
+			entry.source.addRefusal(clientID)
+		}
 	}
 }
 
@@ -210,9 +238,10 @@ func (r *presenceFlush) sendUpdate(peer *link.Peer, edge *presenceEdge, tier wir
 	r.hasRemote = r.hasRemote || !peer.IsSelf()
 	peer.Send(&wire.Message{Key: r.feed.key, Body: &wire.Message_PresenceUpdate{PresenceUpdate: &wire.PresenceUpdate{
 		Tier: tier, Downward: tier < r.feed.tier, Version: manager.presenceVersion, BaseVersion: edge.sentVersion,
-		Changes: changes, RequestsState: edge.requestsState,
+		Changes: changes, RequestsState: edge.requestsState, RefusedClientIds: edge.refusedClientIDs,
 	}}})
 	edge.sentVersion = manager.presenceVersion
 	edge.isUpdateDue = false
 	edge.requestsState = false
+	edge.refusedClientIDs = nil
 }

@@ -53,21 +53,23 @@ func (t *presenceTable) canAdmit(source *presenceEdge, change *wire.Presence) bo
 	return change.Removed || growthBytes <= 0 || t.sizeBytes+growthBytes <= maxAdmittedPresenceBytes
 }
 
-// applyChange sets or removes the state of one client from source.
-func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence) {
+// applyChange sets or removes the state of one client from source. A state for which the table has no capacity
+// only removes the previous one. The feed above has applied the same limit to its own states.
+func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence) (isApplied bool) {
 	previous := t.entries[change.ClientId]
 	entries := slices.Clone(previous)
 	if index := findEntry(entries, source); index >= 0 {
 		if state := entries[index].state; !change.Removed && state.Subject == change.Subject && bytes.Equal(state.Data, change.Data) {
 			entries[index].expiresAt = 0
 			t.entries[change.ClientId] = entries
-			return
+			return true
 		}
 		t.sizeBytes -= getPresenceBytes(entries[index].state)
 		entries = slices.Delete(entries, index, index+1)
 	}
-	if size := getPresenceBytes(change); !change.Removed && len(change.Data) <= service.MaxPresenceBytes &&
-		t.sizeBytes+size <= maxPresenceTableBytes {
+	size := getPresenceBytes(change)
+	isApplied = change.Removed || len(change.Data) <= service.MaxPresenceBytes && (source.isUpstream || t.sizeBytes+size <= maxPresenceTableBytes)
+	if isApplied && !change.Removed {
 		t.sizeBytes += size
 		entries = append(entries, presenceEntry{source: source, state: change, claimOrder: t.assignClaimOrder(previous, change.Subject)})
 	}
@@ -78,6 +80,7 @@ func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence)
 	if len(entries) == 0 {
 		delete(t.entries, change.ClientId)
 	}
+	return isApplied
 }
 
 func (t *presenceTable) assignClaimOrder(entries []presenceEntry, subject string) uint64 {
