@@ -16,7 +16,7 @@ const auditStepSize = 64
 type shardAuditor struct {
 	manager                          *Manager
 	reachableSites, unreachableNodes map[string]bool
-	bootIDs                          map[string][]uint64
+	stores                           map[string]*wire.StoreHistory
 	// isQuarantined is keyed by group ID and replica ID.
 	isQuarantined map[[2]uint64]bool
 	// remaining starts with the audit in progress, which has reached afterKey.
@@ -29,10 +29,10 @@ type shardAuditor struct {
 func (m *Manager) auditLocalShards(query *wire.AuditQuery, done func(*wire.SiteStatus)) {
 	a := &shardAuditor{
 		manager: m, reachableSites: makeSet(query.ReachableSites), unreachableNodes: makeSet(query.UnreachableNodes),
-		bootIDs: map[string][]uint64{}, isQuarantined: map[[2]uint64]bool{}, result: &wire.SiteStatus{}, done: done,
+		stores: map[string]*wire.StoreHistory{}, isQuarantined: map[[2]uint64]bool{}, result: &wire.SiteStatus{}, done: done,
 	}
 	for _, store := range query.Stores {
-		a.bootIDs[store.Node] = store.BootIds
+		a.stores[store.Node] = store
 	}
 	for _, replica := range query.Quarantined {
 		a.isQuarantined[[2]uint64{replica.GroupId, replica.ReplicaId}] = true
@@ -111,14 +111,20 @@ func (a *shardAuditor) checkQuorum(key string, configuration *wire.Configuration
 }
 
 func (a *shardAuditor) getPresence(groupID uint64, member *wire.Member) repair.Presence {
-	switch node, bootIDs := member.Node, a.bootIDs[member.Node.Name]; {
+	switch node, store := member.Node, a.stores[member.Node.Name]; {
 	case a.manager.Membership.IsLost(node):
 		return repair.NodeRemoved
 	case !a.reachableSites[node.Site] || a.unreachableNodes[node.Name]:
 		return repair.NodeUnreachable
-	case bootIDs != nil && !slices.Contains(bootIDs, member.BootId), a.isQuarantined[[2]uint64{groupID, member.ReplicaId}]:
+	case store != nil && !mayHoldMember(store, member), a.isQuarantined[[2]uint64{groupID, member.ReplicaId}]:
 		return repair.NodeEmptied
 	default:
 		return repair.ReplicaPresent
 	}
+}
+
+// mayHoldMember is false only for a member that store lacks, whatever the clocks: one that it holds counts toward its boot's time.
+func mayHoldMember(store *wire.StoreHistory, member *wire.Member) bool {
+	index := slices.Index(store.BootIds, member.BootId)
+	return index >= 0 && member.AllocationUnixMs <= store.LastAllocationsUnixMs[index]
 }

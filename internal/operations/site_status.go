@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"math"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/version"
@@ -54,18 +55,21 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 
 // describeStore returns this node's StoreHistory, or nothing if that would be incomplete.
 func (m *Manager) describeStore(inventory repair.Inventory, dormant []*wire.KeyedRecord) []*wire.StoreHistory {
-	inventory.AddBoot(m.Env.BootID)
+	inventory.AddBoot(m.Env.BootID, math.MaxInt64)
 	for _, group := range dormant {
 		for _, member := range group.Record.Configuration.Members {
 			if member.Node.Name == m.Env.Self.Name {
-				inventory.AddBoot(member.BootId)
+				inventory.AddBoot(member.BootId, member.AllocationUnixMs)
 			}
 		}
 	}
 	if len(inventory.BootIDs) > repair.MaxListedBoots || len(dormant) == maxCountedDormant {
 		return nil
 	}
-	return []*wire.StoreHistory{{Node: m.Env.Self.Name, BootIds: inventory.BootIDs, UptimeSeconds: uint32(m.Env.Clock.Now().Seconds())}}
+	return []*wire.StoreHistory{{
+		Node: m.Env.Self.Name, BootIds: inventory.BootIDs, LastAllocationsUnixMs: inventory.LastAllocationsUnixMs,
+		UptimeSeconds: uint32(m.Env.Clock.Now().Seconds()),
+	}}
 }
 
 func describeNode(node *overlay.Node, state string) *wire.NodeStatus {

@@ -88,7 +88,13 @@ func (p *Placer) findConnectedMembers(key string, owner *wire.Node) []*wire.Memb
 }
 
 // ChooseInitialMembers picks and reserves the nodes of a new document, its owner first.
-func (p *Placer) ChooseInitialMembers(key string, done func([]*wire.Member, error)) {
+func (p *Placer) ChooseInitialMembers(key string, onChosen func([]*wire.Member, error)) {
+	done := func(members []*wire.Member, err error) {
+		for _, member := range members {
+			member.AllocationUnixMs = p.env.Clock.WallTime().UnixMilli()
+		}
+		onChosen(members, err)
+	}
 	reserve := func(sites ...*overlay.Site) {
 		owners := p.ChooseNodes(key, sites, nil, 1)
 		if len(owners) == 0 {

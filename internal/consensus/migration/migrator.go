@@ -184,7 +184,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 			return
 		}
 		started.isProposed = true
-		replica.ProposeConfiguration(func(next *wire.Configuration) { addLearners(replica, next, voters, plan) }, nil)
+		replica.ProposeConfiguration(func(next *wire.Configuration) { addLearners(replica, next, voters, plan, m.env.Clock.WallTime()) }, nil)
 	}
 	handleReservation := func(voters []*wire.Member, err error) {
 		// Several targets may admit moves at once. A repair has been paced before its reservation.

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
@@ -99,7 +100,7 @@ func (m *Migrator) completeMove(replica *replication.Replica, own *move) {
 }
 
 // addLearners starts a move to voters. A node keeps the replica that it has unless that is lost.
-func addLearners(replica *replication.Replica, next *wire.Configuration, voters []*wire.Member, plan Plan) {
+func addLearners(replica *replication.Replica, next *wire.Configuration, voters []*wire.Member, plan Plan, now time.Time) {
 	leaving := next.Members
 	next.Members = nil
 	for _, voter := range voters {
@@ -111,8 +112,9 @@ func addLearners(replica *replication.Replica, next *wire.Configuration, voters 
 			leaving = slices.Delete(leaving, index, index+1)
 			continue
 		}
-		next.Members = append(next.Members,
-			&wire.Member{ReplicaId: next.NextReplicaId, Node: voter.Node, BootId: voter.BootId, Role: wire.Role_ROLE_LEARNER})
+		next.Members = append(next.Members, &wire.Member{
+			ReplicaId: next.NextReplicaId, Node: voter.Node, BootId: voter.BootId, Role: wire.Role_ROLE_LEARNER, AllocationUnixMs: now.UnixMilli(),
+		})
 		next.NextReplicaId++
 	}
 	for _, member := range leaving {

@@ -54,7 +54,7 @@ func NewRecord(groupID uint64, members []*wire.Member) *wire.Record {
 	configuration := &wire.Configuration{GroupId: groupID, Term: 1, Index: 1, NextReplicaId: uint64(len(members)) + 1}
 	for index, member := range members {
 		configuration.Members = append(configuration.Members,
-			&wire.Member{ReplicaId: uint64(index) + 1, Node: member.Node, BootId: member.BootId})
+			&wire.Member{ReplicaId: uint64(index) + 1, Node: member.Node, BootId: member.BootId, AllocationUnixMs: member.AllocationUnixMs})
 	}
 	return &wire.Record{Epoch: 1, OwnerId: 1, Configuration: configuration}
 }

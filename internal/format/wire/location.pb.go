@@ -159,9 +159,12 @@ type Member struct {
 	BootId uint64 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Role   Role   `protobuf:"varint,4,opt,name=role,proto3,enum=bivane.wire.v1.Role" json:"role,omitempty"`
 	// Set on a voter that the move in progress replaces.
-	Leaving       bool `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaving bool `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// When the replica was allocated, by the allocator's clock, or 0. Only a status uses it, to notice a store
+	// that has been rolled back to an earlier time.
+	AllocationUnixMs int64 `protobuf:"varint,6,opt,name=allocation_unix_ms,json=allocationUnixMs,proto3" json:"allocation_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -227,6 +230,13 @@ func (x *Member) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Member) GetAllocationUnixMs() int64 {
+	if x != nil {
+		return x.AllocationUnixMs
+	}
+	return 0
 }
 
 // Configuration is the membership of a group and the move in progress. It is immutable once built.
@@ -695,14 +705,15 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12%\n" +
 	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xae\x01\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xdc\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12(\n" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\x9d\x04\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\x12,\n" +
+	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\x9d\x04\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +

@@ -50,6 +50,7 @@ func (m *Member) CloneVT() *Member {
 	r.BootId = m.BootId
 	r.Role = m.Role
 	r.Leaving = m.Leaving
+	r.AllocationUnixMs = m.AllocationUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -306,6 +307,11 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllocationUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllocationUnixMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Leaving {
 		i--
@@ -822,6 +828,9 @@ func (m *Member) SizeVT() (n int) {
 	if m.Leaving {
 		n += 2
 	}
+	if m.AllocationUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllocationUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1301,6 +1310,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Leaving = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllocationUnixMs", wireType)
+			}
+			m.AllocationUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AllocationUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -326,14 +326,16 @@ func (x *ShardReplica) GetCommit() uint64 {
 }
 
 // StoreHistory lists a node's present boot, and those for which its replicas were allocated (I7). A member
-// with another boot ID was lost with an earlier disk.
+// with another boot ID was lost with an earlier disk, and so was one that is newer than all of its boot.
 type StoreHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	BootIds       []uint64               `protobuf:"fixed64,2,rep,packed,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty"`
 	UptimeSeconds uint32                 `protobuf:"varint,3,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For each of boot_ids, the highest Member.allocation_unix_ms of those replicas. The present boot has no limit.
+	LastAllocationsUnixMs []int64 `protobuf:"varint,4,rep,packed,name=last_allocations_unix_ms,json=lastAllocationsUnixMs,proto3" json:"last_allocations_unix_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoreHistory) Reset() {
@@ -385,6 +387,13 @@ func (x *StoreHistory) GetUptimeSeconds() uint32 {
 		return x.UptimeSeconds
 	}
 	return 0
+}
+
+func (x *StoreHistory) GetLastAllocationsUnixMs() []int64 {
+	if x != nil {
+		return x.LastAllocationsUnixMs
+	}
+	return nil
 }
 
 // QuarantinedReplica is a member that a damaged block has destroyed, although its node keeps its store.
@@ -1533,11 +1542,12 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"shardIndex\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\x04R\x06commit\"d\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\"\x9d\x01\n" +
 	"\fStoreHistory\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x19\n" +
 	"\bboot_ids\x18\x02 \x03(\x06R\abootIds\x12%\n" +
-	"\x0euptime_seconds\x18\x03 \x01(\rR\ruptimeSeconds\"N\n" +
+	"\x0euptime_seconds\x18\x03 \x01(\rR\ruptimeSeconds\x127\n" +
+	"\x18last_allocations_unix_ms\x18\x04 \x03(\x03R\x15lastAllocationsUnixMs\"N\n" +
 	"\x12QuarantinedReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +

@@ -29,20 +29,28 @@ type Inventory struct {
 	Shards []*wire.ShardReplica
 	// BootIDs holds the boots for which the replicas were allocated. It is complete up to MaxListedBoots.
 	BootIDs []uint64
+	// LastAllocationsUnixMs holds the time of the last allocation for each of BootIDs.
+	LastAllocationsUnixMs []int64
 	// Unavailable holds the first of the census's unavailable splits.
 	Unavailable           []*wire.UnavailableSplit
 	UnavailableShardCount int
 }
 
-// AddBoot records that a replica was allocated for bootID.
-func (i *Inventory) AddBoot(bootID uint64) {
-	if len(i.BootIDs) <= MaxListedBoots && !slices.Contains(i.BootIDs, bootID) {
+// AddBoot records that a replica was allocated for bootID at allocationUnixMs. It changes no slice that a copy of i shares.
+func (i *Inventory) AddBoot(bootID uint64, allocationUnixMs int64) {
+	switch index := slices.Index(i.BootIDs, bootID); {
+	case index >= 0 && allocationUnixMs > i.LastAllocationsUnixMs[index]:
+		i.LastAllocationsUnixMs = slices.Clone(i.LastAllocationsUnixMs)
+		i.LastAllocationsUnixMs[index] = allocationUnixMs
+	case index < 0 && len(i.BootIDs) <= MaxListedBoots:
 		i.BootIDs = append(slices.Clip(i.BootIDs), bootID)
+		i.LastAllocationsUnixMs = append(slices.Clip(i.LastAllocationsUnixMs), allocationUnixMs)
 	}
 }
 
 func (r *Repairer) addToInventory(inventory *Inventory, key string, state *wire.ReplicaState) {
-	inventory.AddBoot(location.FindMember(state.Record.Configuration, state.ReplicaId).GetBootId())
+	member := location.FindMember(state.Record.Configuration, state.ReplicaId)
+	inventory.AddBoot(member.GetBootId(), member.GetAllocationUnixMs())
 	if !location.IsShardKey(key) {
 		return
 	}
