@@ -39,8 +39,10 @@ type appender struct {
 	connection *connection
 	// clientID changes after a refusal.
 	clientID atomic.Pointer[string]
-	flags    uint32
-	worker   sync.WaitGroup
+	// firstClientID may have edits that reach the room only after such a change.
+	firstClientID string
+	flags         uint32
+	worker        sync.WaitGroup
 
 	// The goroutine of runWorker owns these fields. sent[0] has firstClientSeq.
 	firstClientSeq uint64
@@ -57,7 +59,7 @@ type appender struct {
 
 func newAppender(c *connection, flags uint32) *appender {
 	identity := c.handler.acquireAuthor(c.getAuthorKey())
-	a := &appender{connection: c, flags: flags, firstClientSeq: identity.nextClientSeq}
+	a := &appender{connection: c, flags: flags, firstClientID: identity.clientID, firstClientSeq: identity.nextClientSeq}
 	a.clientID.Store(&identity.clientID)
 	return a
 }

@@ -173,7 +173,7 @@ func (r *room) sendMissed(c *connection, messageType yjs.MessageType) {
 func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
 	var header, encoded []byte
 	for c := range r.members {
-		isAuthor := c.appender != nil && *c.appender.clientID.Load() == authorID
+		isAuthor := c.appender != nil && (authorID == *c.appender.clientID.Load() || authorID == c.appender.firstClientID)
 		if isAuthor || !c.member.isSynchronized {
 			continue
 		}

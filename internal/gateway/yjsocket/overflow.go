@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -63,12 +64,15 @@ func (o *overflow) addEdits(edits [][]byte) *protocol.Error {
 func (o *overflow) storeUpdates() *protocol.Error {
 	c := o.appender.connection
 	release := c.handler.admitInput(protocol.MaxDocumentBytes)
-	request, failure := c.room.cloneHistory().planAppend(o.updates...)
+	cloned := c.room.cloneHistory()
+	request, failure := cloned.planAppend(o.updates...)
 	release()
-	if failure == nil {
-		failure = o.appender.appendSynchronously(request)
+	if failure != nil || bytes.Equal(request.Edits[0], emptyUpdate) {
+		return failure
 	}
-	if failure == nil {
+	storedBytes := cloned.storedBytes + len(request.Edits[0])
+	failure = o.appender.appendSynchronously(request)
+	if failure == nil && storedBytes > protocol.MaxDocumentBytes {
 		c.handler.compactor.compactFullDocument(c.room.documentID)
 	}
 	return failure

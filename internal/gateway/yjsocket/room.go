@@ -2,6 +2,7 @@ package yjsocket
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,9 @@ import (
 // maxSmallRoomBytes is the memory up to which a loaded room may grow although the budget has no room.
 // Typing then continues on a node that refuses opens.
 const maxSmallRoomBytes = 4 << 20
+
+// compactionWaitTimeout leaves an open time to be refused within service.RequestTimeout.
+const compactionWaitTimeout = 4 * time.Second
 
 // A large room collects its events, because each batch costs a write for each member, and a read of its echo.
 const (
@@ -142,7 +146,9 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	if r.isCreated && r.subscription == nil {
 		r.openSubscription()
 	}
+	isAdmitted := r.head != nil && r.history.seq >= r.head.Seq
 	if batch.pageBytes > largeBatchBytes {
+		isAdmitted = r.reservePages(batch.pageBytes) || isAdmitted
 		defer r.handler.admitInput(batch.pageBytes)()
 	}
 
@@ -152,7 +158,6 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	if batch.pageBytes > largeInputBytes || len(r.joining)+len(batch.memberHeads) > 1 {
 		worker = r.handler.config.Gate.NewWorker(admission.Read)
 	}
-	wasLoaded := r.head != nil && r.history.seq >= r.head.Seq
 	for _, head := range batch.memberHeads {
 		if r.head == nil || head.HistoryId == r.head.HistoryId {
 			r.history.applyFlags(head.Flags & wire.FlagKeepDeleted)
@@ -170,7 +175,7 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	r.applyPresence(r.alignPresence(&batch))
 	if failure := problem.FromWire(batch.failure); failure != nil {
 		r.closeMembers(failure)
-	} else if failure := r.chargeMemory(wasLoaded); failure != nil {
+	} else if failure := r.chargeMemory(isAdmitted); failure != nil {
 		r.closeMembers(failure)
 	}
 	for c := range r.joining {
@@ -213,10 +218,28 @@ func (r *room) isOutdated(head *wire.Page) bool {
 	return head.HistoryId != r.head.HistoryId || head.SnapshotIndex > r.head.SnapshotIndex && r.history.invalidCount > 0
 }
 
-// chargeMemory updates the room's share of the budget, and fails if it has grown beyond the budget.
-func (r *room) chargeMemory(wasLoaded bool) (failure *protocol.Error) {
-	previousBytes, sizeBytes := r.memory.GetSizeBytes(), r.history.document.MemoryBytes()
-	if wasLoaded && sizeBytes <= maxSmallRoomBytes {
+// reservePages reserves addedBytes, and waits for them if background work holds memory. A writer that
+// reconnects meets the compaction that its own departure has started.
+func (r *room) reservePages(addedBytes int) (isReserved bool) {
+	sizeBytes := r.memory.GetSizeBytes() + addedBytes
+	isReserved = r.memory.TryResize(sizeBytes) == nil
+	if !isReserved && r.handler.config.Gate.GetReservedBytes(admission.Background) > 0 {
+		ctx, cancel := context.WithTimeout(r.handler.ctx, compactionWaitTimeout)
+		defer cancel()
+		isReserved = r.memory.WaitToResize(ctx, sizeBytes) == nil
+	}
+	if isReserved {
+		r.handler.roomBytes.Add(int64(addedBytes))
+	}
+	return isReserved
+}
+
+// chargeMemory updates the room's share of the budget, and fails if it has grown beyond the budget. A room
+// that was admitted needs no headroom for a small growth, and does not compete with background work for it.
+func (r *room) chargeMemory(isAdmitted bool) (failure *protocol.Error) {
+	gate, previousBytes, sizeBytes := r.handler.config.Gate, r.memory.GetSizeBytes(), r.history.document.MemoryBytes()
+	if isAdmitted && (sizeBytes <= maxSmallRoomBytes ||
+		sizeBytes-previousBytes <= min(maxSmallRoomBytes, gate.GetFreeBytes(admission.Read)+gate.GetReservedBytes(admission.Background))) {
 		r.memory.Resize(sizeBytes)
 	} else {
 		failure = r.memory.TryResize(sizeBytes)

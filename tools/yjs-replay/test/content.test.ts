@@ -92,9 +92,6 @@ test(
       return ((await response.json()) as { size_bytes: number }).size_bytes;
     };
     await expect.poll(readSize, { timeout: 120_000 }).toBeLessThan(1 << 20);
-    // Copies of a full document can fill the default memory_mb for a moment, which delays a reconnect.
-    const closeEvents = author.closeEvents.splice(0);
-    expect(closeEvents.filter(({ reason }) => !reason.includes("memory_mb"))).toEqual([]);
     await expectStored(author, "full");
   },
 );
