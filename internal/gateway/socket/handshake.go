@@ -20,6 +20,9 @@ func (c *backlogConn) Read(buffer []byte) (int, error) {
 	if count > 0 && c.handshakeGate != nil && !c.admitHandshake(buffer[0] == tlsRecordType) {
 		return 0, io.EOF
 	}
+	if count > 0 && !c.hasInput.Swap(true) {
+		maskStrayPercents(buffer[:count])
+	}
 	return count, err
 }
 

@@ -46,6 +46,8 @@ type backlogConn struct {
 	arrival       capacity.Arrival
 	// readWait is the time.Duration for which the last input waited to be read.
 	readWait atomic.Int64
+	// hasInput is set by the first Read that returns data.
+	hasInput atomic.Bool
 	// isEditing is set if the last request was an edit.
 	isEditing atomic.Bool
 	// isEmpty is set from a read that has emptied the socket until more input arrives. It saves a system call.

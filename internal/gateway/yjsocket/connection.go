@@ -69,6 +69,9 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 		return
 	}
 	documentID, idFailure := httpapi.ParseDocumentID(escapedID)
+	if socket.HasStrayPercent(escapedID) {
+		idFailure = protocol.NewError(protocol.CodeInvalidDocumentID, "the room name is not percent-encoded; pass it through encodeURIComponent")
+	}
 	query, queryFailure := parseParameters(r.URL.RawQuery)
 	c.hasTokenInURL = query.token != ""
 	grant, tokenFailure := h.config.Verifier.Authorize(cmp.Or(auth.GetBearerToken(r), query.token), documentID, auth.Read)
