@@ -63,6 +63,9 @@ func describeFinding(finding backup.Finding) string {
 	case backup.ConditionUndecided:
 		return finding.Reason
 	case backup.ConditionDestroyed:
+		if finding.DocumentID == "" {
+			return lost + "; none survives: bring back one of their disks, or restore a backup into a new cluster"
+		}
 		return lost + "; none survives: remove those nodes, and then restore it from a backup or delete it"
 	case backup.ConditionRevivable:
 		return fmt.Sprintf("%s; --accept-data-loss revives it from %s", lost, finding.Survivor)
