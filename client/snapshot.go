@@ -54,6 +54,9 @@ func (c *Client) CompactYjsDocument(ctx context.Context, documentID string, keep
 func (c *connection) sendHTTPRequest(ctx context.Context, token, method, path string, data []byte) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// The caller may be a callback on the connection's reader, which must go on to notice a silent node.
+	c.client.beginWait()
+	defer c.client.endWait()
 	defer c.superviseUpload(len(data), cancel)()
 
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(data))
