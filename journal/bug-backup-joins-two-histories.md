@@ -1,8 +1,9 @@
 # A backup could join pages of two histories
 
-**Found by** a model acting as an independent tester, by reading the code. It was reproduced against a scripted node.
+**Found by** a model acting as an independent tester, first by reading the code and then on real processes.
 
 **Symptom.** If a revival or restore replaced a document's history between two pages, the file had the start of one history and the rest of the other.
+The command also read empty pages in a loop until the new history had reached the end of the old one.
 
 **Cause.** The command ignored the pages' `history_id`.
 
