@@ -13,6 +13,6 @@
 | An ID that starts without a subject is never claimed | Every client of the first release would move to an alias at the upgrade, and apply its retries twice. |
 | Acknowledge any matching bytes in the other subject's window | Two subjects with the same ID and the same first edit would lose one of the two. |
 
-A window that disk format 3 stored after its claim lacks that number, and behaves as before.
+A window that disk format 3 stored after its claim lacks that number, and behaves as before (`TestEditWithoutSubjectIsNotAppliedAgainAfterAClaimInDiskFormat3`, expected to fail).
 
 **Test.** `TestEditWithoutSubjectIsAppliedOnceAfterASubjectClaimsItsClientID`, `TestSubjectThatOnlyChoseAClaimedClientIDStartsAtOne` and `TestBackupKeepsWhichEditsHadNoSubject`.
