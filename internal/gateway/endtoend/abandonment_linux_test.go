@@ -23,17 +23,20 @@ func TestResumedNodeDropsARequestWhoseClientHasClosedTheConnection(t *testing.T)
 	}, testTimeout, time.Millisecond)
 	var conns []*net.TCPConn
 	// The large body does not fit the node's receive buffer.
-	for _, bodyBytes := range []int{1, 600_000} {
+	for _, abandoned := range []struct {
+		method, path string
+		bodyBytes    int
+	}{{http.MethodPost, "/edits", 600_000}, {http.MethodPost, "/edits", 1}, {http.MethodDelete, "", 0}} {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(node.ClientURL, "http://"))
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
-		request, err := http.NewRequest(http.MethodPost, node.ClientURL+"/v1/docs/notes/edits", strings.NewReader(strings.Repeat("x", bodyBytes)))
+		request, err := http.NewRequest(abandoned.method, node.ClientURL+"/v1/docs/notes"+abandoned.path, strings.NewReader(strings.Repeat("x", abandoned.bodyBytes)))
 		require.NoError(t, err)
 		require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 		require.NoError(t, request.Write(conn))
 		conns = append(conns, conn.(*net.TCPConn))
 	}
-	time.Sleep(time.Second) // The client's timeout.
+	time.Sleep(300 * time.Millisecond) // The client's timeout.
 	for _, conn := range conns {
 		require.NoError(t, conn.CloseWrite())
 	}
@@ -42,6 +45,7 @@ func TestResumedNodeDropsARequestWhoseClientHasClosedTheConnection(t *testing.T)
 	for _, conn := range conns {
 		response, err := io.ReadAll(conn)
 		require.NoError(t, err)
+		require.Contains(t, string(response), "HTTP/1.1 503 ")
 		require.Contains(t, string(response), "the client closed the connection")
 	}
 	page, err := newClient(t, node).Read(newContext(t), "notes", client.ReadOptions{})

@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// minAbandonedAge tells a client that has timed out from one that closes its sending side with its request.
-const minAbandonedAge = 100 * time.Millisecond
+const (
+	// minAbandonedAge tells a client that has timed out from one that closes its sending side with its request.
+	minAbandonedAge = 100 * time.Millisecond
+	// minStalledBytes of unread input may have closed the receive window.
+	minStalledBytes = 32 << 10
+)
 
 type connKey struct{}
 
@@ -21,8 +25,8 @@ func AttachConn(ctx context.Context, conn net.Conn) context.Context {
 // peerState is what the kernel knows of a connection's other end.
 type peerState struct {
 	hasClosed bool
-	// idleTime has passed since data last arrived.
-	idleTime time.Duration
+	// idleTime has passed since data last arrived, and outputIdleTime since the node last sent any or accepted the connection.
+	idleTime, outputIdleTime time.Duration
 }
 
 func (s peerState) isAbandoned() bool { return s.hasClosed && s.idleTime >= minAbandonedAge }
@@ -37,6 +41,10 @@ func WatchAbandonment(r *http.Request) (isAbandoned func() bool) {
 		return func() bool { return false }
 	}
 	initial := getPeerState(conn.Stream)
+	// A client with a closed window may send a little data with each probe, which hides its wait too.
+	if (r.ContentLength < 0 || r.ContentLength >= minStalledBytes) && readSocket(conn.Stream, readUnreadBytes) >= minStalledBytes {
+		initial.idleTime = max(initial.idleTime, initial.outputIdleTime)
+	}
 	return func() bool {
 		current := getPeerState(conn.Stream)
 		current.idleTime = max(initial.idleTime, current.idleTime)
@@ -44,11 +52,14 @@ func WatchAbandonment(r *http.Request) (isAbandoned func() bool) {
 	}
 }
 
-func getPeerState(stream Stream) (state peerState) {
+func getPeerState(stream Stream) peerState { return readSocket(stream, readPeerState) }
+
+// readSocket returns the zero value if stream is no socket.
+func readSocket[Value any](stream Stream, read func(descriptor uintptr) Value) (value Value) {
 	if socket, isSocket := stream.(syscall.Conn); isSocket {
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { state = readPeerState(descriptor) }) // It fails only at shutdown.
+			_ = raw.Control(func(descriptor uintptr) { value = read(descriptor) }) // It fails only at shutdown.
 		}
 	}
-	return state
+	return value
 }

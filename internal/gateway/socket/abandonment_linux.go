@@ -11,5 +11,13 @@ func readPeerState(descriptor uintptr) peerState {
 	if err != nil {
 		return peerState{}
 	}
-	return peerState{hasClosed: info.State != unix.BPF_TCP_ESTABLISHED, idleTime: time.Duration(info.Last_data_recv) * time.Millisecond}
+	return peerState{
+		hasClosed: info.State != unix.BPF_TCP_ESTABLISHED, idleTime: time.Duration(info.Last_data_recv) * time.Millisecond,
+		outputIdleTime: time.Duration(info.Last_data_sent) * time.Millisecond,
+	}
+}
+
+func readUnreadBytes(descriptor uintptr) int {
+	unreadBytes, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) // It is 0 after an error.
+	return unreadBytes
 }

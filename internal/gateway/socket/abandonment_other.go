@@ -3,3 +3,5 @@
 package socket
 
 func readPeerState(uintptr) peerState { return peerState{} }
+
+func readUnreadBytes(uintptr) int { return 0 }
