@@ -21,8 +21,8 @@ import (
 	"github.com/bivane/fabric/test/audit/load"
 )
 
-// promisedTimeouts gives the 5 s response timeout 2 s for large bodies, the network and scheduling.
-var promisedTimeouts = check.Timeouts{Recovery: 10 * time.Second, Response: 7 * time.Second}
+// promisedTimeouts are those of P5 and I10.
+var promisedTimeouts = check.Timeouts{Recovery: 10 * time.Second, Response: 5 * time.Second}
 
 const defaultReplicaCount = 3
 

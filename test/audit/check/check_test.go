@@ -16,7 +16,7 @@ import (
 type record map[string]*h.Event
 
 func (r record) verifyEvents() Result {
-	return VerifyRecord(slices.Collect(maps.Values(r)), Timeouts{Recovery: 10 * time.Second, Response: 7 * time.Second})
+	return VerifyRecord(slices.Collect(maps.Values(r)), Timeouts{Recovery: 10 * time.Second, Response: 5 * time.Second})
 }
 
 func newAck(seq uint64) h.Response {
@@ -161,7 +161,7 @@ var plantedViolations = map[string]func(record){
 	"API presence: ended session":         func(r record) { r["right"].Digest, r["presence"].ClientID = "", "viewer" },
 	"API limit: exceeded":                 func(r record) { r["read"].Limit = new(uint32(1)) },
 	"API more: inexact":                   func(r record) { r["read"].More = true },
-	"API no_hang: slow":                   func(r record) { r["read"].End += 8 * time.Second },
+	"API no_hang: slow":                   func(r record) { r["read"].End += 5 * time.Second },
 	"API documented_error: status":        func(r record) { r["gap"].Error.Status = 400 },
 	"API documented_error: no retry hint": func(r record) { r["read"].Error = &h.Error{Code: "unavailable", Status: 503, Retryable: true} },
 	"API known_seq: older page":           func(r record) { r["continued"].KnownSeq = 3 },
