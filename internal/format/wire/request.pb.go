@@ -3235,7 +3235,11 @@ type Delivery struct {
 	// The sender has dropped the subscription, whose last Interest had this version. 0 in a push.
 	ReleasedVersion uint64 `protobuf:"varint,4,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
 	// With released_version: why the sender could not reach the owner, if that caused the release.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// The push of delayed_seq for this key has been in transit for the time of a request. The Message has no
+	// key, which would keep it behind that push.
+	DelayedKey    string `protobuf:"bytes,6,opt,name=delayed_key,json=delayedKey,proto3" json:"delayed_key,omitempty"`
+	DelayedSeq    uint64 `protobuf:"varint,7,opt,name=delayed_seq,json=delayedSeq,proto3" json:"delayed_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3296,6 +3300,20 @@ func (x *Delivery) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Delivery) GetDelayedKey() string {
+	if x != nil {
+		return x.DelayedKey
+	}
+	return ""
+}
+
+func (x *Delivery) GetDelayedSeq() uint64 {
+	if x != nil {
+		return x.DelayedSeq
+	}
+	return 0
 }
 
 var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
@@ -3581,12 +3599,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12%\n" +
 	"\x0esuspected_site\x18\x05 \x01(\tR\rsuspectedSite\x12%\n" +
 	"\x0evisible_people\x18\x0e \x03(\aR\rvisiblePeople\x12#\n" +
-	"\rhidden_people\x18\x0f \x03(\aR\fhiddenPeople\"\xb6\x01\n" +
+	"\rhidden_people\x18\x0f \x03(\aR\fhiddenPeople\"\xf8\x01\n" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
 	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +
 	"\x10released_version\x18\x04 \x01(\x04R\x0freleasedVersion\x12+\n" +
-	"\x05error\x18\x05 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error*\x82\x01\n" +
+	"\x05error\x18\x05 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12\x1f\n" +
+	"\vdelayed_key\x18\x06 \x01(\tR\n" +
+	"delayedKey\x12\x1f\n" +
+	"\vdelayed_seq\x18\a \x01(\x04R\n" +
+	"delayedSeq*\x82\x01\n" +
 	"\fDocumentFlag\x12\x1d\n" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +

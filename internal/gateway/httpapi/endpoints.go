@@ -166,7 +166,7 @@ func (c *call) writeSnapshot() *protocol.Error {
 	}
 	// The check and the write share one timeout, but a long check leaves the write a second.
 	c.receivedAt = time.Now()
-	c.deadline = time.After(routing.GetTimeout(len(data)) - min(time.Since(checkStartedAt), service.RequestTimeout-time.Second) + replyMargin)
+	c.deadline = time.After(routing.GetTimeout(len(data)) - min(time.Since(checkStartedAt), routing.GetTimeout(0)-time.Second) + replyMargin)
 	_, failure = c.submitRequest(convert.ApplyFence(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, fence))
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: snapshot.Seq})

@@ -46,21 +46,15 @@ func (c *cluster) listMachines(nodes []*world.Node) []*world.Node {
 func (c *cluster) repairSeeds() {
 	candidates, seeds := c.listRemainingNodes(nil), c.config.fabric.Overlay.Seeds
 	var obsolete []string
-	missingCount := minSeedCount
 	for _, address := range seeds {
 		c.SetLoadBalancer(address)
-		index := slices.Index(candidates, c.FindNode(address))
-		if index < 0 {
+		if index := slices.Index(candidates, c.FindNode(address)); index >= 0 {
+			candidates = slices.Delete(candidates, index, index+1)
+		} else {
 			obsolete = append(obsolete, address)
-			continue
 		}
-		// A new node at the address of a seed may never have joined.
-		if candidates[index].Index < c.convergedNodeCount {
-			missingCount--
-		}
-		candidates = slices.Delete(candidates, index, index+1)
 	}
-	for index := range min(missingCount, len(obsolete), len(candidates)) {
+	for index := range min(minSeedCount-len(seeds)+len(obsolete), len(candidates)) {
 		c.SetLoadBalancer(obsolete[index], candidates[index])
 	}
 }

@@ -2,13 +2,12 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
-	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -88,18 +87,18 @@ func (c *client) checkCaughtUp() error {
 }
 
 // checkSubscribers checks that a subscriber which lacks a commit gets it or an error, also while faults
-// last. The time counts from the last change of the faults, and not while frames are dropped at random
-// or a node has less than 1% of a core, where a delivery is late although nothing has failed.
+// last. The time counts from the last change of the faults, and not while frames are dropped at random.
 func (w *workload) checkSubscribers(injected *injector) {
 	isLossy := w.MessageFaults.DropProbability > 0 || len(injected.droppedSteps)+len(injected.blockedSteps) > 0
-	isStarved := slices.ContainsFunc(w.listAllNodes(), func(node *world.Node) bool { return node.ScaleCost(1) > 100 })
 	for _, c := range w.clients {
 		through := c.Connection()
 		switch {
 		case through == nil || !c.HasSession || !through.IsOpen():
 		// A real gateway disconnects the clients of an isolated node, and is silent for a hung one.
-		case c.reader.Position() >= c.group.Seq() && !c.isDeleted(), c.isStalled, isLossy, isStarved,
-			through.Node.IsPaused(), through.Node.IsLoopHung(), getFabric(through.Node).Links().IsIsolated():
+		// A node whose own events wait for a whole timeout cannot report one either.
+		case c.reader.Position() >= c.group.Seq() && !c.isDeleted(), c.isStalled, isLossy,
+			through.Node.IsPaused(), through.Node.IsLoopHung(), getFabric(through.Node).Links().IsIsolated(),
+			through.Node.Environment().Admission.GetDelay(admission.Read) >= service.RequestTimeout:
 			c.informedAt = w.Now()
 		case w.Now()-max(c.informedAt, injected.changedAt) > maxSubscriberSilence:
 			w.reportf("silent subscriber", "%s at %s has %s up to seq %d of %d (deleted: %t), and no error",

@@ -16,6 +16,10 @@ const (
 	Failover = time.Second
 )
 
+// RequestDeadline is the age at which a request gets a retryable error. It leaves the rest of Request to a
+// late timer and to the delivery of that error.
+const RequestDeadline = Request - 500*time.Millisecond
+
 // The detection of a silent peer.
 const (
 	// Acknowledgement is how long a node may hold back the acknowledgement of an awaited frame.

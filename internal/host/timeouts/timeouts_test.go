@@ -35,7 +35,8 @@ func TestRelations(t *testing.T) {
 		{BusySuspicion, ConnectionSilence, "a dial to a busy peer is not repeated before that peer is suspected"},
 		{MaxConnectionSilence, Handshake, "the link decides when a dial has failed"},
 		{ConnectionSilence + MaxRedialDelay + Keepalive, OpenRepair, "one broken connection causes no repair"},
-		{Failover + 3*admission.MaxDelay, Request, "a request outlasts a failover and the queues of its gateway, router and owner"},
+		{Failover + 3*admission.MaxDelay, RequestDeadline, "a request outlasts a failover and the queues of its gateway, router and owner"},
+		{RequestDeadline + 2*admission.BusyDelay, Request, "the refusal of a busy node arrives in time"},
 		{Recovery, ClosedRepair, "a node that restarts keeps its closed replicas"},
 	} {
 		assert.Less(t, relation.shorter, relation.longer, relation.reason)

@@ -81,6 +81,11 @@ func (p *Peer) IsInTransit(key string, sentBy time.Duration) bool {
 	return c != nil && c.awaitedNumber > c.acknowledgedNumber && len(c.unacknowledged) > 0 && c.unacknowledged[0].sentAt <= sentBy
 }
 
+// HasStreamInTransit reports whether message would follow an earlier one that is still on its way over the bulk connection.
+func (p *Peer) HasStreamInTransit(message *wire.Message) bool {
+	return p.bulk.connection.findStream(message) != nil
+}
+
 // PrepareBulk dials the bulk connection ahead of its use by either end.
 func (p *Peer) PrepareBulk() {
 	if !p.IsSelf() && !p.IsSuspected() {

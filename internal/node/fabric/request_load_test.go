@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -119,18 +120,18 @@ func TestRefusalReachesTheClientAtTheDeadline(t *testing.T) {
 	p := newRequestPath(t)
 	exhaustMemory(p.owner)
 	request, startedAt := newAppendRequest(newAppend(2, "refused")), p.Now()
-	request.SetElapsed(service.RequestTimeout - time.Second)
+	request.SetElapsed(timeouts.RequestDeadline - time.Second)
 	failure := p.startRequests(request)()[0].Error
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_OVERLOADED, failure.GetCode())
 	require.Equal(t, admission.BusyDelay, failure.GetRetryAfter())
 	require.InDelta(t, time.Second, p.Now()-startedAt, float64(time.Millisecond))
-	require.Greater(t, p.requests[len(p.requests)-1].GetElapsed(), service.RequestTimeout-3*farRTT)
+	require.Greater(t, p.requests[len(p.requests)-1].GetElapsed(), timeouts.RequestDeadline-3*farRTT)
 }
 
 func TestOwnerDropsAnExpiredRequest(t *testing.T) {
 	p := newRequestPath(t)
 	request := newAppendRequest(newAppend(2, "expired"))
-	request.SetElapsed(service.RequestTimeout + time.Millisecond)
+	request.SetElapsed(timeouts.RequestDeadline + time.Millisecond)
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_UNAVAILABLE, p.callOwner(request)[0].Error.GetCode())
 	require.Empty(t, p.readEdits(0, 1))
 }
@@ -218,7 +219,7 @@ func TestUnansweredRequestLeavesTheMemoryBudgetAtItsDeadline(t *testing.T) {
 	c.startDistantMove()
 	c.RunFor(time.Second)
 	request := newDeleteRequest()
-	request.SetElapsed(service.RequestTimeout - farRTT)
+	request.SetElapsed(timeouts.RequestDeadline - farRTT)
 	require.True(t, c.submitRequest(1, request).Error.IsRetryable(), "the deletion waits for the move")
 	c.RunFor(farRTT)
 	require.Zero(t, controller.GetReservedBytes(admission.Read))

@@ -25,7 +25,8 @@ const maxReadAttempts = 4
 var errMissing = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's content was replaced or moved while it was read")
 
 // Read answers request with a linearizable page. done runs once, in a later event, and may keep the response
-// and its page. The snapshot and the edits are shared with other readers.
+// and its page. The snapshot and the edits are shared with other readers. Only the confirmations have the
+// deadline of request: the read waits for its content as long as that arrives.
 func (c *Cache) Read(key string, request *wire.Request, upstream Upstream, size PageSize, done func(*wire.Response)) {
 	c.statistics.Reads++
 	d := c.acquireDocument(key)
@@ -37,6 +38,7 @@ func (c *Cache) Read(key string, request *wire.Request, upstream Upstream, size 
 }
 
 func (d *document) attemptRead(request *wire.Request, upstream Upstream, size PageSize, attemptCount int, done func(*wire.Response)) {
+	receivedAt := d.cache.env.Clock.Now() - request.GetElapsed()
 	d.confirmRead(request, upstream, func(response *wire.Response) {
 		if response.Error != nil || hasContent(response.Page) {
 			done(response)
@@ -47,7 +49,9 @@ func (d *document) attemptRead(request *wire.Request, upstream Upstream, size Pa
 			case failure == nil:
 				done(response)
 			case failure == errMissing && attemptCount < maxReadAttempts:
-				d.attemptRead(request, upstream, size, attemptCount+1, done)
+				next := request.CloneVT()
+				next.SetElapsed(d.cache.env.Clock.Now() - receivedAt)
+				d.attemptRead(next, upstream, size, attemptCount+1, done)
 			default:
 				done(&wire.Response{Error: failure})
 			}

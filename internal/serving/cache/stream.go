@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -13,6 +14,8 @@ const (
 	chunkBytes = 64 << 10
 	// windowBytes bounds the chunks that a peer has not answered. It allows 400 Mbit/s at an RTT of 165 ms.
 	windowBytes = 8 << 20
+	// slowChunkDelay is the time in transit from which a chunk can make the response behind it miss its deadline.
+	slowChunkDelay = timeouts.RequestDeadline / 2
 	// The first activeStreamCount streams to a peer take turns. With more, each would finish later, and the
 	// peer would hold the incomplete content of all.
 	activeStreamCount = 8
@@ -40,8 +43,10 @@ type stream struct {
 type channel struct {
 	peer *link.Peer
 	// streams are those that have something to send.
-	streams            []*stream
-	unansweredBytes    int
+	streams         []*stream
+	unansweredBytes int
+	// limitBytes bounds unansweredBytes. It is at most windowBytes.
+	limitBytes         int
 	sender             task
 	isAwaitingCapacity bool
 	// receivedAt is the time of the last chunk from peer.
@@ -51,15 +56,26 @@ type channel struct {
 func (c *Cache) getChannel(peer *link.Peer) *channel {
 	found := c.channels[peer]
 	if found == nil {
-		found = &channel{peer: peer}
+		found = &channel{peer: peer, limitBytes: windowBytes}
 		found.sender, c.channels[peer] = task{controller: c.env.Admission, step: found.sendChunk}, found
 	}
 	return found
 }
 
 func (c *channel) scheduleSend() {
-	if !c.isAwaitingCapacity && len(c.streams) > 0 && c.unansweredBytes < windowBytes {
+	if !c.isAwaitingCapacity && len(c.streams) > 0 && c.unansweredBytes < c.limitBytes {
 		c.sender.schedule()
+	}
+}
+
+// recordAnswer restarts the window from one chunk after a slow refusal. The reader has then given up on a response
+// that waited behind chunks, and the response to its retry would otherwise wait behind those of the abandoned stream, for ever.
+func (c *channel) recordAnswer(sizeBytes int, elapsed time.Duration, isAccepted bool) {
+	c.unansweredBytes -= sizeBytes
+	if isAccepted {
+		c.limitBytes = min(c.limitBytes+sizeBytes, windowBytes)
+	} else if elapsed >= slowChunkDelay {
+		c.limitBytes = chunkBytes
 	}
 }
 
@@ -118,15 +134,17 @@ func (s *stream) sendChunk(c *channel) {
 		chunk.Error = s.failure
 	}
 	s.nextIndex++
-	sizeBytes := chunk.SizeVT()
+	clock := s.document.cache.env.Clock
+	sizeBytes, sentAt := chunk.SizeVT(), clock.Now()
 	c.unansweredBytes += sizeBytes
 	c.peer.Call(s.newMessage(chunk), chunkTimeout, func(reply *wire.Message, err error) {
-		c.unansweredBytes -= sizeBytes
+		isAccepted := wire.CheckOutcome(reply, err) == nil
+		c.recordAnswer(sizeBytes, clock.Now()-sentAt, isAccepted)
 		if err != nil {
 			// The recipient may learn of the stream only after the link has reported the loss to it.
 			c.peer.Send(s.newMessage(&wire.ContentChunk{IsAborted: true}))
 		}
-		if wire.CheckOutcome(reply, err) != nil {
+		if !isAccepted {
 			s.finish()
 		}
 		c.scheduleSend()

@@ -147,7 +147,7 @@ func (s *session) reportExpiredOpen() {
 
 func (s *session) deliverCalls(taken *calls) {
 	if opening := s.opening; opening != nil {
-		opening.options.Elapsed = min(s.service.Now()-opening.receivedAt, maxWait)
+		opening.options.Elapsed = s.service.Now() - opening.receivedAt
 		opening.options.HasEdits = len(taken.appends) > 0
 		s.opening, s.opened = nil, s.service.Fabric.Open(opening.options, opening.listener)
 	}

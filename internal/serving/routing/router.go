@@ -97,7 +97,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 
 // GetTimeout returns how long a router retries a request of sizeBytes.
 func GetTimeout(sizeBytes int) time.Duration {
-	return timeouts.Request + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
+	return timeouts.RequestDeadline + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
 }
 
 // Submit takes the operation of request to the owner of key, retrying until request.ElapsedMs reaches

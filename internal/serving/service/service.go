@@ -20,7 +20,7 @@ const (
 	MaxPresenceBytes = protocol.MaxPresenceBytes
 	// ClientWindowSize is how many of a client's last edits a retry can be acknowledged for.
 	ClientWindowSize = protocol.MaxUnacknowledgedEdits
-	// RequestTimeout is how long a request is retried before it gets a retryable error.
+	// RequestTimeout is the time in which a request gets an answer or a retryable error.
 	RequestTimeout = timeouts.Request
 )
 

@@ -44,6 +44,8 @@ type subscriber struct {
 	version  uint64
 	editors  editorSet
 	presence presenceEdge
+	// delayTimer is pending after a push that may wait for a slow link.
+	delayTimer *host.Timer
 }
 
 func (m *Manager) getFeed(id feedID) *feed {
@@ -120,6 +122,7 @@ func (m *Manager) HandleInterest(from *link.Peer, key string, interest *wire.Int
 // cause, which may be nil, is for that feed's sessions.
 func (f *feed) releaseSubscriber(released *subscriber, cause *wire.Error) {
 	released.peer.Send(f.newDelivery(&wire.Delivery{ReleasedVersion: released.version, Error: cause}))
+	released.delayTimer.Stop()
 	f.subscribers = slices.DeleteFunc(f.subscribers, func(other *subscriber) bool { return other == released })
 	f.collectEditors()
 	f.manager.linkCounts.Add(released.peer, -1)
@@ -159,6 +162,10 @@ func (f *feed) newDelivery(delivery *wire.Delivery) *wire.Message {
 
 // HandleDelivery passes a push from the feed above down the tree.
 func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Delivery) {
+	if delivery.DelayedKey != "" {
+		m.handleDelay(from, delivery)
+		return
+	}
 	id := feedID{key, delivery.Tier}
 	target := m.feeds[id]
 	if delivery.ReleasedVersion != 0 {

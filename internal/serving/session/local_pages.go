@@ -57,5 +57,6 @@ func (f *feed) sendPage(page *wire.Page) {
 			message = f.newDelivery(&wire.Delivery{Page: page})
 		}
 		recipient.peer.Send(message)
+		f.watchPush(recipient, message)
 	}
 }

@@ -91,7 +91,7 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 		m.submitToSite(key, request, respond)
 		return
 	}
-	m.cache.Read(key, request, m.chooseUpstream(key, wire.Tier_TIER_GATEWAY), cache.LargePage, func(response *wire.Response) { respond(response, nil) })
+	m.readWithDeadline(key, request, func(response *wire.Response) { respond(response, nil) })
 }
 
 // HandleGatewayRequest routes a request for a gateway of this site.

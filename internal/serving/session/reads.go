@@ -2,9 +2,34 @@ package session
 
 import (
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/cache"
 )
+
+// readTimeout is the age at which a read without a page gets an error, whatever it waits for. The router and
+// then the submission report a timeout first, because they know its cause.
+const readTimeout = timeouts.RequestDeadline + 2*routerMargin
+
+func newReadTimeout() *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document has not reached this site yet")
+}
+
+// readWithDeadline calls done once, by readTimeout. A transfer that takes longer continues, and the client's retry joins it.
+func (m *Manager) readWithDeadline(key string, request *wire.Request, done func(*wire.Response)) {
+	isAnswered := false
+	answer := func(response *wire.Response) {
+		if !isAnswered {
+			isAnswered = true
+			done(response)
+		}
+	}
+	timer := m.env.Clock.AfterFunc(max(0, readTimeout-request.GetElapsed()), func() { answer(&wire.Response{Error: newReadTimeout()}) })
+	m.cache.Read(key, request, m.chooseUpstream(key, wire.Tier_TIER_GATEWAY), cache.LargePage, func(response *wire.Response) {
+		timer.Stop()
+		answer(response)
+	})
+}
 
 // upstream is the cache.Upstream of the reads that do not subscribe. That of the others is their feed.
 type upstream struct {

@@ -9,7 +9,6 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
-	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -47,8 +46,9 @@ type session struct {
 	isReading bool
 	// isPaused is set while the listener accepts no page.
 	isPaused bool
-	// openTimer runs during each attempt to open.
-	openTimer *host.Timer
+	// readTimer is nil unless the listener has waited for a read since readStartedAt.
+	readTimer     *host.Timer
+	readStartedAt time.Duration
 }
 
 // Open implements service.Service.
@@ -67,6 +67,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 		m.env.Clock.AfterFunc(provisionalPeriod, opened.endProvisionalPeriod)
 	}
 	m.sessionCount++
+	opened.startReadTimer(options.Elapsed)
 	if options.HasEdits && options.SuspectedSite == "" && m.env.Admission.IsBusy() {
 		opened.deferFirstRead()
 	}
@@ -78,7 +79,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 // priority, and the read costs more than they do, so it follows their answer and then waits as other opens do.
 func (s *session) deferFirstRead() {
 	controller := s.feed.manager.env.Admission
-	s.isReading, s.options.Elapsed = true, 0
+	s.isReading = true
 	s.appends.awaitAnswer(func() {
 		controller.Post(admission.Read, func() {
 			controller.PaceStart(admission.Read, func() bool {
@@ -97,7 +98,13 @@ func (s *session) resumeReading() {
 // catchUp starts the read that opens the session or that fetches what it has missed.
 func (s *session) catchUp() {
 	needsRead := s.phase == phaseOpening || s.phase == phaseOpen && s.cursor < s.feed.getDeliveredSeq()
-	if !needsRead || s.isPaused || s.isReading {
+	if !needsRead || s.isPaused {
+		return
+	}
+	if s.readTimer == nil {
+		s.startReadTimer(0)
+	}
+	if s.isReading {
 		return
 	}
 	s.isReading = true
@@ -112,25 +119,33 @@ func (s *session) catchUp() {
 	if s.options.SkipHistory {
 		read.Limit = new(uint32(0))
 	}
-	request := &wire.Request{RouteToken: s.options.RouteToken, ElapsedMs: uint32(s.options.Elapsed.Milliseconds()), Operation: &wire.Request_Read{Read: read}}
+	request := &wire.Request{RouteToken: s.options.RouteToken, Operation: &wire.Request_Read{Read: read}}
 	if read.KeepDeleted {
 		request.HistoryId = s.options.HistoryID // Another history refuses the session, so it must not get the flag.
 	}
-	s.openTimer = s.feed.manager.env.Clock.AfterFunc(timeouts.Request-s.options.Elapsed, s.reportSlowOpen)
-	s.options.Elapsed = 0
+	request.SetElapsed(s.feed.manager.env.Clock.Now() - s.readStartedAt)
 	s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, s.handleRead)
 }
 
-// reportSlowOpen answers a client whose first page is still in transfer. The open continues.
-func (s *session) reportSlowOpen() {
-	if s.phase == phaseOpening && s.feed.head != nil {
-		s.handleError(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document has not reached this site yet"))
-	}
+// startReadTimer tells the listener if its next page is still deferred or in transfer at readTimeout, of which
+// elapsed has passed. The read continues.
+func (s *session) startReadTimer(elapsed time.Duration) {
+	clock := s.feed.manager.env.Clock
+	s.readStartedAt = clock.Now() - elapsed
+	s.readTimer = clock.AfterFunc(max(0, readTimeout-elapsed), func() {
+		// The listener has its answer, so a read that is still deferred gets a whole timeout.
+		s.readStartedAt = clock.Now()
+		s.handleError(newReadTimeout())
+	})
+}
+
+func (s *session) stopReadTimer() {
+	s.readTimer.Stop()
+	s.readTimer = nil
 }
 
 func (s *session) handleRead(response *wire.Response) {
-	s.openTimer.Stop()
-	s.openTimer = nil
+	s.stopReadTimer()
 	if s.phase == phaseClosed {
 		return
 	}
@@ -170,6 +185,7 @@ func (s *session) handlePages(pages ...*wire.Page) {
 	for _, page := range pages {
 		if unseen, lastSeq := trimPage(page, s.cursor); unseen != nil && !s.isPaused && page.HistoryId == s.options.HistoryID {
 			s.cursor = lastSeq
+			s.stopReadTimer()
 			s.isPaused = !s.listener.HandlePage(s.resolveAliases(unseen))
 		}
 	}
@@ -235,6 +251,7 @@ func (s *session) Close() {
 	}
 	s.SetPresence(nil)
 	s.phase = phaseClosed
+	s.stopReadTimer()
 	s.feed.manager.sessionCount--
 	s.feed.sessions = slices.DeleteFunc(s.feed.sessions, func(other *session) bool { return other == s })
 	if s.options.Editor {

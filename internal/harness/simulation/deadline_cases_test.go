@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// newScriptWithSlowTransfer returns a document whose snapshot needs about 12 s for each link.
+func newScriptWithSlowTransfer(t *testing.T) *script {
+	s := newScript(t, func(config *clusterConfig) { config.world.BytesPerSecond = largeSnapshotBytes / 12 })
+	s.largeSnapshotSeqs = []uint64{1}
+	s.writeSnapshot(s.getNode("A"), 1)
+	s.runFor(time.Minute)
+	s.writeAt("A")
+	// On a cold link, the first chunks would delay the probes on the control connection.
+	s.getNode("A").Do(func() { getFabric(s.getNode("A")).Links().GetPeer(s.getNode("X").Self).PrepareBulk() })
+	s.runFor(time.Second)
+	return s
+}
+
+// requireReadAnswer reads at site, and requires a page or an error within the time of I10. onStart runs after the request is sent.
+func (s *script) requireReadAnswer(site string, onStart func()) (response *wire.Response) {
+	s.t.Helper()
+	request := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}
+	testbed.ConnectTo(s.getNode(site)).Submit(s.id, request, func(answer *wire.Response) {
+		require.Nil(s.t, response, "the read has two answers")
+		response = answer
+	})
+	onStart()
+	require.True(s.t, s.RunUntil(service.RequestTimeout, func() bool { return response != nil }), "the read has no answer")
+	return response
+}
+
+func TestDeferredOpenKeepsItsDeadline(t *testing.T) {
+	s := newScript(t)
+	for _, node := range s.getNodes("ABC") {
+		s.injected.addActiveFault(node.Resume)
+		node.Pause()
+	}
+	s.getNode("G").KeepBusy(150 * time.Millisecond)
+	s.runFor(time.Second)
+	require.True(t, s.getNode("G").Environment().Admission.IsBusy())
+	listener := &errorListener{}
+	testbed.ConnectTo(s.getNode("G")).CallService(func(fabric service.Service) {
+		// The edit is never answered, so the read is deferred for as long as it can be.
+		fabric.Open(service.OpenOptions{DocumentID: s.id, ClientID: "deferred", Editor: true, HasEdits: true}, listener)
+	})
+	require.True(t, s.RunUntil(service.RequestTimeout, func() bool { return listener.failure != nil }), "the open has no answer")
+	require.True(t, listener.failure.IsRetryable())
+}
+
+// errorListener keeps the first error of a session.
+type errorListener struct {
+	service.Listener
+	failure *wire.Error
+}
+
+func (l *errorListener) HandleError(failure *wire.Error) { l.failure = failure }
+
+func TestInterruptedTransferDoesNotRestartTheDeadline(t *testing.T) {
+	s := newScriptWithSlowTransfer(t)
+	response := s.requireReadAnswer("X", func() {
+		s.AfterFunc(2*time.Second, func() { s.injected.addActiveFault(pauseFault.inject(s.injected, s.getNodes("ABC"))) })
+	})
+	require.True(t, response.Error.IsRetryable())
+}
+
+func TestRetriesOfAReadShareOneSlowTransfer(t *testing.T) {
+	s := newScriptWithSlowTransfer(t)
+	sentBytes := s.getNode("A").SentBytes
+	response := s.requireReadAnswer("X", func() {})
+	require.True(t, response.Error.IsRetryable())
+	for attemptCount := 1; response.Error != nil; attemptCount++ {
+		require.Less(t, attemptCount, 8)
+		s.runFor(time.Second)
+		response = s.requireReadAnswer("X", func() {})
+	}
+	require.GreaterOrEqual(t, len(response.Page.Snapshot.Data), largeSnapshotBytes/2)
+	require.Less(t, s.getNode("A").SentBytes-sentBytes, largeSnapshotBytes*3/2)
+}
+
+func TestSubscriberIsToldOfAnEditThatASlowLinkDelays(t *testing.T) {
+	// The smaller edit is pushed. The larger one is announced, and the session reads it.
+	for name, editBytes := range map[string]int{"push": 400 << 10, "read": 600 << 10} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(config *clusterConfig) {
+				config.nodeCounts[len(config.nodeCounts)-1], config.world.BytesPerSecond = 2, 40<<10
+			})
+			subscribers := &workload{cluster: s.cluster}
+			for _, node := range s.getNodes("Z") {
+				subscribers.clients = append(subscribers.clients, s.addClient(viewerClient, func() *world.Node { return node }))
+			}
+			s.runUntil(func() bool { return subscribers.checkCaughtUp() == nil })
+			s.connectClient(httpClient, "A").submitEdits(1, editBytes)
+			require.True(t, s.RunUntil(time.Minute, func() bool { return s.group.Seq() == 2 }))
+			s.runFor(service.RequestTimeout)
+			for _, subscriber := range subscribers.clients {
+				require.EqualValues(t, 1, subscriber.reader.Position())
+				require.True(t, subscriber.isStalled, "the subscriber has received no error")
+			}
+			s.RunUntil(2*time.Minute, func() bool { return subscribers.checkCaughtUp() == nil })
+			require.NoError(t, subscribers.checkCaughtUp())
+			s.requireNoViolation()
+		})
+	}
+}
+
+func TestStarvedNodeTellsItsSubscriber(t *testing.T) {
+	s := newScript(t)
+	subscriber := s.connectClient(viewerClient, "G")
+	s.runUntil(func() bool { return subscriber.isOpened })
+	s.getNode("G").SetCPUSlowdown(3000)
+	// Each handshake takes seconds of the node's CPU.
+	for range 30 {
+		s.Dial(s.getNode("G"), s.getNode("G"), func() bool { return false }, func(testbed.Connection) {})
+	}
+	s.runFor(10 * time.Second)
+	s.writeAt("A")
+	s.runFor(maxSubscriberSilence)
+	var symptom error
+	if subscriber.reader.Position() < s.group.Seq() && !subscriber.isStalled {
+		symptom = fmt.Errorf("the subscriber has had neither the edit nor an error for %v", maxSubscriberSilence)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
