@@ -32,7 +32,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	})
 	if errors.Is(err, storage.ErrDiskFull) {
 		n.logger.Error("waiting for free disk space", "error", err)
-		n.waitForDiskSpace(ctx)
+		n.waitForDiskSpace(ctx, storage.GetRequiredFreeBytes(err))
 	}
 	if err != nil {
 		return err
@@ -51,12 +51,12 @@ func (n *node) endBootOnDamage(run func()) {
 }
 
 // waitForDiskSpace leaves only the admin port open, so that peers and clients fail over at once.
-func (n *node) waitForDiskSpace(ctx context.Context) {
+func (n *node) waitForDiskSpace(ctx context.Context, requiredBytes uint64) {
 	n.state.readinessRefusal.Store(refusalDiskFull)
 	n.peerListener.Close()
 	for ctx.Err() == nil {
 		time.Sleep(diskFullPollInterval)
-		if !errors.Is(storage.CheckFreeSpace(n.platform.FS, n.config.DataDirectory), storage.ErrDiskFull) {
+		if usage, err := n.platform.FS.GetDiskUsage(n.config.DataDirectory); err != nil || usage.AvailBytes >= requiredBytes {
 			return
 		}
 	}

@@ -22,16 +22,11 @@ const (
 	corruptionFileName = "BIVANE_CORRUPT"
 	// temporarySuffix ends the name of a file that is about to replace another.
 	temporarySuffix = ".new"
-	// minFreeBytes is the space that Open requires, so that a nearly full disk does not fail again at once.
-	minFreeBytes = 32 << 20
 )
 
 // prepareDirectory creates directory, and checks that a store can open in it.
 func prepareDirectory(fs vfs.FS, directory string) error {
 	if err := createDirectory(fs, directory); err != nil {
-		return err
-	}
-	if err := CheckFreeSpace(fs, directory); err != nil {
 		return err
 	}
 	if _, err := fs.Stat(fs.PathJoin(directory, corruptionFileName)); err == nil {
@@ -69,18 +64,6 @@ func upgradeFormatVersion(fs vfs.FS, path string) error {
 	default:
 		return nil
 	}
-}
-
-// CheckFreeSpace returns an error that wraps ErrDiskFull if directory has too little space for Open.
-func CheckFreeSpace(fs vfs.FS, directory string) error {
-	usage, err := fs.GetDiskUsage(directory)
-	if err != nil {
-		return err
-	}
-	if usage.AvailBytes < minFreeBytes {
-		return fmt.Errorf("%w: %d bytes are free, and a node needs %d to start", ErrDiskFull, usage.AvailBytes, minFreeBytes)
-	}
-	return nil
 }
 
 // createDirectory durably creates directory and its parents.

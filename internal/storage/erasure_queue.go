@@ -90,16 +90,19 @@ func (s *Store) eraseRange(bounds disk.KeyRange, needsCompaction bool) {
 }
 
 // resumeErasures compacts the ranges that the previous run has not erased, because it may have written to them again.
-func (s *Store) resumeErasures() error {
-	recordKeys, ranges, err := readRangeRecords(s.db, erasureKeys)
+func (s *Store) resumeErasures() {
+	recordKeys, ranges := s.scanRangeRecords(erasureKeys)
 	s.erasures.ranges = newRangeSet()
 	for index, bounds := range ranges {
 		s.erasures.addErasure(bounds, recordKeys[index], true)
 	}
+	if len(s.flushes) > 0 {
+		// Pebble may lack the deletions. The commit after the last flush starts the erasures.
+		return
+	}
 	if batch := s.erasures.takeBatch(true); batch != nil {
 		s.eraser.batches <- batch
 	}
-	return err
 }
 
 // serveEraser ends the running batch if the eraser has returned it.

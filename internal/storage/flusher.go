@@ -3,8 +3,6 @@ package storage
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -31,7 +29,12 @@ func (f *flusher) flushMemtable(table *memtable, source segment) error {
 	if err := f.quarantine.ingestTable(newTableName); err != nil {
 		return err
 	}
-	return f.removeFile(source.getName())
+	return f.tables.options.FS.Remove(f.tables.getPath(source.getName()))
+}
+
+// checkSpace returns an error that wraps ErrDiskFull if the flush of table may not fit on the disk.
+func (f *flusher) checkSpace(table *memtable) error {
+	return checkFreeSpace(f.tables.options.FS, f.tables.path, uint64(table.countBytes()+flushMarginBytes))
 }
 
 // sealMemtable makes table ready for its flush. source is the segment with its writes.
@@ -55,29 +58,4 @@ func writeMemtable(writer *sstable.Writer, table *memtable) (err error) {
 		err = writer.DeleteRange(deleted.Item().Start, deleted.Item().End)
 	}
 	return err
-}
-
-func (f *flusher) removeFile(name string) error {
-	return f.tables.options.FS.Remove(f.tables.getPath(name))
-}
-
-// recoverSegments flushes the segments that the previous run left, and deletes its temporary files.
-func (f *flusher) recoverSegments(found *inspection) error {
-	// After a crash each of these tables may be a second link to a live table.
-	names := []string{newTableName, salvageTableName, damageTableName, newSegmentName, patchFileName + temporarySuffix}
-	for _, s := range found.obsolete {
-		names = append(names, s.getName())
-	}
-	for _, name := range names {
-		if err := f.removeFile(name); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	for _, replayed := range found.unflushed {
-		sealMemtable(replayed.table, replayed.segment)
-		if err := f.flushMemtable(replayed.table, replayed.segment); err != nil {
-			return err
-		}
-	}
-	return nil
 }

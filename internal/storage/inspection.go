@@ -23,19 +23,21 @@ type inspection struct {
 	// flushedNumber is that of the last segment that Pebble has, and unflushed holds the later ones in order.
 	flushedNumber uint64
 	unflushed     []replayedSegment
-	// obsolete holds the segments that were flushed but not deleted.
-	obsolete    []segment
-	isLiveTable map[string]bool
+	leftoverPaths []string
+	isLiveTable   map[string]bool
 }
 
 type replayedSegment struct {
 	segment
 	table *memtable
+	// endOffset follows the last frame that was replayed.
+	endOffset int
+	isSealed  bool
 }
 
 func inspectStore(tables tableDirectory) (*inspection, error) {
 	result := &inspection{tables: tables, isLiveTable: map[string]bool{}}
-	for _, step := range []func() error{result.readManifest, result.readSegments, result.checkUnlistedTables} {
+	for _, step := range []func() error{result.readManifest, result.findLeftovers, result.readSegments, result.checkUnlistedTables} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -81,20 +83,19 @@ func (i *inspection) readSegments() error {
 	}
 	for index, s := range segments {
 		if s.number <= i.flushedNumber {
-			i.obsolete = append(i.obsolete, s)
 			continue
 		}
 		if s.number != i.getLastNumber()+1 {
 			return i.newGapError(s.getName())
 		}
-		table, isSealed, err := s.readMemtable(i.tables.options.FS, i.tables.path)
+		replayed, err := s.readMemtable(i.tables.options.FS, i.tables.path)
 		if err != nil {
 			return err
 		}
-		if !isSealed && index < len(segments)-1 {
+		if !replayed.isSealed && index < len(segments)-1 {
 			return fmt.Errorf("%w: %s is incomplete, but has a successor", ErrCorrupt, s.getName())
 		}
-		i.unflushed = append(i.unflushed, replayedSegment{s, table})
+		i.unflushed = append(i.unflushed, replayed)
 	}
 	return nil
 }

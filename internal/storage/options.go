@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -57,7 +58,7 @@ func buildOptions(config Config, fs *yieldingFS, backgroundDamage chan<- *blockE
 		MemTableSize:               pebbleMemtableBytes,
 		BytesPerSync:               writebackBytes,
 		L0CompactionThreshold:      16,
-		L0StopWritesThreshold:      maxSublevels,
+		L0StopWritesThreshold:      math.MaxInt32, // The store delays its own flushes, at maxSublevels.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     pebbleLogger{config.Logger, fail},
 		EventListener: &pebble.EventListener{
@@ -66,7 +67,7 @@ func buildOptions(config Config, fs *yieldingFS, backgroundDamage chan<- *blockE
 			BackgroundError: func(err error) {
 				if cause := findBlockError(err); cause != nil {
 					trySend(backgroundDamage, cause)
-				} else if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, context.Canceled) {
+				} else if !isCompactionRetryable(err) && !errors.Is(err, context.Canceled) {
 					fail(err)
 				}
 			},

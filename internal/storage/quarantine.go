@@ -59,12 +59,11 @@ func newQuarantine(db *pebble.DB, tables tableDirectory, checksums *checksumFS, 
 	return &quarantine{db: db, tables: tables, checksums: checksums, logger: logger, discardRequests: make(chan struct{}, 1)}
 }
 
-// readRecords follows the flush of the previous run's segments, which may hold acknowledgements.
-func (q *quarantine) readRecords() (err error) {
-	q.recordKeys, q.ranges, err = readRangeRecords(q.db, damageKeys)
-	slices.Reverse(q.recordKeys)
-	slices.Reverse(q.ranges)
-	return err
+// loadRecords takes the records in damageKeys, in key order.
+func (q *quarantine) loadRecords(keys [][]byte, ranges []disk.KeyRange) {
+	slices.Reverse(keys)
+	slices.Reverse(ranges)
+	q.recordKeys, q.ranges = keys, ranges
 }
 
 func (q *quarantine) listDamage() []disk.KeyRange {

@@ -15,16 +15,28 @@ func encodeRange(bounds disk.KeyRange) []byte {
 	return slices.Concat(binary.AppendUvarint(nil, uint64(len(bounds.Start))), bounds.Start, bounds.End)
 }
 
+func decodeRange(value []byte) disk.KeyRange {
+	startLength, headerLength := binary.Uvarint(value)
+	encoded := bytes.Clone(value[headerLength:])
+	return disk.KeyRange{Start: encoded[:startLength:startLength], End: encoded[startLength:]}
+}
+
 // readRangeRecords returns the keys of db within bounds, and the range that each one's value encodes.
 func readRangeRecords(db *pebble.DB, bounds disk.KeyRange) (keys [][]byte, ranges []disk.KeyRange, err error) {
 	err = scanTables(db, bounds, func(key, value []byte) error {
-		startLength, headerLength := binary.Uvarint(value)
-		encoded := bytes.Clone(value[headerLength:])
-		keys = append(keys, bytes.Clone(key))
-		ranges = append(ranges, disk.KeyRange{Start: encoded[:startLength:startLength], End: encoded[startLength:]})
+		keys, ranges = append(keys, bytes.Clone(key)), append(ranges, decodeRange(value))
 		return nil
 	})
 	return keys, ranges, err
+}
+
+// scanRangeRecords is readRangeRecords with the writes of the memtables.
+func (r *reader) scanRangeRecords(bounds disk.KeyRange) (keys [][]byte, ranges []disk.KeyRange) {
+	r.Scan(bounds.Start, bounds.End, func(key, value []byte) bool {
+		keys, ranges = append(keys, bytes.Clone(key)), append(ranges, decodeRange(value))
+		return true
+	})
+	return keys, ranges
 }
 
 // scanTables visits the keys of db within bounds, without the memtables, up to the first error.

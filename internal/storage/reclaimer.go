@@ -109,11 +109,15 @@ func (r *reclaimer) purgeRanges(ctx context.Context) error {
 }
 
 func compactRange(ctx context.Context, db *pebble.DB, bounds disk.KeyRange) error {
-	// The excision of a damaged block cancels the compactions that overlap it.
 	for string(bounds.Start) < string(bounds.End) {
-		if err := db.Compact(ctx, bounds.Start, bounds.End, false); !errors.Is(err, pebble.ErrCancelledCompaction) {
+		if err := db.Compact(ctx, bounds.Start, bounds.End, false); !isCompactionRetryable(err) || ctx.Err() != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isCompactionRetryable reports whether a compaction was aborted for space, or cancelled by the excision of a damaged block.
+func isCompactionRetryable(err error) bool {
+	return errors.Is(err, errCompactionAborted) || errors.Is(err, pebble.ErrCancelledCompaction)
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ const (
 	maxMemtableAge     = 20 * time.Second
 	// maxSealedBytes bounds the memtables that wait for a slow disk, apart from the last one.
 	maxSealedBytes = 256 << 20
-	// Flushes wait for compactions at maxSublevels in level 0, which Pebble does not do for ingestions.
+	// Flushes wait for running compactions at maxSublevels in level 0, which Pebble does not do for ingestions.
 	maxSublevels         = 64
 	sublevelPollInterval = 10 * time.Millisecond
 )
@@ -47,14 +48,19 @@ func (s *Store) isRotationDue() bool {
 
 // rotateSegment seals the active memtable. Its flush starts when the log calls onSealed.
 func (s *Store) rotateSegment() (onSealed func()) {
-	table := s.active
-	source := s.segment
-	erasures := s.erasures.takeBatch(true)
-	sealMemtable(table, source)
-	sealed, flushed := make(chan struct{}), make(chan struct{})
-	prerequisites := append(slices.Clone(s.flushes), sealed)
+	sealMemtable(s.active, s.segment)
+	sealed := make(chan struct{})
+	s.startFlush(s.active, s.segment, sealed, s.erasures.takeBatch(true))
+	s.startSegment(s.segment.number + 1)
+	return func() { close(sealed) }
+}
+
+// startFlush flushes table after the earlier memtables and when ready is closed. It then passes erasures to the eraser.
+func (s *Store) startFlush(table *memtable, source segment, ready chan struct{}, erasures []*erasure) {
+	flushed := make(chan struct{})
+	prerequisites := append(slices.Clone(s.flushes), ready)
 	s.goroutines.Go(func() {
-		if !s.waitUntilFlushable(prerequisites) {
+		if !s.waitUntilFlushable(prerequisites) || !s.waitForFlushSpace(table) {
 			return
 		}
 		s.fail.check(s.flusher.flushMemtable(table, source))
@@ -65,8 +71,6 @@ func (s *Store) rotateSegment() (onSealed func()) {
 		s.requestCommit()
 	})
 	s.flushes = append(s.flushes, flushed)
-	s.startSegment(source.number + 1)
-	return func() { close(sealed) }
 }
 
 // waitUntilFlushable returns false if the store is draining. The next Open then does the flush.
@@ -79,7 +83,7 @@ func (s *Store) waitUntilFlushable(prerequisites []chan struct{}) bool {
 		}
 	}
 	s.isCompactionUrgent.Store(s.db.Metrics().Levels[0].Sublevels >= maxSublevels/2)
-	for s.db.Metrics().Levels[0].Sublevels >= maxSublevels {
+	for s.isLevel0Full() {
 		select {
 		case <-time.After(sublevelPollInterval):
 		case <-s.draining:
@@ -87,6 +91,28 @@ func (s *Store) waitUntilFlushable(prerequisites []chan struct{}) bool {
 		}
 	}
 	return true
+}
+
+// isLevel0Full is false while no compaction can empty level 0. After an abort, only a flush may start the next one.
+func (s *Store) isLevel0Full() bool {
+	metrics := s.db.Metrics()
+	return metrics.Levels[0].Sublevels >= maxSublevels && metrics.Compact.NumInProgress > 0 && !s.compactions.isShortOfSpace()
+}
+
+// waitForFlushSpace returns false if the store is draining. The store fails with ErrDiskFull if Commit waits too.
+func (s *Store) waitForFlushSpace(table *memtable) bool {
+	for {
+		err := s.flusher.checkSpace(table)
+		if !errors.Is(err, ErrDiskFull) || s.isCommitBlocked.Load() {
+			s.fail.check(err)
+			return true
+		}
+		select {
+		case <-time.After(spacePollInterval):
+		case <-s.draining:
+			return false
+		}
+	}
 }
 
 // releaseFlushedMemtables waits for flushes only while the sealed memtables exceed maxSealedBytes.
@@ -97,7 +123,9 @@ func (s *Store) releaseFlushedMemtables() {
 			sealedBytes += table.countBytes()
 		}
 		if sealedBytes > maxSealedBytes {
+			s.isCommitBlocked.Store(true)
 			<-s.flushes[0]
+			s.isCommitBlocked.Store(false)
 		}
 		select {
 		case <-s.flushes[0]:

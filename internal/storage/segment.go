@@ -75,10 +75,10 @@ func (s segment) decodeFrame(data []byte, offset int) []byte {
 //
 // A frame is written only when the previous one is synced. The damage is therefore a torn write if
 // no intact frame follows it, and otherwise corruption.
-func (s segment) readMemtable(fs vfs.FS, directory string) (table *memtable, isSealed bool, err error) {
+func (s segment) readMemtable(fs vfs.FS, directory string) (replayedSegment, error) {
 	data, err := readFile(fs, fs.PathJoin(directory, s.getName()))
 	if err != nil {
-		return nil, false, err
+		return replayedSegment{}, err
 	}
 	table, offset := newMemtable(), 0
 	for records := s.decodeFrame(data, 0); records != nil; records = s.decodeFrame(data, offset) {
@@ -87,17 +87,17 @@ func (s segment) readMemtable(fs vfs.FS, directory string) (table *memtable, isS
 			var r record
 			r, records = decodeRecord(records)
 			if r.kind == kindSeal {
-				return table, true, nil
+				return replayedSegment{s, table, offset, true}, nil
 			}
 			table.applyRecord(r)
 		}
 	}
 	for laterOffset := offset + 1; laterOffset < len(data); laterOffset++ {
 		if s.decodeFrame(data, laterOffset) != nil {
-			return nil, false, fmt.Errorf("%w in %s at offset %d", ErrCorrupt, s.getName(), offset)
+			return replayedSegment{}, fmt.Errorf("%w in %s at offset %d", ErrCorrupt, s.getName(), offset)
 		}
 	}
-	return table, false, nil
+	return replayedSegment{s, table, offset, false}, nil
 }
 
 func readFile(fs vfs.FS, path string) ([]byte, error) {

@@ -47,14 +47,15 @@ type Config struct {
 // Store implements host.Store. Keys that start with byte 0 are reserved.
 type Store struct {
 	reader
-	db        *pebble.DB
-	cache     *pebble.Cache
-	log       *logWriter
-	flusher   *flusher
-	eraser    *eraser
-	scrubber  *scrubber
-	lock      *pebble.Lock
-	checksums *checksumFS
+	db          *pebble.DB
+	cache       *pebble.Cache
+	log         *logWriter
+	flusher     *flusher
+	eraser      *eraser
+	scrubber    *scrubber
+	lock        *pebble.Lock
+	checksums   *checksumFS
+	compactions *compactionLimitFS
 
 	// active is the first of memtables, and segment is its part of the log.
 	active  *memtable
@@ -69,7 +70,11 @@ type Store struct {
 	flushes            []chan struct{}
 	erasures           erasureQueue
 	isCompactionUrgent atomic.Bool
+	// isCommitBlocked is set while Commit waits for a flush.
+	isCommitBlocked atomic.Bool
 
+	// opened is closed when Open succeeds.
+	opened         chan struct{}
 	draining       <-chan struct{}
 	stopGoroutines context.CancelFunc
 	goroutines     sync.WaitGroup
@@ -96,7 +101,10 @@ func Open(config Config) (*Store, error) {
 	}
 	// Pebble holds its own reference.
 	defer s.cache.Unref()
-	fs, backgroundDamage := &yieldingFS{FS: s.checksums, getCompactionInterval: s.getCompactionInterval}, make(chan *blockError, 1)
+	ctx, cancel := context.WithCancel(context.Background())
+	s.opened, s.draining, s.stopGoroutines = make(chan struct{}), ctx.Done(), cancel
+	s.compactions = &compactionLimitFS{FS: s.checksums, directory: config.Directory, draining: s.draining}
+	fs, backgroundDamage := &yieldingFS{FS: s.compactions, getCompactionInterval: s.getCompactionInterval}, make(chan *blockError, 1)
 	options := buildOptions(config, fs, backgroundDamage, fail)
 	options.Cache, options.Lock = s.cache, lock
 	s.eraser = &eraser{
@@ -107,10 +115,12 @@ func Open(config Config) (*Store, error) {
 	options.EventListener.CompactionBegin = func(info pebble.CompactionInfo) { s.eraser.runningCompactions.Store(info.JobID, nil) }
 	options.EventListener.CompactionEnd = func(info pebble.CompactionInfo) { s.eraser.runningCompactions.Delete(info.JobID) }
 	if err := s.openTables(tableDirectory{options, config.Directory}, config.Logger); err != nil {
+		cancel()
 		return nil, errors.Join(describeFailure(config.Directory, err), lock.Close())
 	}
 	fs.isServing.Store(true)
-	s.startGoroutines(backgroundDamage)
+	s.startGoroutines(ctx, backgroundDamage)
+	close(s.opened)
 	return s, nil
 }
 
@@ -122,27 +132,30 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if err := found.removeLeftovers(); err != nil {
+		return err
+	}
+	if err := checkFreeSpace(tables.options.FS, tables.path, minFreeBytes); err != nil {
+		return err
+	}
 	if s.db, err = pebble.Open(tables.path, tables.options); err != nil {
 		return err
 	}
 	s.quarantine = newQuarantine(s.db, tables, s.checksums, logger)
 	s.flusher = &flusher{tables, s.quarantine, &reclaimer{quarantine: s.quarantine}}
-	if err = s.flusher.recoverSegments(found); err == nil {
-		err = errors.Join(s.quarantine.readRecords(), s.resumeErasures())
-	}
-	if err != nil {
+	if err := s.recoverSegments(found.unflushed); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
-	// The process that found these ranges may have ended before anyone saw its count.
-	s.checksums.errorCount.Add(uint64(len(s.ListDamage())))
 	s.base = &view{db: s.db}
 	s.startSegment(found.getLastNumber() + 1)
-	return nil
+	s.quarantine.loadRecords(s.scanRangeRecords(damageKeys))
+	s.resumeErasures()
+	// The process that found these ranges may have ended before anyone saw its count.
+	s.checksums.errorCount.Add(uint64(len(s.ListDamage())))
+	return s.base.closeSpareIterator()
 }
 
-func (s *Store) startGoroutines(backgroundDamage <-chan *blockError) {
-	ctx, cancel := context.WithCancel(context.Background())
-	s.draining, s.stopGoroutines = ctx.Done(), cancel
+func (s *Store) startGoroutines(ctx context.Context, backgroundDamage <-chan *blockError) {
 	s.eraser.db, s.eraser.quarantine, s.scrubber = s.db, s.quarantine, &scrubber{quarantine: s.quarantine}
 	serveQuarantine := func(ctx context.Context) error { return s.quarantine.serveRequests(ctx, backgroundDamage) }
 	for _, run := range []func(context.Context) error{s.eraser.runPasses, s.scrubber.runPasses, s.flusher.reclaimer.runPasses, serveQuarantine} {

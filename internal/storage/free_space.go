@@ -1,0 +1,118 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// minFreeBytes is the space that Open requires, so that a nearly full disk does not fail again at once.
+	// Compactions leave as much for the log.
+	minFreeBytes = 32 << 20
+	// flushMarginBytes is the space that a flush leaves for the log.
+	flushMarginBytes  = 4 << 20
+	spacePollInterval = 250 * time.Millisecond
+
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// A compaction checks the free space after each spaceCheckBytes of output.
+	spaceCheckBytes = 1 << 20
+	// compactionRetryDelay follows an aborted compaction. Pebble would repeat one of level 0 at once.
+	compactionRetryDelay = 5 * time.Second
+)
+
+// errCompactionAborted is no failure of the store. Pebble deletes the compaction's output and keeps its input.
+var errCompactionAborted = errors.New("the compaction would fill the disk")
+
+// spaceError is an ErrDiskFull that ends when requiredBytes are free.
+type spaceError struct{ freeBytes, requiredBytes uint64 }
+
+func (e *spaceError) Error() string {
+	return fmt.Sprintf("%v: %d bytes are free, and the node needs %d", ErrDiskFull, e.freeBytes, e.requiredBytes)
+}
+
+func (*spaceError) Unwrap() error { return ErrDiskFull }
+
+// GetRequiredFreeBytes returns the free space at which to repeat an Open that has returned ErrDiskFull in err.
+func GetRequiredFreeBytes(err error) uint64 {
+	if shortage, found := errors.AsType[*spaceError](err); found {
+		return shortage.requiredBytes
+	}
+	return minFreeBytes
+}
+
+// checkFreeSpace returns an error that wraps ErrDiskFull if directory has less than requiredBytes free.
+func checkFreeSpace(fs vfs.FS, directory string, requiredBytes uint64) error {
+	usage, err := fs.GetDiskUsage(directory)
+	if err == nil && usage.AvailBytes < requiredBytes {
+		return &spaceError{usage.AvailBytes, requiredBytes}
+	}
+	return err
+}
+
+// compactionLimitFS aborts a compaction before it takes the last minFreeBytes. A compaction needs space for
+// a second copy of its input, and the store works without it.
+type compactionLimitFS struct {
+	vfs.FS
+	directory string
+	draining  <-chan struct{}
+	// abortedAt is the time of the last abort, or nil.
+	abortedAt atomic.Pointer[time.Time]
+}
+
+// isShortOfSpace reports whether the running compactions may only be repeating an aborted one.
+func (f *compactionLimitFS) isShortOfSpace() bool {
+	abortedAt := f.abortedAt.Load()
+	return abortedAt != nil && time.Since(*abortedAt) < 2*compactionRetryDelay
+}
+
+func (f *compactionLimitFS) checkSpace() error {
+	err := checkFreeSpace(f.FS, f.directory, minFreeBytes+spaceCheckBytes)
+	if errors.Is(err, ErrDiskFull) {
+		f.abortedAt.Store(new(time.Now()))
+		return errCompactionAborted
+	}
+	return err
+}
+
+func (f *compactionLimitFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != compactionCategory {
+		return f.FS.Create(path, category)
+	}
+	if abortedAt := f.abortedAt.Load(); abortedAt != nil {
+		select {
+		case <-time.After(compactionRetryDelay - time.Since(*abortedAt)):
+		case <-f.draining:
+			return nil, errCompactionAborted
+		}
+	}
+	if err := f.checkSpace(); err != nil {
+		return nil, err
+	}
+	file, err := f.FS.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	return &compactionFile{File: file, fs: f}, nil
+}
+
+func (f *compactionLimitFS) Unwrap() vfs.FS { return f.FS }
+
+type compactionFile struct {
+	vfs.File
+	fs             *compactionLimitFS
+	uncheckedBytes int
+}
+
+func (f *compactionFile) Write(data []byte) (int, error) {
+	if f.uncheckedBytes += len(data); f.uncheckedBytes > spaceCheckBytes {
+		f.uncheckedBytes = 0
+		if err := f.fs.checkSpace(); err != nil {
+			return 0, err
+		}
+	}
+	return f.File.Write(data)
+}
