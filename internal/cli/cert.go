@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,12 @@ func newCertNodeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			outputDirectory = cmp.Or(outputDirectory, caDirectory)
+			if !command.Flags().Changed("host") {
+				var err error
+				if hosts, err = pki.ReadNodeHosts(caDirectory, node); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return fmt.Errorf("read the hosts of the previous certificate: %w; or set --host", err)
+				}
+			}
 			switch err := pki.IssueNodeCertificate(caDirectory, outputDirectory, site, node, hosts); {
 			case errors.Is(err, fs.ErrNotExist):
 				return fmt.Errorf("%w; run `bivane cert ca` first, or set --dir", err)
@@ -59,7 +66,11 @@ func newCertNodeCommand() *cobra.Command {
 			case err != nil:
 				return err
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "Wrote %[1]s.crt and %[1]s.key.\n", filepath.Join(outputDirectory, node))
+			usage := "It has no --host, so it cannot serve HTTPS."
+			if len(hosts) > 0 {
+				usage = "HTTPS clients accept it for " + strings.Join(hosts, ", ") + "."
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "Wrote %[1]s.crt and %[1]s.key. %[2]s\n", filepath.Join(outputDirectory, node), usage)
 			return err
 		},
 	}
@@ -68,7 +79,8 @@ func newCertNodeCommand() *cobra.Command {
 	flags.StringVar(&outputDirectory, "out", "", "directory for NODE.crt and NODE.key (default: --dir)")
 	flags.StringVar(&site, "site", "", "name of the node's site (required)")
 	flags.StringVar(&node, "node", "", "name of the node, unique in the cluster (required)")
-	flags.StringSliceVar(&hosts, "host", nil, "DNS name or IP address for HTTPS clients to verify; repeatable")
+	flags.StringSliceVar(&hosts, "host", nil,
+		"DNS name or IP address for HTTPS clients to verify; repeatable (default: those of NODE.crt in --dir)")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("site"), command.MarkFlagRequired("node")))
 	return command
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 type secrets struct {
 	config      *config.Config
 	credentials *pki.Credentials
+	// caFile holds the authorities of credentials.
+	caFile string
 	// verifier is nil without token_key_files.
 	verifier          *auth.Verifier
 	tokenClock        tokenClock
@@ -27,9 +30,10 @@ type secrets struct {
 
 func loadSecrets(config *config.Config) (s *secrets, err error) {
 	s = &secrets{config: config}
-	s.modificationTimes = s.readModificationTimes()
-	if s.credentials, err = pki.LoadCredentials(config.CAFile, config.CertFile, config.KeyFile); err != nil {
-		return nil, fmt.Errorf("ca_file, cert_file, key_file: %w", err)
+	if err := s.loadCredentials(config.CAFile); err != nil {
+		if config.FallbackCAFile == "" || s.loadCredentials(config.FallbackCAFile) != nil {
+			return nil, fmt.Errorf("ca_file, cert_file, key_file: %w", err)
+		}
 	}
 	if len(config.TokenKeyFiles) > 0 {
 		s.verifier, err = auth.NewVerifier(auth.Config{
@@ -42,6 +46,13 @@ func loadSecrets(config *config.Config) (s *secrets, err error) {
 	return s, s.loadHTTPSCertificate()
 }
 
+func (s *secrets) loadCredentials(caFile string) (err error) {
+	s.caFile = caFile
+	s.modificationTimes = s.readModificationTimes()
+	s.credentials, err = pki.LoadCredentials(caFile, s.config.CertFile, s.config.KeyFile)
+	return err
+}
+
 func (s *secrets) loadHTTPSCertificate() error {
 	if s.config.TLSCertFile == "" {
 		return nil
@@ -49,6 +60,12 @@ func (s *secrets) loadHTTPSCertificate() error {
 	certificate, err := tls.LoadX509KeyPair(s.config.TLSCertFile, s.config.TLSKeyFile)
 	if err != nil {
 		return fmt.Errorf("tls_cert_file, tls_key_file: %w", err)
+	}
+	if previous := s.httpsCertificate.Load(); previous != nil && len(pki.ListHosts(certificate.Leaf)) == 0 {
+		if hosts := pki.ListHosts(previous.Leaf); len(hosts) > 0 {
+			return fmt.Errorf("tls_cert_file: %s names no host, so HTTPS clients would refuse it; issue it with --host %s",
+				s.config.TLSCertFile, strings.Join(hosts, ","))
+		}
 	}
 	s.httpsCertificate.Store(&certificate)
 	return nil
@@ -67,7 +84,7 @@ func (s *secrets) haveFilesChanged() bool {
 // readModificationTimes omits the files that are missing or not configured.
 func (s *secrets) readModificationTimes() (times []time.Time) {
 	c := s.config
-	for _, path := range append([]string{c.CAFile, c.CertFile, c.KeyFile, c.TLSCertFile, c.TLSKeyFile}, c.TokenKeyFiles...) {
+	for _, path := range append([]string{s.caFile, c.CertFile, c.KeyFile, c.TLSCertFile, c.TLSKeyFile}, c.TokenKeyFiles...) {
 		if info, err := os.Stat(path); err == nil {
 			times = append(times, info.ModTime())
 		}

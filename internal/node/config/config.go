@@ -29,6 +29,8 @@ type Config struct {
 	Seeds         []string
 
 	CAFile, CertFile, KeyFile string
+	// FallbackCAFile is BIVANE_CA_FILE if the file also sets ca_file. It applies only if CAFile does not verify CertFile.
+	FallbackCAFile string
 
 	PeerListen, PeerAdvertise     string
 	ClientListen, ClientAdvertise string

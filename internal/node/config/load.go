@@ -43,9 +43,14 @@ func Load(path string, flags *pflag.FlagSet) (*Config, error) {
 		}
 	}
 	var err error
+	configuredCAFile := config.CAFile
 	keys.VisitAll(func(key *pflag.Flag) { err = errors.Join(err, applyOverride(key, flags.Lookup(key.Name))) })
 	if err != nil {
 		return nil, err
+	}
+	if configuredCAFile != "" && configuredCAFile != config.CAFile && !flags.Changed("ca-file") {
+		// Commands on the same machine read BIVANE_CA_FILE as an authority for HTTPS, which must not admit peers.
+		config.CAFile, config.FallbackCAFile = configuredCAFile, config.CAFile
 	}
 	if err := config.validateKeys(); err != nil {
 		return nil, err

@@ -1,0 +1,31 @@
+package pki
+
+import (
+	"crypto/x509"
+	"path/filepath"
+	"slices"
+
+	"github.com/bivane/fabric/internal/security/pemfile"
+)
+
+// ListHosts returns the DNS names and IP addresses for which HTTPS clients accept certificate.
+func ListHosts(certificate *x509.Certificate) []string {
+	hosts := slices.Clone(certificate.DNSNames)
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts
+}
+
+// ReadNodeHosts returns the hosts of the certificate that IssueNodeCertificate wrote to directory for node.
+func ReadNodeHosts(directory, node string) ([]string, error) {
+	blocks, err := pemfile.ReadBlocks(filepath.Join(directory, node+".crt"))
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := x509.ParseCertificate(blocks[0].Bytes)
+	if err != nil {
+		return nil, err
+	}
+	return ListHosts(certificate), nil
+}
