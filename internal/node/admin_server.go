@@ -110,7 +110,11 @@ func (n *node) initializeCluster(r *http.Request) (any, error) {
 	var reply admin.Initialization
 	refusal, err := eventloop.Call(r.Context(), n.loop, func(done func(error)) {
 		reply.Existed = n.fabric.Membership().ClusterID() != 0
-		n.fabric.Initialize(done)
+		if r.URL.Query().Has(admin.ParameterRingComplete) {
+			n.fabric.Initialize(done)
+		} else {
+			n.fabric.InitializeOnCompleteRing(done)
+		}
 	})
 	if err != nil {
 		return nil, err

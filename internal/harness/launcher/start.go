@@ -47,7 +47,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 		}
 		c.config.OnProgress("initializing the cluster")
 		if err := first.pollUntil(ctx, "initialize the cluster", func(ctx context.Context) error {
-			return first.Admin().Call(ctx, http.MethodPost, admin.PathInitialize, nil, nil)
+			return first.Admin().Call(ctx, http.MethodPost, admin.PathInitialize+"?"+admin.ParameterRingComplete, nil, nil)
 		}); err != nil {
 			return err
 		}

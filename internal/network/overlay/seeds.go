@@ -83,6 +83,16 @@ func (o *Overlay) ResetSeeds() {
 	o.seeds.timer.Reset(0)
 }
 
+// JoinDelay is the time within which a running node dials a seed again while it is not on a ring, and learns its neighbours.
+const JoinDelay = 2 * maxSeedBackoff
+
+// RedialSeeds asks every seed for the sites around this node, which merges the rings of the seeds with this one.
+func (o *Overlay) RedialSeeds() {
+	for range o.seeds.seeds {
+		o.seeds.dialFirst(func(*seed) bool { return true })
+	}
+}
+
 // listPeers returns the nodes that have answered, one for each seed.
 func (d *seedDialler) listPeers() (peers []*link.Peer) {
 	for _, s := range d.seeds {

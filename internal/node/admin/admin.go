@@ -42,6 +42,9 @@ type Bucket struct {
 	Count int64 `json:"count"`
 }
 
+// ParameterRingComplete in the query of PathInitialize skips the wait for nodes that are still joining.
+const ParameterRingComplete = "ring_complete"
+
 // Initialization is the reply of PathInitialize.
 type Initialization struct {
 	// Existed is true if the node already belonged to a cluster.

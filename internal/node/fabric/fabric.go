@@ -197,6 +197,11 @@ func (f *Fabric) SetDiskLow(isLow bool) { f.isDiskLow = isLow }
 // Initialize creates the cluster unless it exists.
 func (f *Fabric) Initialize(done func(error)) { f.initializer.Initialize(done) }
 
+// InitializeOnCompleteRing is Initialize after every running node has joined the ring.
+func (f *Fabric) InitializeOnCompleteRing(done func(error)) {
+	f.initializer.InitializeOnCompleteRing(done)
+}
+
 // IsReady reports whether the node has joined an initialized cluster that accepts it.
 func (f *Fabric) IsReady() bool {
 	return f.overlay.IsJoined() && f.membership.ClusterID() != 0 && f.membership.CheckOwnAdmission() == nil
