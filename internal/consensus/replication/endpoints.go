@@ -104,15 +104,17 @@ func (l endpointList) hasQuorum(counts func(*endpoint) bool) bool {
 }
 
 // chooseSuccessor returns the target of a move if that voter can take the ownership, or else the first that can,
-// or 0. A voter that is far behind would lose the election, so it is the last choice.
+// or 0. A voter that is far behind would lose the election, so it is the last choice, after one that is stopping.
 func (r *Replica) chooseSuccessor() (successorID uint64) {
 	bestRank := 0
 	for _, member := range r.endpoints {
-		rank := 2
+		rank := 3
 		if r.engine.IsLagging(r.key, member.replicaID) || r.MemberStatus(member.replicaID).NeedsState {
 			rank = 1
+		} else if member.peer.IsStopping() {
+			rank = 2
 		} else if member.replicaID == r.Configuration().TargetOwnerId {
-			rank = 3
+			rank = 4
 		}
 		if member.isVoter && member.canTakeOwnership() && rank > bestRank {
 			successorID, bestRank = member.replicaID, rank

@@ -189,6 +189,7 @@ func (e *Engine) Flush() bool {
 // Stop hands over every owned group, now and from now on, because the node is about to stop.
 func (e *Engine) Stop() {
 	e.isStopping = true
+	e.links.AnnounceStop()
 	e.HandleHealthChange(e.links.Self())
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,22 @@ func (r *Replica) HandOver(successorID uint64) {
 	r.stepDown()
 	r.election.deferCampaign(successorID)
 	r.sender.sendMessage(&raft.Message{Type: raftpb.MsgTimeoutNow, To: successorID, Term: r.Term()})
+}
+
+// tryHandOver gives up the ownership, unless the only successor that would keep it is still catching up. A stopping node
+// chooses no successor that is stopping too, which would return the ownership.
+func (r *Replica) tryHandOver() bool {
+	successorID := r.chooseSuccessor()
+	if successor := r.endpoints.findByID(successorID); r.engine.isStopping && successor != nil && successor.peer.IsStopping() {
+		if slices.ContainsFunc(r.endpoints, func(member endpoint) bool {
+			return member.isVoter && member.canTakeOwnership() && !member.peer.IsStopping()
+		}) {
+			return false
+		}
+		successorID = 0
+	}
+	r.HandOver(successorID)
+	return true
 }
 
 // handleHealthChange reacts to a member that has become reachable or unreachable.

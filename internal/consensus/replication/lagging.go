@@ -144,6 +144,10 @@ func (w *watchedMember) reviewProgress(now time.Duration, reports *lagReports) b
 		// Entries that were committed meanwhile have not been sent yet.
 		hasCaughtUp, w.targetIndex = false, w.replica.state.Commit
 	}
+	if hasCaughtUp && w.replica.engine.isStopping {
+		// The handover may have waited for this member.
+		w.leadership.markChanged()
+	}
 	if hasCaughtUp && w.isReported || !hasCaughtUp && now >= w.reportAt && member.isReachable() {
 		w.isReported, w.reportAt = true, now+lagReportInterval
 		reports.addVoter(w.replica, &wire.LaggingVoter{Key: w.replica.key, ReplicaId: w.replicaID, HasCaughtUp: hasCaughtUp})

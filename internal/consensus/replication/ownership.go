@@ -100,9 +100,7 @@ func (l *leadership) flushBatches() {
 	}
 	l.hasChanged = false
 	r.engine.lag.watchTransfers(r)
-	if r.election.shouldAvoidOwnership() {
-		r.HandOver(r.chooseSuccessor())
-	} else {
+	if !r.election.shouldAvoidOwnership() || !r.tryHandOver() {
 		r.engine.handler.HandleOwnerChange(r)
 	}
 }

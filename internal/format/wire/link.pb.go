@@ -348,8 +348,8 @@ type Hello struct {
 	Dialled bool `protobuf:"varint,11,opt,name=dialled,proto3" json:"dialled,omitempty"`
 	// Some of the sender's replicas have not recovered yet (I8).
 	Recovering bool `protobuf:"varint,15,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	// Rises with each change of cluster_id, disk_stalled or recovering. Hellos on two connections may
-	// arrive in either order.
+	// Rises with each change of cluster_id, disk_stalled, recovering or stopping. Hellos on two connections
+	// may arrive in either order.
 	StateVersion uint64 `protobuf:"varint,16,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// How many of the resets were gaps in the frames of the receiver's boot. Unlike other resets,
 	// these also concern the calls on a new connection.
@@ -362,8 +362,10 @@ type Hello struct {
 	ReceiverIsMember bool `protobuf:"varint,14,opt,name=receiver_is_member,json=receiverIsMember,proto3" json:"receiver_is_member,omitempty"`
 	// A node of the sender's site had the sender's failure domain before the upgrade from disk format 2.
 	DomainPredatesUpgrade bool `protobuf:"varint,18,opt,name=domain_predates_upgrade,json=domainPredatesUpgrade,proto3" json:"domain_predates_upgrade,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The sender hands over its groups, because it is about to stop.
+	Stopping      bool `protobuf:"varint,19,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -522,6 +524,13 @@ func (x *Hello) GetDomainPredatesUpgrade() bool {
 	return false
 }
 
+func (x *Hello) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 // BulkAcknowledgement acknowledges a frame of a bulk connection. The control connection carries
 // it, where it cannot wait behind a large frame.
 type BulkAcknowledgement struct {
@@ -610,7 +619,7 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x12claimed_cluster_id\x18\x02 \x01(\x06R\x10claimedClusterId\x12,\n" +
 	"\x12receiver_is_member\x18\x03 \x01(\bR\x10receiverIsMember\x122\n" +
 	"\x05entry\x18\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05entry\x12+\n" +
-	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xe4\x04\n" +
+	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\x80\x05\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12(\n" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
@@ -635,7 +644,8 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"startCount\x12\x18\n" +
 	"\ainquiry\x18\r \x01(\bR\ainquiry\x12,\n" +
 	"\x12receiver_is_member\x18\x0e \x01(\bR\x10receiverIsMember\x126\n" +
-	"\x17domain_predates_upgrade\x18\x12 \x01(\bR\x15domainPredatesUpgrade\"A\n" +
+	"\x17domain_predates_upgrade\x18\x12 \x01(\bR\x15domainPredatesUpgrade\x12\x1a\n" +
+	"\bstopping\x18\x13 \x01(\bR\bstopping\"A\n" +
 	"\x13BulkAcknowledgement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"

@@ -125,6 +125,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Inquiry = m.Inquiry
 	r.ReceiverIsMember = m.ReceiverIsMember
 	r.DomainPredatesUpgrade = m.DomainPredatesUpgrade
+	r.Stopping = m.Stopping
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -467,6 +468,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stopping {
+		i--
+		if m.Stopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.DomainPredatesUpgrade {
 		i--
@@ -825,6 +838,9 @@ func (m *Hello) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapCount))
 	}
 	if m.DomainPredatesUpgrade {
+		n += 3
+	}
+	if m.Stopping {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1947,6 +1963,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DomainPredatesUpgrade = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

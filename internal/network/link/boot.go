@@ -65,9 +65,12 @@ type bootTracker struct {
 	// reportedID is the last boot that has connected. id may be a later one from the cluster state.
 	id, reportedID uint64
 	// These are from the boot's newest hello.
-	isRecovering bool
-	stateVersion uint64
+	isRecovering, isStopping bool
+	stateVersion             uint64
 }
+
+// IsStopping reports whether the peer has said that it is about to stop.
+func (p *Peer) IsStopping() bool { return p.boot.isStopping }
 
 // duplicateCheck holds another boot's connection while the current boot is probed. An answer means
 // that two processes have one name, and the newcomer is refused. Otherwise it is a restart.
@@ -164,7 +167,7 @@ func (t *bootTracker) applyEntry(entry *wire.ClusterEntry) {
 func (t *bootTracker) discardPreviousBoot() {
 	p := t.peer
 	p.losses.remoteResetCount = 0
-	t.stateVersion = 0
+	t.stateVersion, t.isStopping = 0, false
 	p.losses.gapCount, p.losses.remoteGapCount = 0, 0
 	p.calls.failCalls(ErrReset, func(call *Call) bool { return call.connection.phase >= phaseEstablished })
 	if p.IsConnected() {

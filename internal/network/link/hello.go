@@ -16,7 +16,7 @@ func (m *Manager) buildHello(c *connection) *wire.Hello {
 		WireVersion: WireVersion, Node: m.env.Self, BootId: m.env.BootID, ClusterId: m.clusterID,
 		Bulk: c.isBulk(), Rank: c.rank, Dialled: c.address != "", DiskStalled: m.disk.IsStalled(), Recovering: m.self.boot.isRecovering,
 		StateVersion: m.self.boot.stateVersion, StartCount: m.localBoot.bootEntry.Version, Inquiry: c.kind == kindInquiry,
-		DomainPredatesUpgrade: m.joiner.HasUpgradedDomain(),
+		DomainPredatesUpgrade: m.joiner.HasUpgradedDomain(), Stopping: m.self.boot.isStopping,
 	}
 	if p := c.peer; p != nil {
 		hello.ReceiverName = p.node.Name
@@ -105,7 +105,7 @@ func (p *Peer) applyState(c *connection, hello *wire.Hello) {
 		return
 	}
 	p.boot.stateVersion = hello.StateVersion
-	p.boot.isRecovering = hello.Recovering
+	p.boot.isRecovering, p.boot.isStopping = hello.Recovering, hello.Stopping
 	p.setDiskStalled(hello.DiskStalled)
 }
 

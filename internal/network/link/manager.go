@@ -140,6 +140,12 @@ func (m *Manager) SetRecovering(isRecovering bool) {
 	}
 }
 
+// AnnounceStop tells the peers that this node is about to stop.
+func (m *Manager) AnnounceStop() {
+	m.self.boot.isStopping = true
+	m.announceState()
+}
+
 // SetAdmission refuses every node for which check returns an error, on open connections too. Before a
 // dial, check receives only the name and the site.
 func (m *Manager) SetAdmission(check func(*wire.Node) error) {
