@@ -21,7 +21,7 @@ lacked the heading that replaced it. The editor deleted the empty quotation, and
 of a download are applied together with them, in one transaction.
 
 Checking dependencies alone is not enough. An update that only deletes names nothing but the deleted item, so it can be applied before
-the page with the sibling that its author saw. Before the sync, a queue therefore stops at its first deletion, unless its session was
+the page with the sibling that its author saw. Before the sync, a queue therefore stops at its first deletion of saved content, unless its session was
 never opened and so saw nothing from the document. Storing a state vector with each update would give the exact condition, but costs
 one entry for each past author with every keystroke, and the released stores have none.
 
@@ -30,8 +30,8 @@ first edit could carry a tombstone without its replacement. It now encodes all t
 
 ## Cost
 
-An editor shows a long history only after its last page. A page without a cache that is reloaded offline shows a draft only up to
-its first deletion, until it is online.
+An editor shows a long history only after its last page. The first version also stopped at deletions within a draft, which
+[lost new typing](bug-offline-reload-shows-old-draft.md).
 
 ## Test
 

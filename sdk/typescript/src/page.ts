@@ -18,9 +18,16 @@ export function watchNetwork(listener: () => void, signal: AbortSignal): void {
 }
 
 let isUnloading = false;
-const recordTransition = ({ type }: Event) => void (isUnloading = type === "pagehide");
 
-/** Starts the tracking that isPageUnloading needs. A repeated call has no effect. */
+/** Called at "pagehide", also if an earlier listener of that same event has added them. */
+export const unloadListeners = new Set<() => void>();
+
+function recordTransition({ type }: Event): void {
+  isUnloading = type === "pagehide";
+  if (isUnloading) for (const listener of unloadListeners) listener();
+}
+
+/** Starts the tracking that isPageUnloading and unloadListeners need. A repeated call has no effect. */
 export function watchUnloading(): void {
   for (const type of ["pagehide", "pageshow"]) addEventListener(type, recordTransition);
 }

@@ -93,16 +93,21 @@ export class Persistence {
     this.subjectKnown.resolve();
   }
 
+  /** Attributes the session's own edits to `subject`. Only recordSubject unlocks that user's other edits. */
+  presumeSubject(subject: string): void {
+    this.writer.setMetadata("subject", subject);
+  }
+
   recordOpened({ historyId, seq }: Opened): void {
     this.writer.setMetadata("historyId", historyId);
     this.writer.setMetadata("knownSeq", this.writer.metadata.knownSeq ?? seq);
   }
 
-  /** Releases the queues. If their author is unknown, it first waits for `tokenRequest`. */
+  /** Releases the queues. It first waits for `tokenRequest`, which may name their author. */
   close(reason: BivaneError, tokenRequest?: Promise<unknown>): void {
     this.controller.abort(reason);
     void this.storedEdits.runInOrder(this.name.documentId, async () => {
-      if (this.writer.metadata.subject === undefined) await tokenRequest?.catch(() => {});
+      if (tokenRequest) await tokenRequest.catch(() => {});
       await this.writer.releaseQueue();
     });
   }

@@ -29,6 +29,8 @@ export class Session extends StateEmitter<SessionEvents> {
   private tokenRequest?: Promise<string>;
   /** The last user at the time of the first edit, if the session had no token then. */
   private lastSubject?: Promise<string>;
+  /** That user is the client's own. The store's last user says nothing about who has loaded the page. */
+  private isLastSubjectFinal = false;
   /** Set from an Open until the outbox attaches to its stream. */
   private unusedLimits?: protocol.Limits;
   /**
@@ -233,6 +235,7 @@ export class Session extends StateEmitter<SessionEvents> {
     const { storedEdits } = this.context;
     if (!storedEdits || this.subject !== undefined || this.lastSubject || this.error) return;
     this.lastSubject = storedEdits.readLastSubject();
+    this.isLastSubjectFinal = storedEdits.lastSubject !== undefined;
     this.requestToken().catch((error: BivaneError) => {
       if (!isTransientError(error)) this.endSession(error);
     });
@@ -246,19 +249,17 @@ export class Session extends StateEmitter<SessionEvents> {
     try {
       const { token, subject } = await this.context.fetchCredentials(this.documentId);
       validateSubject(subject, this.subject);
-      this.setSubject(subject);
+      this.subject = subject;
+      this.persistence?.recordSubject(subject);
       return token;
     } catch (error) {
-      // Edits without a token belong to the last user, and not to whoever signs in next.
       const lastSubject = await this.lastSubject;
-      if (lastSubject && this.subject === undefined) this.setSubject(lastSubject);
+      if (lastSubject && this.subject === undefined) {
+        this.persistence?.presumeSubject(lastSubject);
+        if (this.isLastSubjectFinal) this.subject = lastSubject;
+      }
       throw error;
     }
-  }
-
-  private setSubject(subject: string): void {
-    this.subject = subject;
-    this.persistence?.recordSubject(subject);
   }
 
   private createPersistence(storedEdits: StoredEdits, ownsClientSeqs: boolean): Persistence {
@@ -380,7 +381,7 @@ export class Session extends StateEmitter<SessionEvents> {
     if (mayResend && error.code !== "deleted") error = markOutcomeUnknown(error);
     this.error = error;
     this.stream.close(error);
-    this.persistence?.close(error, this.tokenRequest);
+    this.persistence?.close(error, this.subject === undefined ? this.tokenRequest : undefined);
     if (error.code === "deleted") void this.context.storedEdits?.eraseDocument(this.documentId);
     this.outbox.rejectAll(error);
     this.emitState();

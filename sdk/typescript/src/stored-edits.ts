@@ -43,7 +43,8 @@ export class StoredEdits {
   private readonly jobs = new Map<string, AbortController>();
   /** When each queue of the last scan may be tried again. */
   private retries = new Map<string, { dueAt: number; intervalMs: number }>();
-  private lastSubject?: string;
+  /** The subject of the client's last token. */
+  lastSubject?: string;
 
   constructor(
     readonly store: EditStore,

@@ -1,6 +1,6 @@
 import { fromBase64, toBase64 } from "lib0/buffer";
 import type { PendingEdit } from "./outbox.ts";
-import { isPageUnloading, watchUnloading } from "./page.ts";
+import { isPageUnloading, unloadListeners, watchUnloading } from "./page.ts";
 import { attachMetadata, type Batch, type BatchKey, type QueueKey } from "./stored-batch.ts";
 import type { QueueMetadata } from "./edit-store.ts";
 
@@ -38,7 +38,7 @@ export class UnloadBackup {
     const copiedClientSeq = this.guards.get(key)?.copiedClientSeq ?? 0;
     this.guards.set(key, { edits, metadata, copiedClientSeq });
     addEventListener("beforeunload", this.confirmUnload);
-    addEventListener("pagehide", this.copyQueues);
+    unloadListeners.add(this.copyQueues);
     // The edits come from a listener of "pagehide", or of an event that follows it.
     if (isPageUnloading()) this.copyQueue(key);
   }
@@ -84,7 +84,7 @@ export class UnloadBackup {
   private removeGuard(key: QueueKey): void {
     if (!this.guards.delete(key) || this.guards.size > 0) return;
     removeEventListener("beforeunload", this.confirmUnload);
-    removeEventListener("pagehide", this.copyQueues);
+    unloadListeners.delete(this.copyQueues);
   }
 
   /** Edits that are too large to copy are written while the browser asks the user to confirm. */

@@ -53,6 +53,26 @@ test.each([
   expect(await readTexts()).toEqual(["typed", "flushed"]);
 });
 
+test("an edit survives from a listener of pagehide that is older than the client", async () => {
+  const page = await openPage(null);
+  await page.reload();
+  await page.evaluate(() =>
+    addEventListener("pagehide", () => window.session.submit(new TextEncoder().encode("flushed"))),
+  );
+  await startClient(page, null);
+  await openSession(page);
+  await page.evaluate(async () => {
+    const store = (await app.openDatabase()).transaction("edits", "readwrite").objectStore("edits");
+    const blockStore = () => void (store.count().onsuccess = blockStore);
+    blockStore();
+  });
+  await page.reload();
+  await startClient(page);
+  await openSession(page);
+  await saveSession(page);
+  expect(await readTexts()).toEqual(["flushed"]);
+});
+
 test("a second tab sends the stored edits before its own, while the first is offline", async () => {
   await leaveQueue(await openPage(), ["stored"]);
   const offlinePage = await openPage();

@@ -1,6 +1,6 @@
 /** Whose edits the store holds when a browser profile changes its user. */
 import type { Page } from "playwright-core";
-import { expect, test } from "vitest";
+import { beforeEach, describe, expect, test } from "vitest";
 import { countBatches, listWarnings, signIn, useBrowserProfile } from "./store-fixtures.ts";
 
 const { getDocumentId, openPage, openSession, connectPage, saveSession, readEdits } =
@@ -19,34 +19,89 @@ function storeEditWithoutAuthor(page: Page, clientId: string): Promise<void> {
   );
 }
 
-test.each(["this page", "an earlier page"])(
-  "an edit without a token stays with the user of %s when another signs in",
-  async (situation) => {
-    let page = await openPage();
-    await openSession(page, ["earlier"], `${getDocumentId()}/earlier`);
-    await saveSession(page);
-    await expect.poll(() => countBatches(page)).toBe(0);
-    if (situation === "an earlier page") {
-      await page.close();
-      page = await openPage(null);
-    }
-    await signIn(page, null);
-    await openSession(page, ["draft"]);
-    await expect.poll(() => listWarnings(page)).toContain("token_unavailable");
+test("an edit without a token stays with the client's user when another signs in", async () => {
+  const page = await openPage();
+  await openSession(page, ["earlier"], `${getDocumentId()}/earlier`);
+  await saveSession(page);
+  await expect.poll(() => countBatches(page)).toBe(0);
+  await signIn(page, null);
+  await openSession(page, ["draft"]);
+  await expect.poll(() => listWarnings(page)).toContain("token_unavailable");
 
-    await signIn(page, "bob");
-    await expect(saveSession(page)).rejects.toThrow("another subject");
-    await openSession(page, ["other"]);
-    await saveSession(page);
-    await connectPage(await openPage());
-    await expect
-      .poll(() => readEdits())
-      .toEqual([
-        { text: "other", subject: "bob" },
-        { text: "draft", subject: "alice" },
-      ]);
-  },
-);
+  await signIn(page, "bob");
+  await expect(saveSession(page)).rejects.toThrow("another subject");
+  await openSession(page, ["other"]);
+  await saveSession(page);
+  await connectPage(await openPage());
+  await expect
+    .poll(() => readEdits())
+    .toEqual([
+      { text: "other", subject: "bob" },
+      { text: "draft", subject: "alice" },
+    ]);
+});
+
+/** Stores a draft of Alice. Bob then types in her page or in a new one, while his getToken fails. */
+async function typeAsNextUser(isSameClient: boolean): Promise<Page> {
+  let page = await openPage();
+  await openSession(page, ["draft"]);
+  await expect.poll(() => page.evaluate(() => window.session.subject)).toBe("alice");
+  await page.evaluate(() => window.session.close());
+  await expect.poll(() => countBatches(page)).toBe(1);
+  if (!isSameClient) page = await openPage(null);
+  await signIn(page, null);
+  await openSession(page, ["word"]);
+  await expect.poll(() => listWarnings(page)).toContain("token_unavailable");
+  await expect.poll(() => countBatches(page)).toBe(2);
+  await signIn(page, "bob");
+  return page;
+}
+
+test("a new client's edit belongs to its first token, also after getToken has failed", async () => {
+  const page = await typeAsNextUser(false);
+  await saveSession(page);
+  expect(await readEdits()).toEqual([{ text: "word", subject: "bob" }]);
+});
+
+test("a failure of getToken shows nobody the stored edits of the client's last user", async () => {
+  const page = await typeAsNextUser(true);
+  await saveSession(page).catch(() => {});
+  expect(await page.evaluate(() => window.session.state.pendingCount)).toBe(1);
+});
+
+test("the edit of a page that never had a token stays with the profile's last user", async () => {
+  const authorPage = await openPage();
+  await openSession(authorPage, ["earlier"], `${getDocumentId()}/earlier`);
+  await saveSession(authorPage);
+  await expect.poll(() => countBatches(authorPage)).toBe(0);
+  await authorPage.close();
+  const page = await openPage(null);
+  await openSession(page, ["draft"]);
+  await expect.poll(() => countBatches(page)).toBe(1);
+  await page.close();
+
+  const nextPage = await openPage("bob");
+  await openSession(nextPage, ["other"]);
+  await saveSession(nextPage);
+  await connectPage(await openPage());
+  await expect
+    .poll(() => readEdits())
+    .toEqual([
+      { text: "other", subject: "bob" },
+      { text: "draft", subject: "alice" },
+    ]);
+});
+
+describe("known issue: a client's next user types while their first getToken fails", () => {
+  let edits: unknown;
+  beforeEach(async () => {
+    await saveSession(await typeAsNextUser(true)).catch(() => {});
+    edits = await readEdits();
+  });
+  test.fails("the edit is saved as that user's", () => {
+    expect(edits).toEqual([{ text: "word", subject: "bob" }]);
+  });
+});
 
 test("a session without edits belongs to the user who signs in next", async () => {
   const page = await openPage();

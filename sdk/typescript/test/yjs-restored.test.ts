@@ -140,19 +140,60 @@ test("a stored deletion waits for the pages with the content that its author saw
   expect(states).toEqual([["new"]]);
 });
 
-test("an offline page shows stored updates up to one that deletes content", async () => {
+test.each([1, 2])("an offline page shows the last state of a draft in %i queues", async (count) => {
   const author = new Y.Doc();
+  const list = author.getArray<Y.Text>("list");
   const updates = [
-    captureTransaction(author, () => author.getText().insert(0, "draft!")),
-    captureTransaction(author, () => author.getText().delete(5, 1)),
+    captureTransaction(author, () => list.push([new Y.Text("paragraph")])),
+    captureTransaction(author, () => (list.delete(0), list.push([new Y.Text("heading")]))),
   ];
-  const store = new FixedStore(getDocumentId(), [updates], OPENED_METADATA);
-  const { client, provider, text } = reloadEditor(store, []);
-  await expect.poll(() => text.toJSON()).toBe("draft!");
+  const queues = count === 1 ? [updates] : updates.map((update) => [update]);
+  const { client, provider, doc } = reloadEditor(new FixedStore(getDocumentId(), queues), []);
+  const shown = doc.getArray<Y.Text>("list");
+  await expect.poll(() => shown.length).toBe(1);
   expect(provider.state).toMatchObject({ isSaved: false, pendingCount: 2 });
+  shown.get(0).insert(0, "typed ");
   client.setSites(selectSite(getCluster()));
   await provider.waitSaved();
-  expect(await readStoredText()).toBe("draft");
+  const viewer = openEditor("london");
+  await viewer.provider.waitSynced();
+  expect(viewer.doc.getArray("list").toJSON()).toEqual(["typed heading"]);
+});
+
+test("an offline page shows no content that a waiting update of its queue deletes", async () => {
+  const author = new Y.Doc();
+  await appendUpdates([captureTransaction(author, () => author.getText().insert(0, "saved"))]);
+  author.clientID++;
+  const list = author.getArray("list");
+  const updates = [
+    captureTransaction(author, () => list.push(["old"])),
+    captureTransaction(author, () => author.getText().insert(5, "!")),
+    captureTransaction(author, () => (list.delete(0), list.push(["new"]))),
+  ];
+  const { client, provider, doc } = reloadEditor(new FixedStore(getDocumentId(), [updates]), []);
+  await expect.poll(() => provider.state.pendingCount).toBe(3);
+  expect(doc.getArray("list").toJSON()).toEqual([]);
+  client.setSites(selectSite(getCluster()));
+  await provider.waitSaved();
+  expect([doc.getArray("list").toJSON(), await readStoredText()]).toEqual([["new"], "saved!"]);
+});
+
+test("a stored deletion of cached content waits for the content that its author saw", async () => {
+  const [author, cached] = [new Y.Doc(), new Y.Doc()];
+  const list = author.getArray("list");
+  const history = ["old", "new"].map((name) => captureTransaction(author, () => list.push([name])));
+  await appendUpdates(history);
+  Y.applyUpdate(cached, history[0]!);
+  const store = new FixedStore(getDocumentId(), [
+    [captureTransaction(author, () => list.delete(0))],
+  ]);
+  const { client, provider } = reloadEditor(store, [], cached);
+  const states: unknown[] = [];
+  cached.getArray("list").observe(({ target }) => states.push(target.toJSON()));
+  await expect.poll(() => provider.state.pendingCount).toBe(1);
+  client.setSites(selectSite(getCluster()));
+  await provider.waitSaved();
+  expect(states).toEqual([["new"]]);
 });
 
 test("an offline page shows all updates of a session that was never opened", async () => {

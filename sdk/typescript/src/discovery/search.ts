@@ -39,7 +39,9 @@ export async function searchSites(
 }
 
 /** Without a map, a search follows the lists in each Hello. */
-export async function decodeSiteMap(compressed?: Uint8Array<ArrayBuffer>): Promise<protocol.Site[]> {
+export async function decodeSiteMap(
+  compressed?: Uint8Array<ArrayBuffer>,
+): Promise<protocol.Site[]> {
   if (!compressed) return [];
   const stream = new Response(compressed).body!.pipeThrough(new DecompressionStream("gzip"));
   return protocol.SiteMap.decode(new Uint8Array(await new Response(stream).arrayBuffer())).sites;

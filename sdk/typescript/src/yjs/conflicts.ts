@@ -61,7 +61,7 @@ export class ConflictDetector {
       const { client, clock } = remote.id;
       const ids = new IdSet();
       ids.addRange(client, clock, clock + remote.length);
-      for (const [local, start, end] of iterateStructs(doc, ids.subtract(ids.subtract(common)))) {
+      for (const [local, start, end] of iterateStructs(doc, ids.intersect(common))) {
         if (!(local instanceof Y.Item)) continue;
         const isKnown = this.knownValues.hasRange(client, start, end) && hasMutableContent(local);
         if (

@@ -254,9 +254,11 @@ export class DocumentSync {
     if (!updates.every((update) => update !== undefined)) return undefined;
     const wasOpened = !metadata || metadata.historyId !== undefined;
     const saved = this.restored.addQueue(clientId, updates, wasOpened);
-    this.isReleaseDue = true;
     // The other queues of the store follow at once, and this one may depend on them.
-    queueMicrotask(() => this.processChanges());
+    queueMicrotask(() => {
+      this.isReleaseDue = true;
+      this.processChanges();
+    });
     return saved;
   }
 

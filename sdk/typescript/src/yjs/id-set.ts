@@ -49,6 +49,10 @@ export class IdSet {
     }
     return result;
   }
+
+  intersect(other: IdSet): IdSet {
+    return this.subtract(this.subtract(other));
+  }
 }
 
 /** The inserted and the deleted IDs of an update or a Y.Doc. They determine what it contains. */

@@ -29,6 +29,8 @@ interface RestoredQueue {
  */
 export class RestoredUpdates {
   private queues: RestoredQueue[] = [];
+  /** What all queues insert, including the updates that have left them. */
+  private readonly insertions = new IdSet();
 
   constructor(
     private readonly doc: Y.Doc,
@@ -55,6 +57,7 @@ export class RestoredUpdates {
   addQueue(clientId: string, updates: Update[], wasOpened: boolean): Promise<void> {
     const saved = new Deferred();
     const held = updates.map((update) => ({ ...update, dependencies: getDependencies(update) }));
+    for (const { changes } of updates) this.insertions.addAll(changes.insertions);
     this.queues.push({ clientId, updates: held, wasOpened, saved });
     return saved.promise;
   }
@@ -64,9 +67,10 @@ export class RestoredUpdates {
    * the Y.Doc has all of the document.
    */
   releaseUpdates(isSynced: boolean, applyUpdate: (update: Update) => void): void {
+    const queues = isSynced ? this.queues : this.omitOutdatedQueues();
     // Each queue is first compared with the content of the earlier ones. The last group is for queues
     // that need each other, as when a later session has stored again what a restore had lost.
-    for (const group of [...this.queues.map((queue) => [queue]), this.queues]) {
+    for (const group of [...queues.map((queue) => [queue]), queues]) {
       const prefixes = this.selectPrefixes(group, isSynced);
       for (const prefix of prefixes) prefix.forEach(applyUpdate);
       group.forEach((queue, index) => this.queueUpdates(queue, prefixes[index]!));
@@ -75,21 +79,42 @@ export class RestoredUpdates {
     if (isSynced) this.queues.forEach((queue) => this.reportQueue(queue));
   }
 
+  /**
+   * Returns the queues without those whose applicable prefix inserts content that a waiting update
+   * deletes. What the user types into such content would be deleted with it at the sync.
+   */
+  private omitOutdatedQueues(): RestoredQueue[] {
+    for (let { queues } = this; ;) {
+      const prefixes = this.selectPrefixes(queues, false);
+      const applicable = new Set(prefixes.flat());
+      const [applied, waiting] = [new IdSet(), new IdSet()];
+      for (const update of this.queues.flatMap(({ updates }) => updates)) {
+        (applicable.has(update) ? applied : waiting).addAll(update.changes.deletions);
+      }
+      const outdated = waiting.subtract(applied);
+      const current = queues.filter((_, index) =>
+        prefixes[index]!.every(({ changes }) => changes.insertions.intersect(outdated).isEmpty),
+      );
+      if (current.length === queues.length) return queues;
+      queues = current;
+    }
+  }
+
   /** Returns the longest prefixes of `queues` that together have all their dependencies. */
   private selectPrefixes(queues: RestoredQueue[], isSynced: boolean): RestoredUpdate[][] {
     const { doc } = this;
     let deleted: IdSet | undefined;
     // An update does not name the content that its author saw beside what it deletes. Without that
-    // content, the deletion may leave a parent empty.
-    const deletesContent = ({ changes: { insertions, deletions } }: Update) => {
+    // content, the deletion may leave a parent empty. The queues hold all of an unsaved parent.
+    const deletesSavedContent = ({ changes: { deletions } }: Update) => {
       deleted ??= getDocumentChanges(doc).deletions;
-      return !deletions.subtract(insertions).subtract(deleted).isEmpty;
+      return !deletions.subtract(this.insertions).subtract(deleted).isEmpty;
     };
     let prefixes = queues.map(({ updates, wasOpened }) =>
       takeWhile(
         updates,
         (update) =>
-          (isSynced || !wasOpened || !deletesContent(update)) &&
+          (isSynced || !wasOpened || !deletesSavedContent(update)) &&
           !this.detector.findConflict(update),
       ),
     );

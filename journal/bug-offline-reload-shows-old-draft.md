@@ -1,0 +1,30 @@
+# After an offline reload, typing went into an old state of the draft and was deleted
+
+## Who found it
+
+A model acting as an independent tester. It was a regression from [an earlier fix](bug-stored-yjs-updates-before-history.md), and was never released.
+
+## How it showed
+
+In Tiptap, a user typed a line into a new note while offline, and made it a heading. After a reload the editor showed the line as a
+paragraph. What the user added to it was deleted at the sync, and `isSaved` was true.
+
+## Cause
+
+Before the sync, the provider applied a stored queue only up to its first deletion. That prefix is a state that the user has left.
+
+## Fix
+
+A deletion of content that the stored queues themselves insert no longer waits, so a draft appears whole. If some updates must still
+wait, a queue is held back entirely when they delete any of the content that it would show.
+
+## Still open
+
+A cache can be older than the store, and then shows saved content that a waiting update deletes. Text that is typed into it before the
+sync is deleted with it, as it is when another user deletes it concurrently. Applying such deletions at once is the earlier bug: the
+cache may also lack what their author saw, and an editor then deletes saved content without any user's action.
+
+## Test
+
+In `sdk/typescript/test/yjs-restored.test.ts`: "an offline page shows the last state of a draft", and the two tests after it.
+The expected failure is "a cache is older than a stored deletion" in `yjs-known-issues.test.ts`.
