@@ -49,6 +49,8 @@ func testLateYjsSnapshots(t *testing.T, cluster *launcher.Cluster) {
 		{"GET /v1/docs/late", "", 200, `{"seq": 2}`},
 		{snapshot + "seq=2&fence_count=1", changed, 200, `{}`},
 		{"GET /v1/docs/late", "", 200, `{"seq": 3}`},
+		{snapshot + "seq=4&fence_count=1&is_retry=true", changed, 409, `{"code": "snapshot_beyond_end", "seq": 3}`},
+		{"GET /v1/docs/late/location", "", 200, `{"fence_count": 2}`},
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"strings"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
@@ -15,10 +16,12 @@ import (
 const maxUploadBytes = httpapi.MaxYjsUpdateBytes + protocol.MaxMessageBytes - protocol.MaxEditBytes
 
 // announcedUpload is a StoreYjsUpdate whose update is the connection's next message. The two are separate,
-// so that the token is checked before the upload uses memory, and cannot expire during it.
+// so that the token is checked before the upload uses memory. It must still be valid when the upload
+// starts, and may expire during it.
 type announcedUpload struct {
 	id      uint32
 	target  httpapi.Target
+	token   string
 	refusal *protocol.Error
 	// sessionClientID is that of the session that already has the update.
 	sessionClientID string
@@ -33,7 +36,7 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) erro
 	}
 	switch {
 	case store != nil:
-		c.upload = &announcedUpload{id: id, target: target, refusal: refusal, sessionClientID: store.ClientId}
+		c.upload = &announcedUpload{id: id, target: target, token: strings.Clone(request.Token), refusal: refusal, sessionClientID: store.ClientId}
 	case refusal != nil:
 		c.sendResponse(id, &protocol.Response{Error: refusal})
 	default:
@@ -52,6 +55,9 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) erro
 func (c *connection) readUpload(size int64) error {
 	announced := c.upload
 	c.upload = nil
+	if announced.refusal == nil {
+		_, announced.refusal = c.config.Verifier.Authorize(announced.token, announced.target.DocumentID, auth.Write)
+	}
 	if size > maxUploadBytes {
 		announced.refusal = cmp.Or(announced.refusal, httpapi.ErrYjsUpdateTooLarge)
 	}

@@ -14,6 +14,10 @@ import (
 // maxCompactionAttempts bounds the reads of one compaction that races with other snapshots.
 const maxCompactionAttempts = 3
 
+// maxRecheckedBytes is the memory above which a document without deleted content gets a snapshot too. That
+// saves every other node the same check.
+const maxRecheckedBytes = 64 << 20
+
 // compactionPolicy says when a compaction writes its snapshot.
 type compactionPolicy int
 
@@ -69,7 +73,10 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 	if failure != nil {
 		return result, failure
 	}
-	memory.Resize(2 * memory.GetSizeBytes()) // The snapshot takes the headroom.
+	isLarge := loaded.document.MemoryBytes() > maxRecheckedBytes
+	if failure = memory.WaitToResize(ctx, 2*memory.GetSizeBytes()); failure != nil {
+		return result, failure
+	}
 	snapshot, failure := loaded.createSnapshot(invalidEntries)
 	if failure != nil {
 		return result, failure
@@ -77,7 +84,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 	result.Seq, result.SnapshotBytes = snapshot.Seq, len(snapshot.Data)
 	result.source = documentVersion{target.DocumentID, loaded.historyID, loaded.seq, loaded.source.SnapshotIndex}
 	hasDeletedContent := loaded.document.HasDiscardedContent() || hasRepetition && !loaded.document.KeepsDeleted
-	result.Compacted = hasDeletedContent || policy == compactIfChanged && loaded.seq > loaded.snapshotSeq
+	result.Compacted = hasDeletedContent || (policy == compactIfChanged || isLarge) && loaded.seq > loaded.snapshotSeq
 	if !result.Compacted {
 		return result, nil
 	}

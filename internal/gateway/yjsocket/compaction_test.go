@@ -117,3 +117,19 @@ func TestApplicationSnapshotMustContainTheUpdatesThatItReplaces(t *testing.T) {
 	require.Contains(t, putSnapshot("3", edits[2], http.StatusConflict), "lacks the Yjs update at seq 2")
 	require.Equal(t, compactUpdates(edits), f.mergeStored())
 }
+
+func TestRefusedCompactionOfAnOpenDocumentIsRepeated(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(compactableEdits...)
+	isRefused := false
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetSnapshot() != nil && !isRefused {
+			isRefused = true
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the queue is full"))
+		} else {
+			done(execute())
+		}
+	})
+	f.connectClient()
+	f.waitForSnapshot(2)
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type connection struct {
 	// isRefused is set from a terminal error, or an expiry during a transfer, until the socket closes. Messages have no effect meanwhile.
 	isRefused     atomic.Bool
 	warnedCodes   sync.Map
+	token         string
 	hasTokenInURL bool
 
 	// The remaining fields are zero if the handshake was refused.
@@ -74,7 +76,8 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	}
 	query, queryFailure := parseParameters(r.URL.RawQuery)
 	c.hasTokenInURL = query.token != ""
-	grant, tokenFailure := h.config.Verifier.Authorize(cmp.Or(auth.GetBearerToken(r), query.token), documentID, auth.Read)
+	c.token = strings.Clone(cmp.Or(auth.GetBearerToken(r), query.token))
+	grant, tokenFailure := h.config.Verifier.Authorize(c.token, documentID, auth.Read)
 	if failure := cmp.Or(idFailure, queryFailure, tokenFailure, h.config.CheckHealth()); failure != nil {
 		c.closeWithError(failure)
 		c.socket.Serve(c)

@@ -120,3 +120,40 @@ func TestHandshakeSelectsTheFirstOfferedSubprotocol(t *testing.T) {
 	t.Cleanup(func() { _ = socket.CloseNow() })
 	require.Equal(t, "first", socket.Subprotocol())
 }
+
+func TestSnapshotBeyondTheEndIsRefusedAlthoughAnEditArrivesMeanwhile(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(encodeInsertion(1, 0, "a"))
+	answerRead := make(chan func(), 1)
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if response := execute(); request.GetRead() != nil {
+			answerRead <- func() { done(response) }
+		} else {
+			done(response)
+		}
+	})
+	go func() {
+		answer := <-answerRead
+		typed := &wire.Append{ClientId: "author", FirstClientSeq: 1, Edits: [][]byte{encodeInsertion(1, 1, "b")}}
+		f.service.Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: typed}}, func(*wire.Response) { answer() })
+	}()
+	require.Contains(t, f.sendRequest(http.MethodPut, "/v1/docs/notes/snapshot?seq=2", encodeInsertion(1, 0, "a"), http.StatusConflict), "snapshot_beyond_end")
+	require.Equal(t, encodeInsertion(1, 0, "ab"), f.mergeStored())
+}
+
+func TestReadIsRefusedWhileAnErasureDoesNotEnd(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(secretEdits...)
+	f.service.AddFlags(documentID, wire.FlagYjs)
+	writeSnapshot := make(chan func(), 1)
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetSnapshot() != nil {
+			writeSnapshot <- func() { done(execute()) }
+		} else {
+			done(execute())
+		}
+	})
+	require.Contains(t, f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusServiceUnavailable), "still being discarded")
+	f.service.Run(<-writeSnapshot)
+	require.Contains(t, f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusOK), `"edits":[]`)
+}

@@ -3,6 +3,7 @@ package yjsocket
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -14,7 +15,11 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-const maxCleanVersions = 1 << 14
+const (
+	maxCleanVersions = 1 << 14
+	// erasureTimeout, from the receipt of a read, leaves time to answer it within service.RequestTimeout.
+	erasureTimeout = service.RequestTimeout - time.Second
+)
 
 // eraser is the service.Service of the protocols that return stored edits unchanged. Before it serves a
 // Yjs document that has no editor, it compacts the deleted content away.
@@ -54,6 +59,7 @@ func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wir
 		fabric.Submit(documentID, request, done)
 		return
 	}
+	receivedAt := time.Now().Add(-request.GetElapsed())
 	fabric.Submit(documentID, request.CloneVT(), func(response *wire.Response) {
 		if response.Error != nil || !e.needsErasure(documentID, response.Page) {
 			done(response)
@@ -61,9 +67,10 @@ func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wir
 		}
 		version := getVersion(documentID, response.Page)
 		go func() {
-			if failure := e.eraseDeletedContent(version); failure != nil {
+			if failure := e.eraseDeletedContent(version, receivedAt); failure != nil {
 				done(&wire.Response{Error: failure})
 			} else {
+				request.ElapsedMs = uint32(time.Since(receivedAt).Milliseconds())
 				fabric.Submit(documentID, request, done)
 			}
 		}()
@@ -102,8 +109,9 @@ func mayDelete(edit *wire.Edit) bool {
 }
 
 // eraseDeletedContent returns only retryable errors. The next read reports a document that is missing or deleted.
-func (e *eraser) eraseDeletedContent(version documentVersion) *wire.Error {
-	result, _, _ := e.compactions.Do(fmt.Sprint(version), func() (any, error) {
+// The erasure continues after the timeout of the read that was received at receivedAt.
+func (e *eraser) eraseDeletedContent(version documentVersion, receivedAt time.Time) *wire.Error {
+	results := e.compactions.DoChan(fmt.Sprint(version), func() (any, error) {
 		target := httpapi.Target{DocumentID: version.documentID}
 		compaction, failure := e.handler.compactDocument(e.handler.ctx, target, compactIfDeletedContent)
 		if failure == nil && !compaction.Compacted && compaction.source == version {
@@ -111,8 +119,13 @@ func (e *eraser) eraseDeletedContent(version documentVersion) *wire.Error {
 		}
 		return failure, nil
 	})
-	if failure := result.(*protocol.Error); failure.GetRetryable() {
-		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's deleted content could not be discarded: %v", failure)
+	select {
+	case result := <-results:
+		if failure := result.Val.(*protocol.Error); failure.GetRetryable() {
+			return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's deleted content could not be discarded: %v", failure)
+		}
+		return nil
+	case <-time.After(erasureTimeout - time.Since(receivedAt)):
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's deleted content is still being discarded")
 	}
-	return nil
 }

@@ -106,7 +106,9 @@ func (h *history) isCompactable() bool { return h.format == formatYjs || h.inval
 type storedHistory struct {
 	history
 	historyID, snapshotSeq uint64
-	source                 wire.CompactionSource
+	// lastSeq is the last seq of the document when the read started.
+	lastSeq uint64
+	source  wire.CompactionSource
 }
 
 // historyRead describes a call of loadHistory.
@@ -133,7 +135,6 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 	loaded := &storedHistory{historyID: options.historyID}
 	worker := h.config.Gate.NewWorker(admission.Background)
 	loaded.document.Yield, loaded.document.KeepsDeleted = worker.Yield, options.keepsDeleted
-	var lastSeq uint64
 	for read := options.first; ; read = (&wire.Read{After: loaded.seq}) {
 		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read}}
 		response, failure := h.submitRequest(ctx, options.documentID, request)
@@ -145,7 +146,7 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 		}
 		page := response.Page
 		if read == options.first {
-			lastSeq, loaded.historyID, loaded.source.Flags = page.Seq, page.HistoryId, page.Flags
+			loaded.lastSeq, loaded.historyID, loaded.source.Flags = page.Seq, page.HistoryId, page.Flags
 		}
 		if page.Snapshot != nil {
 			loaded.snapshotSeq, loaded.source.SnapshotIndex = page.Snapshot.Seq, page.SnapshotIndex
@@ -156,13 +157,13 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 		} else {
 			loaded.applyPage(page, nil, options.visit)
 		}
-		if read.SkipOpaque && loaded.seq == 0 && lastSeq > 0 {
+		if read.SkipOpaque && loaded.seq == 0 && loaded.lastSeq > 0 {
 			loaded.format = formatOpaque
 		}
 		if failure := options.memory.WaitToResize(ctx, otherBytes+loaded.document.MemoryBytes()); failure != nil {
 			return nil, failure
 		}
-		if loaded.seq >= lastSeq || loaded.format == formatOpaque {
+		if loaded.seq >= loaded.lastSeq || loaded.format == formatOpaque {
 			return loaded, nil
 		}
 	}

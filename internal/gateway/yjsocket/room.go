@@ -2,7 +2,6 @@ package yjsocket
 
 import (
 	"cmp"
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,13 +15,6 @@ import (
 	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/serving/service"
 )
-
-// maxSmallRoomBytes is the memory up to which a loaded room may grow although the budget has no room.
-// Typing then continues on a node that refuses opens.
-const maxSmallRoomBytes = 4 << 20
-
-// compactionWaitTimeout leaves an open time to be refused within service.RequestTimeout.
-const compactionWaitTimeout = 4 * time.Second
 
 // A large room collects its events, because each batch costs a write for each member, and a read of its echo.
 const (
@@ -54,6 +46,8 @@ type room struct {
 	keepaliveTimer *time.Timer
 	held           heldPresence
 	memory         *capacity.Reservation
+	// admittedBytes is the part of memory for which the budget had room.
+	admittedBytes int
 
 	mutex   sync.Mutex
 	history history
@@ -216,36 +210,6 @@ func (r *room) applyPage(page *wire.Page, worker *capacity.Worker) {
 // will not deliver: that of another history, or of an application's snapshot that was not appended.
 func (r *room) isOutdated(head *wire.Page) bool {
 	return head.HistoryId != r.head.HistoryId || head.SnapshotIndex > r.head.SnapshotIndex && r.history.invalidCount > 0
-}
-
-// reservePages reserves addedBytes, and waits for them if background work holds memory. A writer that
-// reconnects meets the compaction that its own departure has started.
-func (r *room) reservePages(addedBytes int) (isReserved bool) {
-	sizeBytes := r.memory.GetSizeBytes() + addedBytes
-	isReserved = r.memory.TryResize(sizeBytes) == nil
-	if !isReserved && r.handler.config.Gate.GetReservedBytes(admission.Background) > 0 {
-		ctx, cancel := context.WithTimeout(r.handler.ctx, compactionWaitTimeout)
-		defer cancel()
-		isReserved = r.memory.WaitToResize(ctx, sizeBytes) == nil
-	}
-	if isReserved {
-		r.handler.roomBytes.Add(int64(addedBytes))
-	}
-	return isReserved
-}
-
-// chargeMemory updates the room's share of the budget, and fails if it has grown beyond the budget. A room
-// that was admitted needs no headroom for a small growth, and does not compete with background work for it.
-func (r *room) chargeMemory(isAdmitted bool) (failure *protocol.Error) {
-	gate, previousBytes, sizeBytes := r.handler.config.Gate, r.memory.GetSizeBytes(), r.history.document.MemoryBytes()
-	if isAdmitted && (sizeBytes <= maxSmallRoomBytes ||
-		sizeBytes-previousBytes <= min(maxSmallRoomBytes, gate.GetFreeBytes(admission.Read)+gate.GetReservedBytes(admission.Background))) {
-		r.memory.Resize(sizeBytes)
-	} else {
-		failure = r.memory.TryResize(sizeBytes)
-	}
-	r.handler.roomBytes.Add(int64(r.memory.GetSizeBytes() - previousBytes))
-	return failure
 }
 
 func (r *room) closeMembers(failure *protocol.Error) {

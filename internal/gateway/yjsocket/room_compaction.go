@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -14,6 +15,8 @@ const (
 	maxSavingBytes = 16 << 20
 	// compactionDelay, plus as much jitter, lets one of a document's gateways compact before the rest.
 	compactionDelay = 500 * time.Millisecond
+	// roomCompactionRetryDelay is long, because the usual cause of a failure is overload.
+	roomCompactionRetryDelay = 5 * time.Second
 )
 
 func getRequiredSaving(snapshotBytes int) int {
@@ -35,18 +38,24 @@ func (r *room) runCompaction() {
 	r.mutex.Lock()
 	seq := r.history.seq
 	r.mutex.Unlock()
-	r.compactDocument()
+	failure := r.compactDocument()
+	r.handler.compactor.reportFailure(r.documentID, failure)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if failure.GetRetryable() {
+		r.bytesUntilCheck = 0
+		time.AfterFunc(roomCompactionRetryDelay, r.runCompaction)
+		return
+	}
 	if r.isCompactionDue = false; r.history.seq > seq {
 		r.scheduleCompaction()
 	}
 }
 
-func (r *room) compactDocument() {
+func (r *room) compactDocument() *protocol.Error {
 	snapshotBytes, previousBytes, isDue := r.estimateSnapshot()
 	if !isDue {
-		return
+		return nil
 	}
 	// A current subscriber is not told when another gateway compacts the document.
 	h := r.handler
@@ -56,12 +65,12 @@ func (r *room) compactDocument() {
 		storedBytes, failure = snapshotBytes, h.compactor.compactDocument(r.documentID, compactIfChanged)
 	}
 	if failure != nil {
-		h.compactor.reportFailure(r.documentID, failure)
-		return
+		return failure
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.history.storedBytes = max(r.history.storedBytes-previousBytes, 0) + storedBytes
+	return nil
 }
 
 // estimateSnapshot reports whether a snapshot would save enough of the storedBytes.

@@ -1,11 +1,13 @@
 package yjsocket
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -16,6 +18,17 @@ import (
 // A subscriber that has passed that seq never receives the snapshot. So whatever the snapshot adds to
 // the document is first appended as an edit, which the owner accepts only if it would accept the snapshot.
 func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
+	refusal := h.checkSnapshot(ctx, target, snapshot, fence)
+	if refusal == nil || refusal.Retryable || !fence.GetIsRetry() {
+		return refusal
+	}
+	// An earlier attempt could still be accepted, so a snapshot without effect raises the fence count (I11).
+	raise := &wire.Request{HistoryId: target.HistoryID, Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{}}}
+	_, failure := h.submitRequest(ctx, target.DocumentID, convert.ApplyFence(raise, fence))
+	return cmp.Or(failure, refusal)
+}
+
+func (h *Handler) checkSnapshot(ctx context.Context, target httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
 	var (
 		candidate  yjs.Document
 		update     *yjs.Update
@@ -46,8 +59,15 @@ func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, sn
 	// The next check of an opaque document does not read the snapshot.
 	snapshot.IsOpaque = err != nil && len(snapshot.Data) > 0
 	switch {
-	case failure != nil || snapshot.Seq > loaded.seq || snapshot.Seq < loaded.snapshotSeq || loaded.format == formatOpaque:
-		return failure // The owner refuses a snapshot beyond the last seq, and ignores an obsolete one.
+	case failure != nil:
+		return failure
+	case snapshot.Seq > loaded.lastSeq:
+		// The owner would accept it unchecked once another edit has arrived.
+		failure = protocol.NewError(protocol.CodeSnapshotBeyondEnd, "the snapshot's seq is %d, and the last seq is %d", snapshot.Seq, loaded.lastSeq)
+		failure.Seq = loaded.lastSeq
+		return failure
+	case snapshot.Seq < loaded.snapshotSeq || loaded.format == formatOpaque:
+		return nil // The owner ignores an obsolete snapshot.
 	case loaded.format == formatYjs && err != nil:
 		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the document holds Yjs updates, and the snapshot is an %v", err)
 	case loaded.format == formatYjs && missingSeq != 0:

@@ -1,12 +1,14 @@
 package yjsocket
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 const (
@@ -126,10 +128,12 @@ func (c *connection) handleTokenEnd(failure *protocol.Error) {
 }
 
 func (r *room) finishTransfer(c *connection) {
+	// The call of handleTokenEnd may still be to come.
+	_, tokenFailure := c.handler.config.Verifier.Authorize(c.token, r.documentID, auth.Read)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if c.member.expiry != nil {
-		c.closeWithCode(socket.CloseTryAgainLater, c.member.expiry)
+	if failure := cmp.Or(c.member.expiry, tokenFailure); failure != nil {
+		c.closeWithCode(socket.CloseTryAgainLater, failure)
 	}
 	if c.socket.Context().Err() != nil {
 		return

@@ -32,14 +32,17 @@ func (s *viewerSession) openSubscription(phase viewerPhase) {
 	if s.subscription != nil {
 		defer s.subscription.Close()
 	}
-	s.subscription = s.eraser.handler.config.Service.Open(s.options, &viewerListener{viewerSession: s, phase: phase})
+	s.subscription = s.eraser.handler.config.Service.Open(s.options, &viewerListener{
+		viewerSession: s, phase: phase, receivedAt: time.Now().Add(-s.options.Elapsed),
+	})
+	s.options.Elapsed = 0
 	if s.presence != nil {
 		s.subscription.SetPresence(s.presence)
 	}
 }
 
-func (s *viewerSession) reopenAfterErasure(version documentVersion) {
-	if failure := s.eraser.eraseDeletedContent(version); failure != nil {
+func (s *viewerSession) reopenAfterErasure(version documentVersion, receivedAt time.Time) {
+	if failure := s.eraser.eraseDeletedContent(version, receivedAt); failure != nil {
 		s.listener.HandleError(failure)
 		time.AfterFunc(compactionRetryDelay, func() { s.openSubscription(phaseUnchecked) })
 		return
@@ -88,13 +91,14 @@ const (
 // viewerListener is the listener of one subscription of a viewerSession. The event loop owns it.
 type viewerListener struct {
 	*viewerSession
-	phase viewerPhase
+	phase      viewerPhase
+	receivedAt time.Time
 }
 
 func (l *viewerListener) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 	if l.phase == phaseUnchecked && l.eraser.needsErasure(l.options.DocumentID, head) {
 		l.phase = phaseAbandoned
-		go l.reopenAfterErasure(getVersion(l.options.DocumentID, head))
+		go l.reopenAfterErasure(getVersion(l.options.DocumentID, head), l.receivedAt)
 		return
 	}
 	l.phase = phaseServing

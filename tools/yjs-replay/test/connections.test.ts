@@ -1,7 +1,12 @@
 /** How each supported release of y-websocket behaves after reconnects and refusals. */
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
-import { requestToken, requireTokens, TokenServer } from "../../../web/testing/token-server.ts";
+import {
+  requestToken,
+  requireTokens,
+  signToken,
+  TokenServer,
+} from "../../../web/testing/token-server.ts";
 import type { Editor } from "../editor.ts";
 import {
   cluster,
@@ -55,18 +60,18 @@ test("a hidden tab stays present, and a vanished client does not", async () => {
 });
 
 test("refusals stop or slow every release, and spare a viewer", async () => {
-  const author = await openEditor(getUrl(), "viewed");
   await sendRequest("PUT", "/v1/docs/deleted");
   await sendRequest("DELETE", "/v1/docs/deleted");
-  await requireTokens(cluster, cluster.nodes[2]!);
+  for (const node of cluster.nodes) await requireTokens(cluster, node);
+  const writerParams = { token: await signToken({ prefix: "", permissions: ["write"] }) };
+  const author = await openEditor(getUrl(), "viewed", { params: writerParams });
   const refusals = [
-    { url: getUrl(), documentId: "deleted", code: 4410 },
-    { url: getUrl(), documentId: "x".repeat(300), code: 4400 },
-    { url: getUrl(2), documentId: "viewed", code: 4401 },
+    { url: getUrl(), documentId: "deleted", code: 4410, params: writerParams },
+    { url: getUrl(), documentId: "x".repeat(300), code: 4400, params: writerParams },
+    { url: getUrl(2), documentId: "viewed", code: 4401, params: { token: "invalid" } },
   ];
   await Promise.all(
-    refusals.map(async ({ url, documentId, code }) => {
-      const params = { token: "invalid" };
+    refusals.map(async ({ url, documentId, code, params }) => {
       const current = createEditor(url, documentId, { params });
       const old = OLD_PROVIDERS.map((Provider) =>
         createEditor(url, documentId, { Provider, params }),
@@ -91,7 +96,7 @@ test("refusals stop or slow every release, and spare a viewer", async () => {
   author.text.insert(0, "remote");
   await expect.poll(() => viewer.text.toJSON()).toContain("remote");
   expect(viewer.closeEvents).toEqual([]);
-  await expectStored(author, "viewed");
+  await expectStored(author, "viewed", { params });
 });
 
 function isVisible(editor: Editor, observer: Editor): boolean {

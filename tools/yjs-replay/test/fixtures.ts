@@ -49,8 +49,12 @@ export async function sendRequest(method: string, path: string, body?: Uint8Arra
 }
 
 /** Waits until a new client of another node has the text of `author`, who must not have reconnected. */
-export async function expectStored(author: Editor, documentId: string): Promise<Editor> {
-  const reader = await openEditor(getUrl(1), documentId);
+export async function expectStored(
+  author: Editor,
+  documentId: string,
+  options?: EditorOptions,
+): Promise<Editor> {
+  const reader = await openEditor(getUrl(1), documentId, options);
   const expected = author.text.toJSON();
   await reader.waitUntil("the text is stored", () => reader.text.toJSON() === expected);
   expect(author.closeEvents).toEqual([]);

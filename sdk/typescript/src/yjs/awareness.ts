@@ -16,6 +16,10 @@ import type { Session } from "../session.ts";
 /** Peers renew their states every 18 s or less, so an answer to them precedes their timeout. */
 const RENEWAL_AGE_MS = outdatedTimeout / 3;
 
+/** Lets peers that reconnect together share one renewal. */
+const RECONNECT_RENEWAL_DELAY_MS = 1000;
+const MAX_SEEN_IDS = 4096;
+
 /** The Awareness that was last bound for each Y.Doc. */
 const lastAwarenessByDoc = new WeakMap<Y.Doc, Awareness>();
 
@@ -36,6 +40,9 @@ export class AwarenessBinding {
   private readonly announcements = new Map<number, Map<string, Announcement>>();
   /** The subject that each awareness ID belongs to, while any session announces that ID. */
   private readonly owners = new Map<number, string>();
+  /** The awareness IDs that any session has announced, from the oldest to the newest. */
+  private readonly seenIds = new Set<number>();
+  private renewalTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
     private readonly session: Session,
@@ -51,6 +58,7 @@ export class AwarenessBinding {
 
   destroy(): void {
     this.awareness.off("update", this.handleUpdate);
+    clearTimeout(this.renewalTimer);
   }
 
   private renewLocalState(): void {
@@ -88,11 +96,26 @@ export class AwarenessBinding {
     if (removed) return previousIds;
     const updates = this.splitUpdate(clientId, data);
     this.announcedIds.set(clientId, [...updates.keys()]);
+    const [ownId] = updates.keys();
+    if (previousIds.length === 0 && ownId !== undefined) this.handleNewSession(ownId);
     for (const [id, update] of updates) {
       const bySession = setIfUndefined(this.announcements, id, () => new Map());
       bySession.set(clientId, { subject, update });
     }
     return [...previousIds, ...updates.keys()];
+  }
+
+  /** A y-websocket client that reconnects ignores this client's state until its clock rises. */
+  private handleNewSession(id: number): void {
+    if (this.seenIds.delete(id)) {
+      this.renewalTimer ??= setTimeout(() => {
+        this.renewalTimer = undefined;
+        this.renewLocalState();
+      }, RECONNECT_RENEWAL_DELAY_MS);
+    }
+    this.seenIds.add(id);
+    const [oldestId] = this.seenIds;
+    if (this.seenIds.size > MAX_SEEN_IDS) this.seenIds.delete(oldestId!);
   }
 
   /** Returns one awareness update for each ID in `data`. */
