@@ -20,4 +20,4 @@ A log of every large reservation showed five causes.
 | After a refusal the writer got a new client ID, so its own earlier 128 MiB were sent back to it. | A connection also recognises its first ID. |
 
 One of 12 further runs left the document uncompacted, with no sign that a compaction had loaded it. A room did not repeat a compaction that was refused, and now does so
-every 5 s (`TestRefusedCompactionOfAnOpenDocumentIsRepeated`).
+every 5 s (`TestRefusedCompactionOfAnOpenDocumentIsRepeated`). The file then passed 8 of 8 runs, four at a time.

@@ -161,7 +161,7 @@ func (c *call) writeSnapshot() *protocol.Error {
 	}
 	snapshot := &wire.Snapshot{Seq: *seq, Data: data}
 	checkStartedAt := c.receivedAt
-	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), c.target, snapshot, fence); failure != nil {
+	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), &c.target, snapshot, fence); failure != nil {
 		return failure
 	}
 	// The check and the write share one timeout, but a long check leaves the write a second.

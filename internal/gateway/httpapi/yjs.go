@@ -20,8 +20,9 @@ var ErrYjsUpdateTooLarge = protocol.NewError(protocol.CodeEditTooLarge,
 
 // Yjs runs the operations that interpret a document's edits as Yjs updates.
 type Yjs interface {
-	// PrepareSnapshot refuses a snapshot that is known to lose edits. It may change snapshot. fence may be nil.
-	PrepareSnapshot(ctx context.Context, target Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error
+	// PrepareSnapshot refuses a snapshot that is known to lose edits. It may change snapshot, and
+	// sets the history that it has checked in target. fence may be nil.
+	PrepareSnapshot(ctx context.Context, target *Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error
 	// StoreUpdate returns a seq up to which the document's edits hold all of the update.
 	StoreUpdate(ctx context.Context, target Target, update []byte) (seq uint64, failure *protocol.Error)
 	CompactDocument(ctx context.Context, target Target) (Compaction, *protocol.Error)

@@ -157,3 +157,17 @@ func TestReadIsRefusedWhileAnErasureDoesNotEnd(t *testing.T) {
 	f.service.Run(<-writeSnapshot)
 	require.Contains(t, f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusOK), `"edits":[]`)
 }
+
+func TestSnapshotIsWrittenOnlyToTheHistoryThatWasChecked(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(encodeInsertion(1, 0, "a"))
+	historyIDs := make(chan uint64, 1)
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetSnapshot() != nil {
+			historyIDs <- request.HistoryId
+		}
+		done(execute())
+	})
+	f.sendRequest(http.MethodPut, "/v1/docs/notes/snapshot?seq=1", encodeInsertion(1, 0, "a"), http.StatusOK)
+	require.Equal(t, f.service.ReadAll(documentID).HistoryId, <-historyIDs)
+}

@@ -17,7 +17,7 @@ import (
 //
 // A subscriber that has passed that seq never receives the snapshot. So whatever the snapshot adds to
 // the document is first appended as an edit, which the owner accepts only if it would accept the snapshot.
-func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
+func (h *Handler) PrepareSnapshot(ctx context.Context, target *httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
 	refusal := h.checkSnapshot(ctx, target, snapshot, fence)
 	if refusal == nil || refusal.Retryable || !fence.GetIsRetry() {
 		return refusal
@@ -28,7 +28,7 @@ func (h *Handler) PrepareSnapshot(ctx context.Context, target httpapi.Target, sn
 	return cmp.Or(failure, refusal)
 }
 
-func (h *Handler) checkSnapshot(ctx context.Context, target httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
+func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
 	var (
 		candidate  yjs.Document
 		update     *yjs.Update
@@ -56,11 +56,13 @@ func (h *Handler) checkSnapshot(ctx context.Context, target httpapi.Target, snap
 			hasYjsEdit = hasYjsEdit || entry.ClientId != "" && stored != nil && stored.HasInsertions()
 		},
 	})
+	if failure != nil {
+		return failure
+	}
+	target.HistoryID = loaded.historyID // A restore may replace the edits that were checked.
 	// The next check of an opaque document does not read the snapshot.
 	snapshot.IsOpaque = err != nil && len(snapshot.Data) > 0
 	switch {
-	case failure != nil:
-		return failure
 	case snapshot.Seq > loaded.lastSeq:
 		// The owner would accept it unchecked once another edit has arrived.
 		failure = protocol.NewError(protocol.CodeSnapshotBeyondEnd, "the snapshot's seq is %d, and the last seq is %d", snapshot.Seq, loaded.lastSeq)
@@ -86,7 +88,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target httpapi.Target, snap
 		}
 	}
 	if target.MayAppend {
-		return h.appendAddedContent(ctx, target, loaded, snapshot, update, fence)
+		return h.appendAddedContent(ctx, *target, loaded, snapshot, update, fence)
 	}
 	if loaded.document.IsChangedBy(update) {
 		return protocol.NewError(protocol.CodePermissionDenied, "the snapshot changes the document's content, which requires the permission write")
