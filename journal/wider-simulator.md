@@ -74,7 +74,7 @@ violation at all. These findings come from the first sweep and from shorter runs
 | A paused voter was replaced, and then its two former peers were wiped and removed. It compared itself only with them, and campaigned for ever. | 32 in 18,000 |
 | With a cut link between the owner and a new replica, a requested move started and was abandoned 28 times a second. No check failed; a replica ID of 644 in another failure showed it. There is a check now. | seen once |
 | A superseded process knew a later boot than its peers did, so it took their refusals for outdated and never restarted. | seen once |
-| After two of three seeds were removed or had moved, the overlay formed two halves that never merged. The cause is not established, and it is not fixed. | 1 in 42,000 |
+| After two of three seeds were removed or had moved, the overlay formed two halves that never merged. A cause was [found later](bug-rings-that-never-merge.md). | 1 in 42,000 |
 | A deposed owner counted a voter that could not recover toward its quorum, and kept its subscribers. | 2 in 18,000 |
 
 ## Two limits of the checks
@@ -106,7 +106,7 @@ fix was instead switched on at a simulated time after the faults, in the failing
 Three drafts of the script for 349507 passed without the fix. In two, the stale replicas found the record anyway, at least once because attempts
 failed quickly, and in the third the owner's hint arrived.
 
-Two things remain. Two voters that stop at the same time hand the ownership back and forth until one halts, 14 times in 207404. And a site that
+Two things remained. Two voters that stopped at the same time handed the ownership [back and forth](bug-stopping-voters-exchange-ownership.md), 14 times in 207404. And a site that
 joins after `init` has no outranking entry: by the code, a disk copy from before its first node's registration, started with a wrong value, can still replace the default.
 
 ## Rarer failures of final answers

@@ -21,6 +21,8 @@ const (
 	// for each of its links, so that a large cluster does not overload its seeds, and a small part of one finds them soon.
 	minSeedInterval     = 2 * time.Second
 	seedIntervalPerLink = 250 * time.Millisecond
+	// In one of seedRecheckRounds, a seed address that may lead to another node by now is dialled without a sign of a split.
+	seedRecheckRounds = 16
 	// seedWarningInterval is the time between warnings that no seed answers.
 	seedWarningInterval = 10 * time.Second
 )
@@ -126,8 +128,11 @@ func (d *seedDialler) runRound() {
 	for range missingCount {
 		d.dialFirst(func(s *seed) bool { return s.peer == nil })
 	}
-	if slices.ContainsFunc(d.seeds, d.mayLeadElsewhere) && d.mayBeSplit() {
+	// A ring that knows of no unreachable site may still lack sites that joined through a node that has been removed since.
+	if slices.ContainsFunc(d.seeds, d.mayLeadElsewhere) && (d.roundCount%seedRecheckRounds == 0 || d.mayBeSplit()) {
 		d.dialFirst(d.mayLeadElsewhere)
+	} else {
+		d.dialFirst(func(s *seed) bool { return s.peer != nil && d.overlay.sites.isExcluded(s.peer.Node()) })
 	}
 }
 
