@@ -57,4 +57,4 @@ alone, and 104 and at most 5 with settlement. That misses the goal of 4. About t
 
 ## Limits
 
-A fault that pauses for more than 40 s gets its documents back each time. A longer hold would break the goal of returning within a minute.
+A fault that paused for more than 40 s got its documents back each time, until [the hold began to grow](bug-fault-with-long-pauses.md).

@@ -2,7 +2,7 @@
 // that in the node's descriptor.
 //
 // Placement then charges the delay to that one node, and the RTTs between sites keep their usual values.
-// An impairment is published until it has been absent for holdPeriod, so one that flaps looks constant.
+// An impairment is published until it has been absent for a hold period, so one that flaps looks constant.
 package impairment
 
 import (
@@ -26,7 +26,9 @@ const (
 	pingTimeout   = 2 * time.Second
 	// A delay is published once confirmingRoundCount rounds in a row have shown it.
 	confirmingRoundCount = 3
-	holdPeriod           = 40 * time.Second
+	// A fault that returns after its hold period, but within maxRelapsePause, is then held for twice that pause.
+	minHoldPeriod   = 40 * time.Second
+	maxRelapsePause = 5 * time.Minute
 
 	// A sync is slow above minSyncDelay plus witnessSyncFactor times that of the slowest healthy witness.
 	// If the neighbours are slow too, moves would only add to their load.
@@ -46,6 +48,22 @@ const (
 // probeKey never has a value. Its deletion gives a sync something to write.
 var probeKey = disk.TableNode.Key("sync-probe")
 
+// hold is the time for which a node's impairments are published after a symptom.
+type hold struct{ period, symptomAt time.Duration }
+
+// recordSymptom returns when a hold that starts now ends.
+func (h *hold) recordSymptom(now time.Duration) time.Duration {
+	switch pause := now - h.symptomAt; {
+	case pause < h.period:
+	case h.period > 0 && pause <= maxRelapsePause:
+		h.period = 2 * pause
+	default:
+		h.period = minHoldPeriod
+	}
+	h.symptomAt = now
+	return now + h.period
+}
+
 // symptom is one kind of delay.
 type symptom struct {
 	// recent holds the delay of the last rounds, or 0 for those that showed none.
@@ -56,7 +74,7 @@ type symptom struct {
 
 func (s *symptom) isPresent() bool { return s.recent[0] > 0 }
 
-func (s *symptom) recordRound(delay, now time.Duration) {
+func (s *symptom) recordRound(delay, now time.Duration, held *hold) {
 	if !s.isPresent() {
 		s.presentSince = now
 	}
@@ -64,10 +82,12 @@ func (s *symptom) recordRound(delay, now time.Duration) {
 	s.recent[0] = delay
 	// Each change spreads through the cluster, so a similar delay only extends the published one.
 	switch confirmed := slices.Min(s.recent[:]); {
+	case confirmed == 0 && now >= s.heldUntil:
+		s.delay = 0
 	case confirmed > s.delay*3/2 || now >= s.heldUntil:
-		s.delay, s.heldUntil = confirmed, now+holdPeriod
+		s.delay, s.heldUntil = confirmed, held.recordSymptom(now)
 	case confirmed > s.delay/2:
-		s.heldUntil = now + holdPeriod
+		s.heldUntil = held.recordSymptom(now)
 	}
 }
 
@@ -79,6 +99,7 @@ type Monitor struct {
 	timer   *host.Timer
 
 	uplink, sync symptom
+	hold         hold
 	// roundStartedAt is that of the last round, whose pings are in flight while isPinging is set.
 	roundStartedAt time.Duration
 	isPinging      bool
@@ -108,7 +129,7 @@ func (m *Monitor) HandleHealthChange() {
 	switch {
 	case isIsolated == m.isIsolated:
 	case isIsolated && now < m.flapDeadline, !isIsolated && m.overlay.LocalNode().Impairment.IsUnstable:
-		m.unstableUntil = now + holdPeriod
+		m.unstableUntil = m.hold.recordSymptom(now)
 		m.scheduleRound()
 	}
 	if m.isIsolated && !isIsolated {
@@ -195,7 +216,7 @@ func (m *Monitor) finishRound(result round) {
 	if !isConclusive || syncDelay <= minSyncDelay+witnessSyncFactor*result.witnessSyncDuration {
 		syncDelay = 0
 	} else if m.hasStalled {
-		m.unstableUntil = now + holdPeriod
+		m.unstableUntil = m.hold.recordSymptom(now)
 	}
 	if m.uplink.isPresent() && now-m.uplink.presentSince >= permanentPeriod {
 		m.uplink, m.adaptedAt = symptom{}, now+adaptationPeriod
@@ -203,8 +224,8 @@ func (m *Monitor) finishRound(result round) {
 	if !isConclusive || now < m.adaptedAt {
 		result.uplinkDelay = 0
 	}
-	m.uplink.recordRound(result.uplinkDelay, now)
-	m.sync.recordRound(syncDelay, now)
+	m.uplink.recordRound(result.uplinkDelay, now, &m.hold)
+	m.sync.recordRound(syncDelay, now, &m.hold)
 	m.isPinging, m.hasStalled = false, m.links.IsDiskStalled()
 
 	previous := m.overlay.LocalNode().Impairment
