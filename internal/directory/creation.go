@@ -160,6 +160,11 @@ func (d *Directory) HandlePrepare(from *link.Peer, message *wire.Message, capaci
 
 // HandleStart starts the dormant replicas of chosen groups, and elects those that it is to own.
 func (d *Directory) HandleStart(from *link.Peer, message *wire.Message) {
+	if d.links.ClusterID() == 0 {
+		// The arbiter may have the only copy of the ID. If that were lost, started shards would refuse every later init.
+		from.Reply(message, wire.NewOutcome(errors.New("the node has not received the cluster's ID yet")))
+		return
+	}
 	for _, group := range message.GetStart().Groups {
 		if d.engine.StartDormant(group.Key, group.Record.Configuration.GroupId) && location.Owner(group.Record).Name == d.env.Self.Name {
 			d.engine.Load(group.Key).AwaitOwner(func() {})
@@ -185,8 +190,11 @@ func (d *Directory) reviewDormant() {
 // resolveDormant starts or deletes a dormant replica, as its arbiter has decided (I6).
 func (d *Directory) resolveDormant(group *wire.KeyedRecord) {
 	done := func(chosen *wire.Record, failure *wire.Error) {
-		if isSameGroup(chosen, group.Record) {
-			if d.engine.StartDormant(group.Key, chosen.Configuration.GroupId) {
+		// A home shard that nobody has started cannot be read. Its arbiter may have lost the choice with its disk.
+		groupID := group.Record.Configuration.GroupId
+		isInitialShard := group.ProposedClusterId != 0 && group.ProposedClusterId == d.links.ClusterID()
+		if isSameGroup(chosen, group.Record) || failure != nil && isInitialShard {
+			if d.engine.StartDormant(group.Key, groupID) {
 				d.engine.Load(group.Key).Wake()
 			}
 		} else if failure == nil {

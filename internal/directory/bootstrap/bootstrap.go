@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	initializeTimeout = time.Minute
-	startRetryDelay   = time.Second
+	initializeTimeout  = time.Minute
+	minStartRetryDelay = 50 * time.Millisecond
+	maxStartRetryDelay = time.Second
 )
 
 var choiceKey = disk.TableNode.Key("initial-shards")
@@ -134,6 +135,9 @@ func (i *Initializer) prepareShards(sites, unreachable []*overlay.Site) {
 			members = members[shardSizes[index]:]
 		}
 		clusterID := i.Env.NewID()
+		for _, shard := range choice.Shards {
+			shard.ProposedClusterId = clusterID
+		}
 		i.Membership.ProposeCluster(clusterID)
 		i.Directory.PrepareGroups(choice.Shards, func(err error) {
 			switch {
@@ -182,15 +186,18 @@ func (i *Initializer) startShards(choice *wire.InitialShards) {
 		}
 	}
 	i.unstartedCount = len(nodes)
-	host.RunForEach(nodes, func(node *wire.Node, finish func()) { i.startShare(node, shares[node.Name], finish) }, func() { i.notifyWaiters(nil) })
+	host.RunForEach(nodes, func(node *wire.Node, finish func()) { i.startShare(node, shares[node.Name], 0, finish) },
+		func() { i.notifyWaiters(nil) })
 }
 
-// startShare repeats until node has answered or was removed. Only the arbiter knows the choice, so a shard
-// that it gave up on would never start.
-func (i *Initializer) startShare(node *wire.Node, shards []*wire.KeyedRecord, onAttempt func()) {
+// startShare repeats until node has answered or was removed. Without that, the node starts its shards only
+// at a review of its dormant replicas.
+func (i *Initializer) startShare(node *wire.Node, shards []*wire.KeyedRecord, attemptCount int, onAttempt func()) {
 	i.Directory.StartGroups(node, shards, func(err error) {
 		if err != nil && !i.Membership.IsLost(node) {
-			i.Env.Clock.AfterFunc(startRetryDelay, func() { i.startShare(node, shards, func() {}) })
+			i.Env.Clock.AfterFunc(i.Env.DrawBackoff(minStartRetryDelay, maxStartRetryDelay, attemptCount, 4), func() {
+				i.startShare(node, shards, attemptCount+1, func() {})
+			})
 		} else if i.unstartedCount--; i.unstartedCount == 0 {
 			i.Env.Disk.Delete(choiceKey)
 		}

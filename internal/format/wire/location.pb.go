@@ -466,11 +466,13 @@ func (x *Record) GetConfiguration() *Configuration {
 
 // KeyedRecord is a location record with the key of its group.
 type KeyedRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Record        *Record                `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Record *Record                `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// For a home shard that init prepares: the ID that the cluster gets if this group is chosen.
+	ProposedClusterId uint64 `protobuf:"fixed64,3,opt,name=proposed_cluster_id,json=proposedClusterId,proto3" json:"proposed_cluster_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *KeyedRecord) Reset() {
@@ -515,6 +517,13 @@ func (x *KeyedRecord) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *KeyedRecord) GetProposedClusterId() uint64 {
+	if x != nil {
+		return x.ProposedClusterId
+	}
+	return 0
 }
 
 // Lookup asks for the newest record that the receiver knows for the message's key.
@@ -737,10 +746,11 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +
-	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"O\n" +
+	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"\x7f\n" +
 	"\vKeyedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\"i\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12.\n" +
+	"\x13proposed_cluster_id\x18\x03 \x01(\x06R\x11proposedClusterId\"i\n" +
 	"\x06Lookup\x12+\n" +
 	"\x11search_neighbours\x18\x01 \x01(\bR\x10searchNeighbours\x122\n" +
 	"\x15needs_adjacent_shards\x18\x02 \x01(\bR\x13needsAdjacentShards\"\xe7\x01\n" +
