@@ -19,12 +19,18 @@ type editQueue struct {
 	edits          []queuedEdit
 	firstClientSeq uint64
 	byteCount      int
+	// inheritedCount is the number of leading edits that come from a Checkpoint.
+	inheritedCount int
 }
 
 type queuedEdit struct {
 	PendingEdit
-	provenance
-	sendCount int
+	clientID string
+	// isInherited is set if the edit comes from a Checkpoint, so another session may have sent it.
+	isInherited bool
+	sendCount   int
+	// minNewSeq is the lowest seq that the edit can get from this session's attempts, or 0 if that is unknown.
+	minNewSeq uint64
 	// ack is set if the edit was acknowledged before an earlier one.
 	ack *Ack
 	// outcome is nil unless a caller waits for the edit.
@@ -39,8 +45,7 @@ type outcome struct {
 }
 
 // Submit queues a copy of data as an edit and returns at once; OnAck reports when it is saved.
-// The returned client_seq falls by one for each earlier AppendIf that then fails. After a Resume, it rises
-// by the number of edits that an earlier session of the same checkpoint has added.
+// The returned client_seq falls by one for each earlier AppendIf that then fails.
 //
 // If the fabric refuses the edit, the session ends, because later edits may depend on it.
 func (s *Session) Submit(data []byte) (clientSeq uint64, err error) {
@@ -131,8 +136,8 @@ func (s *Session) enqueueEdit(edit PendingEdit, result *outcome) (clientSeq uint
 	if s.queue.byteCount >= maxQueuedBytes {
 		return 0, ErrQueueFull
 	}
-	clientSeq = s.queue.firstClientSeq + uint64(len(s.queue.edits))
-	s.queue.addEdit(edit, result)
+	clientSeq = s.queue.getFirstOwnClientSeq() + uint64(len(s.queue.edits)-s.queue.inheritedCount)
+	s.queue.addEdit(queuedEdit{PendingEdit: edit, clientID: s.clientID, outcome: result})
 	s.client.expediteReconnect()
 	if len(s.queue.edits) == 1 {
 		s.sendHeldOpen() // The Open now has priority.
@@ -141,8 +146,16 @@ func (s *Session) enqueueEdit(edit PendingEdit, result *outcome) (clientSeq uint
 	return clientSeq, nil
 }
 
-func (q *editQueue) addEdit(edit PendingEdit, result *outcome) {
-	q.edits = append(q.edits, queuedEdit{PendingEdit: edit, outcome: result})
+// getFirstOwnClientSeq returns the client_seq of the first queued edit that is not inherited.
+func (q *editQueue) getFirstOwnClientSeq() uint64 {
+	if q.inheritedCount > 0 {
+		return 1
+	}
+	return q.firstClientSeq
+}
+
+func (q *editQueue) addEdit(edit queuedEdit) {
+	q.edits = append(q.edits, edit)
 	q.byteCount += len(edit.Data) + editOverheadBytes
 }
 
@@ -154,6 +167,7 @@ func (q *editQueue) finishFirst(ack Ack, err error) {
 		close(first.outcome.done)
 	}
 	q.byteCount -= len(first.Data) + editOverheadBytes
+	q.inheritedCount = max(0, q.inheritedCount-1)
 	*first = queuedEdit{}
 	if len(q.edits) == 1 {
 		q.edits = q.edits[:0] // A typist's queue keeps its one slot.

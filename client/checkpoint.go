@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -33,11 +34,16 @@ type Checkpoint struct {
 	Edits                    []PendingEdit
 	// Subject is the "sub" of the session's tokens. No other subject may send Edits.
 	Subject string
-	// OwnedEditCount is the number of leading Edits whose client_seqs no other edits can have.
-	OwnedEditCount int
-	// TentativeEditCount is the number of trailing Edits that were submitted after a Resume, and whose
-	// client_seqs another session of that earlier checkpoint may have used.
-	TentativeEditCount int
+	// OwnsClientID is set if no other edits can have the client_seqs of those under ClientID.
+	OwnsClientID bool
+	// LaterAuthors lists the resumed sessions whose edits follow those under ClientID.
+	LaterAuthors []CheckpointAuthor
+}
+
+// CheckpointAuthor names the client ID of Checkpoint.Edits from FirstIndex on. That edit has the client_seq 1.
+type CheckpointAuthor struct {
+	ClientID   string
+	FirstIndex int
 }
 
 // Checkpoint returns the session's unsaved edits. Call it after the session has ended.
@@ -46,57 +52,87 @@ func (s *Session) Checkpoint() Checkpoint {
 	defer s.client.unlock()
 	checkpoint := Checkpoint{
 		DocumentID: s.documentID, ClientID: s.options.ClientID, HistoryID: s.options.HistoryID, NextClientSeq: s.queue.firstClientSeq,
-		Subject: s.subject,
+		Subject: s.subject, OwnsClientID: s.ownsClientSeqs,
 	}
-	for index := range s.queue.edits {
-		edit := &s.queue.edits[index]
-		edit.isCheckpointed = true
+	clientID := checkpoint.ClientID
+	for index, edit := range s.queue.edits {
+		if edit.clientID != clientID {
+			clientID = edit.clientID
+			checkpoint.LaterAuthors = append(checkpoint.LaterAuthors, CheckpointAuthor{clientID, index})
+		}
 		checkpoint.Edits = append(checkpoint.Edits, edit.clone())
-		// A conditional edit that fails leaves its client_seq to the next edit.
-		if checkpoint.OwnedEditCount == index && s.ownsClientSeq(edit) && edit.ExpectedSeq == nil {
-			checkpoint.OwnedEditCount++
-		}
-		if s.isTentative(edit) {
-			checkpoint.TentativeEditCount++
-		}
 	}
 	return checkpoint
 }
 
-// Resume is Open for a session that continues an ended one, and first sends its unsaved edits. A checkpoint
-// may be resumed again after a crash. The new edits then follow those that the crashed session has saved.
+// Resume is Open for a session that first sends the unsaved edits of an ended one, under their own client ID.
+// Its new edits get a new ID, because a session that has crashed may have resumed the same checkpoint before.
 func (c *Client) Resume(checkpoint Checkpoint, options SessionOptions) (*Session, error) {
 	if options.ClientID != "" || options.NextClientSeq != 0 {
-		return nil, errors.New("SessionOptions.ClientID and NextClientSeq must not be set, because the checkpoint has them")
+		return nil, errors.New("SessionOptions.ClientID and NextClientSeq must not be set, because a resumed session chooses them")
 	}
 	if options.HistoryID != 0 && checkpoint.HistoryID != 0 && options.HistoryID != checkpoint.HistoryID {
 		return nil, ErrHistoryLost
 	}
-	options.ClientID, options.NextClientSeq = checkpoint.ClientID, checkpoint.NextClientSeq
 	options.HistoryID = cmp.Or(options.HistoryID, checkpoint.HistoryID)
-	var queue editQueue
+	queue := editQueue{firstClientSeq: checkpoint.NextClientSeq, inheritedCount: len(checkpoint.Edits)}
+	clientID, laterAuthors := checkpoint.ClientID, checkpoint.LaterAuthors
 	for index, edit := range checkpoint.Edits {
-		if failure := protocol.ValidateEdit(edit.Data); failure != nil {
+		if len(laterAuthors) > 0 && laterAuthors[0].FirstIndex == index && index > 0 {
+			clientID, laterAuthors = laterAuthors[0].ClientID, laterAuthors[1:]
+		}
+		if failure := cmp.Or(protocol.ValidateEdit(edit.Data), protocol.ValidateClientID(clientID)); failure != nil {
 			return nil, failure
 		}
-		queue.addEdit(edit.clone(), nil)
-		queue.edits[index].provenance = provenance{
-			isInherited: true, isCheckpointed: true, isOwned: index < checkpoint.OwnedEditCount,
-			wasTentative: index >= len(checkpoint.Edits)-checkpoint.TentativeEditCount,
-		}
+		queue.addEdit(queuedEdit{PendingEdit: edit.clone(), clientID: clientID, isInherited: true})
 	}
-	return c.openSession(checkpoint.DocumentID, options, queue, authorship{isResumed: true, subject: checkpoint.Subject})
+	if len(laterAuthors) > 0 {
+		return nil, fmt.Errorf("the checkpoint has %d edits, and a LaterAuthors entry with the FirstIndex %d", len(checkpoint.Edits), laterAuthors[0].FirstIndex)
+	}
+	author := authorship{ownsClientSeqs: checkpoint.OwnsClientID || len(queue.edits) == 0, subject: checkpoint.Subject}
+	return c.openSession(checkpoint.DocumentID, options, queue, author)
 }
 
-// PendingEdits returns the unconditional edits of the Checkpoint. Submitted in order to a session with
+// PendingEdits returns the unconditional edits of ClientID that are unsaved. Submitted in order to a session with
 // the same ClientID and NextClientSeq = firstClientSeq, none is applied twice. It leaves out the edits
-// of AppendIf, which Submit would apply without their condition.
+// of AppendIf, which Submit would apply without their condition, and those that Resume has taken from a checkpoint.
 func (s *Session) PendingEdits() (firstClientSeq uint64, edits [][]byte) {
-	checkpoint := s.Checkpoint()
-	for _, edit := range checkpoint.Edits {
+	s.client.mutex.Lock()
+	defer s.client.unlock()
+	for _, edit := range s.queue.edits[s.queue.inheritedCount:] {
 		if edit.ExpectedSeq == nil {
-			edits = append(edits, edit.Data)
+			edits = append(edits, bytes.Clone(edit.Data))
 		}
 	}
-	return checkpoint.NextClientSeq, edits
+	return s.queue.getFirstOwnClientSeq(), edits
+}
+
+// finishFirstEdit gives the first queued edit its result, and continues with the client ID of the next one.
+func (s *Session) finishFirstEdit(ack Ack, err error) {
+	s.queue.finishFirst(ack, err)
+	clientID := s.clientID
+	if len(s.queue.edits) > 0 {
+		clientID = s.queue.edits[0].clientID
+	}
+	if clientID != s.options.ClientID {
+		s.options.ClientID, s.queue.firstClientSeq, s.ownsClientSeqs = clientID, 1, true
+	}
+}
+
+// findLostCondition returns an error if ack is not that of the first queued edit, which is inherited and
+// conditional, but of an edit with equal bytes that took its client_seq after its condition had failed.
+func (s *Session) findLostCondition(ack Ack) *Error {
+	if len(s.queue.edits) == 0 || ack.ClientSeq != s.queue.firstClientSeq {
+		return nil
+	}
+	if edit := &s.queue.edits[0]; !edit.isInherited || edit.ExpectedSeq == nil || ack.Seq == *edit.ExpectedSeq+1 {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeClientSeqReused, "client_seq %d was applied at seq %d", ack.ClientSeq, ack.Seq)
+}
+
+// hasConditionFailedEarlier reports whether failure shows that an earlier session of the checkpoint has dropped the first queued edit.
+func (s *Session) hasConditionFailedEarlier(failure *Error) bool {
+	edit := &s.queue.edits[0]
+	return failure.Code == protocol.CodeClientSeqReused && edit.isInherited && edit.ExpectedSeq != nil && s.ownsClientSeqs
 }

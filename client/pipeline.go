@@ -32,7 +32,7 @@ func (s *Session) canSend() bool {
 	return s.connection != nil && s.failure == nil && s.refusalCount == 0 &&
 		s.sentCount < min(len(s.queue.edits), protocol.MaxUnacknowledgedEdits) &&
 		(s.sentCount == 0 || s.queue.edits[s.sentCount-1].ExpectedSeq == nil) &&
-		(s.opened && s.sentCount == 0 || !s.isTentative(&s.queue.edits[s.sentCount]))
+		s.queue.edits[s.sentCount].clientID == s.openedClientID
 }
 
 // canStartAppend allows a busy node one unanswered Append, so that the edits behind it share the next.
@@ -102,8 +102,8 @@ func (s *Session) handleAppendResult(result *protocol.AppendResult) {
 		ack.StoredAt = s.placement.GetStoredAt()
 		for offset := range uint64(run.Count) {
 			ack.Seq = run.FirstSeq + offset
-			if collision := s.findCollision(ack); collision != nil {
-				result.Error = collision
+			if failure := s.findLostCondition(ack); failure != nil {
+				result.Error = failure
 				break // The Append had only this edit.
 			}
 			s.recordAck(ack)
@@ -113,8 +113,12 @@ func (s *Session) handleAppendResult(result *protocol.AppendResult) {
 	if result.Error != nil && (s.failure == nil || ack.ClientSeq < s.failedClientSeq) {
 		s.failure, s.failedClientSeq = result.Error, ack.ClientSeq
 	}
-	if s.failure != nil && s.unansweredCount == 0 {
+	if s.failure != nil && s.unansweredCount == 0 && s.openedClientID == s.options.ClientID {
 		s.handleAppendFailure()
+	}
+	if s.connection != nil && s.openedClientID != s.options.ClientID {
+		s.sendClose()
+		s.sendOpen()
 	}
 	s.scheduleAppend()
 }
@@ -137,8 +141,8 @@ func (s *Session) recordAck(ack Ack) {
 func (s *Session) acknowledgeFirst(ack Ack) {
 	ack.Resent = s.queue.edits[0].sendCount > 1
 	s.updateAuthorship(ack)
-	s.queue.finishFirst(ack, nil)
 	s.queue.firstClientSeq++
+	s.finishFirstEdit(ack, nil)
 	s.lastRetryError = nil
 	s.sentCount = max(0, s.sentCount-1)
 	if s.options.OnAck != nil {
@@ -148,6 +152,9 @@ func (s *Session) acknowledgeFirst(ack Ack) {
 
 // handleAppendFailure acts on the failure of the first queued edit, once no Append is unanswered.
 func (s *Session) handleAppendFailure() {
+	if s.failure.Code == protocol.CodeClientSeqReused && len(s.queue.edits) > 0 && s.queue.edits[0].ExpectedSeq == nil {
+		s.ownsClientSeqs = false
+	}
 	switch failure := s.failure; {
 	case failure.Retryable:
 		s.reportRetry(failure)
@@ -164,20 +171,23 @@ func (s *Session) handleAppendFailure() {
 	case s.countConfirmedEdits(failure) > 0:
 		s.acknowledgeWithoutSeqs(s.countConfirmedEdits(failure))
 		s.restartPipeline()
-	case s.canRenumberEdits(failure):
-		s.queue.firstClientSeq, s.queue.edits[0].sendCount = failure.NextClientSeq, 0
-		s.restartPipeline()
+	case s.hasConditionFailedEarlier(failure):
+		s.dropConditionalEdit(protocol.NewError(protocol.CodeExpectedSeqMismatch, "the condition has failed in an earlier session of the checkpoint"))
 	case s.queue.edits[0].mayApplyDespite(failure):
 		s.endSession(markOutcomeUnknown(failure))
 	case failure.Code == protocol.CodeExpectedSeqMismatch:
-		if dropped := s.queue.edits[0].PendingEdit; s.options.OnConflict != nil {
-			s.client.queueCallback(func() { s.options.OnConflict(dropped, failure) })
-		}
-		s.queue.finishFirst(Ack{}, failure)
-		s.restartPipeline()
+		s.dropConditionalEdit(failure)
 	default:
 		s.endSession(failure)
 	}
+}
+
+func (s *Session) dropConditionalEdit(failure *Error) {
+	if dropped := s.queue.edits[0].PendingEdit; s.options.OnConflict != nil {
+		s.client.queueCallback(func() { s.options.OnConflict(dropped, failure) })
+	}
+	s.finishFirstEdit(Ack{}, failure)
+	s.restartPipeline()
 }
 
 // mayApplyDespite reports whether an earlier copy of the edit, which another node may still hold, can be

@@ -51,7 +51,7 @@ func TestCheckpointThatIsResumedAgainSavesEveryNewEdit(t *testing.T) {
 				for _, edits := range [][]string{slices.Repeat([]string{"first"}, editCount), slices.Repeat([]string{secondEdit}, editCount+9)} {
 					session := resumeWithEdits(t, c, checkpoint, edits...)
 					require.NoError(t, session.Flush(newContext(t)))
-					require.Equal(t, checkpoint.ClientID, session.ClientID())
+					require.NotEqual(t, checkpoint.ClientID, session.ClientID())
 					session.Close()
 					expected = append(expected, edits...)
 				}
@@ -74,16 +74,52 @@ func TestLaterCheckpointTakesNoAckOfACrashedSession(t *testing.T) {
 			checkpoint = closeWithCheckpoint(t, resumeWithEdits(t, c, checkpoint, "+1", "+1"))
 			c.SetSites(cluster.sites)
 
-			err := resumeWithEdits(t, c, checkpoint).Flush(newContext(t))
-			if editCount == 0 {
-				require.NoError(t, err)
-				require.Equal(t, []string{"offline", "+1", "+1"}, cluster.readEdits("notes"))
-			} else {
-				require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-				require.Len(t, cluster.readEdits("notes"), 1+editCount)
+			// The second run is that after a crash.
+			for range 2 {
+				session := resumeWithEdits(t, c, checkpoint, "+1")
+				require.NoError(t, session.Flush(newContext(t)))
+				session.Close()
 			}
+			require.Equal(t, append([]string{"offline"}, slices.Repeat([]string{"+1"}, editCount+4)...), cluster.readEdits("notes"))
 		})
 	}
+}
+
+func TestConditionThatFailedInACrashedSessionIsAConflict(t *testing.T) {
+	for _, nextEdit := range []string{"conditional", "other"} {
+		t.Run(nextEdit, func(t *testing.T) {
+			t.Parallel()
+			cluster, c := startClient(t)
+			checkpoint := createOfflineCheckpoint(t, cluster, c)
+			checkpoint.Edits = append(checkpoint.Edits,
+				client.PendingEdit{Data: []byte("conditional"), ExpectedSeq: new(uint64(0))}, client.PendingEdit{Data: []byte(nextEdit)})
+			for range 2 {
+				conflicts := make(chan string, 1)
+				session, err := c.Resume(checkpoint, client.SessionOptions{OnConflict: func(edit client.PendingEdit, _ error) { conflicts <- string(edit.Data) }})
+				require.NoError(t, err)
+				require.NoError(t, session.Flush(newContext(t)))
+				require.Equal(t, "conditional", receiveValue(t, conflicts))
+				session.Close()
+			}
+			require.Equal(t, []string{"offline", nextEdit}, cluster.readEdits("notes"))
+		})
+	}
+}
+
+func TestLateEditsOfACrashedSessionDoNotMeetThoseOfTheNext(t *testing.T) {
+	t.Parallel()
+	cluster, c := startClient(t)
+	checkpoint := createOfflineCheckpoint(t, cluster, c)
+	crashed := resumeWithEdits(t, c, checkpoint, "old0")
+	require.NoError(t, crashed.Flush(newContext(t)))
+	late := closeWithCheckpoint(t, crashed)
+	next := resumeWithEdits(t, c, checkpoint, "new1")
+	require.NoError(t, next.Flush(newContext(t)))
+
+	delayed := openSession(t, c, "notes", client.SessionOptions{ClientID: late.ClientID, NextClientSeq: late.NextClientSeq})
+	appendEdit(t, delayed, "old1")
+	appendEdit(t, next, "new2")
+	require.Equal(t, []string{"offline", "old0", "new1", "old1", "new2"}, cluster.readEdits("notes"))
 }
 
 func TestCheckpointOfAReusedClientIDTakesNoAckOfOtherEdits(t *testing.T) {

@@ -53,7 +53,9 @@ type SessionOptions struct {
 type Session struct {
 	client     *Client
 	documentID string
-	// options.After, HistoryID, SkipHistory and RouteToken track what the next Open must say.
+	// clientID is that of the session's own edits.
+	clientID string
+	// options.ClientID, After, HistoryID, SkipHistory and RouteToken track what the next Open must say.
 	options SessionOptions
 	// err is not nil once the session has ended.
 	err   error
@@ -81,7 +83,9 @@ type Session struct {
 type attachment struct {
 	connection *connection
 	id         uint32
-	opened     bool
+	// openedClientID is that of the Open.
+	openedClientID string
+	opened         bool
 	// syncSeq is the seq for which OnSynced is due, if syncing is set.
 	syncSeq uint64
 	syncing bool
@@ -111,6 +115,9 @@ func (c *Client) openSession(documentID string, options SessionOptions, queue ed
 		return nil, failure
 	}
 	s := &Session{client: c, documentID: documentID, options: options, queue: queue, authorship: author, ended: make(chan struct{})}
+	if s.clientID = options.ClientID; len(queue.edits) > 0 {
+		s.options.ClientID, options.NextClientSeq = queue.edits[0].clientID, queue.firstClientSeq
+	}
 	s.queue.firstClientSeq = max(options.NextClientSeq, 1)
 
 	c.mutex.Lock()
@@ -126,7 +133,7 @@ func (c *Client) openSession(documentID string, options SessionOptions, queue ed
 }
 
 // ClientID returns the author of the session's edits.
-func (s *Session) ClientID() string { return s.options.ClientID }
+func (s *Session) ClientID() string { return s.clientID }
 
 // RouteToken returns the value for a later SessionOptions.RouteToken.
 func (s *Session) RouteToken() []byte {
@@ -212,7 +219,7 @@ func (s *Session) sendOpen() {
 		return
 	}
 	conn.openingCount++
-	s.connection, s.id = conn, conn.allocateID()
+	s.connection, s.id, s.openedClientID = conn, conn.allocateID(), s.options.ClientID
 	conn.sessions[s.id] = s
 	conn.addAwaited(1)
 	open := &protocol.Open{
@@ -257,6 +264,11 @@ func (s *Session) detachConnection() {
 	}
 }
 
+func (s *Session) sendClose() {
+	s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Close{Close: &protocol.Close{}}})
+	s.detachConnection()
+}
+
 func (s *Session) endSession(cause error) {
 	if s.err != nil {
 		return
@@ -264,8 +276,7 @@ func (s *Session) endSession(cause error) {
 	cause = convertFailure(cause)
 	s.err = cause
 	if s.connection != nil {
-		s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Close{Close: &protocol.Close{}}})
-		s.detachConnection()
+		s.sendClose()
 	}
 	delete(s.client.sessions, s)
 	if s.options.OnError != nil && !errors.Is(cause, ErrClosed) {

@@ -42,8 +42,6 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 		return
 	}
 	s.knownSeq = max(s.knownSeq, message.Seq)
-	// No client_seq has been used in an empty document.
-	s.ownsClientSeqs = s.ownsClientSeqs || s.isResumed && s.knownSeq == 0
 	if s.options.SkipHistory {
 		s.options.SkipHistory, s.options.After = false, message.Seq
 	}

@@ -18,17 +18,18 @@ answer compares no bytes. Two variants had the same cause. A new edit whose byte
 
 ## Fix
 
-A checkpoint records how many of its edits own their `client_seq`, and `already_applied` confirms only those. The first new edit
-of a resumed session is *tentative*: it is sent alone, after `Opened`, so an ack whose seq is not above the opened seq belongs to
-another edit. After such an ack, `client_seq_reused` or `already_applied`, the session continues at the next free `client_seq`. A
-tentative edit that a checkpoint holds is never renumbered, because a second resume would then apply it twice. If it collides, the
-session ends with `ErrOutcomeUnknown`.
+A resumed session sends the stored edits under their own client ID, and its new edits under a new one. A checkpoint can so hold
+edits of several IDs. It also records whether its first ID is its own, and only then does `already_applied` confirm an edit. A
+conditional edit whose `client_seq` a later edit has taken is reported as a conflict.
 
-A new client ID for the new edits would need no proof. It was rejected because applications recognise their own edits by
-`Session.ClientID`, and may have chosen it.
+The first fix kept the ID, because applications recognise their own edits by it. It sent the first new edit alone, and skipped
+ahead if the answer was that of an older edit. A second model tester broke it twice. Edits of the crashed run that still waited at
+a paused node arrived after that proof, between the new ones. And an edit that an offline run had stored could not be told from
+the crashed run's, so its checkpoint failed for ever. No answer can prove that a `client_seq` will stay unused.
 
-The cost is that the first new edit after `Resume` waits for the open and for the stored edits, and the second for the first. A
-checkpoint of 6312968 records no ownership, so `already_applied` ends its session with `ErrOutcomeUnknown`.
+The cost is that `Session.ClientID` differs from the checkpoint's, that the document keeps one more client record for each resumed
+session that writes, and that such a session opens twice. A checkpoint of 6312968 records no ownership, so `already_applied` ends
+its session with `ErrOutcomeUnknown`.
 
 ## Test
 
