@@ -27,6 +27,10 @@ because the count is committed, and every final answer to a later attempt raises
 Accepting any older count at the target was rejected, because an attempt with another count must get `unavailable`. A refusal now
 costs one round trip to a follower.
 
+A second model tester found that the first version of this fix let a move take effect after its success. A gateway that got `fenced` retried with the new
+count and without the mark of an abandoned attempt, so it did not raise the count under which its own abandoned router was still valid. Such a retry now keeps
+the mark, also if only the router knows of the earlier attempt.
+
 ## Test
 
 `internal/node/fabric/move_answer_test.go`.

@@ -3037,8 +3037,10 @@ type Error struct {
 	SizeBytes uint64 `protobuf:"varint,16,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// For DELETED: the request that has deleted the document, or 0 if that is unknown.
 	DeletionRequestId uint64 `protobuf:"fixed64,17,opt,name=deletion_request_id,json=deletionRequestId,proto3" json:"deletion_request_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For FENCED: an earlier attempt of the request may have raised the count itself, and may still take effect.
+	FollowsEarlierAttempt bool `protobuf:"varint,18,opt,name=follows_earlier_attempt,json=followsEarlierAttempt,proto3" json:"follows_earlier_attempt,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -3125,6 +3127,13 @@ func (x *Error) GetDeletionRequestId() uint64 {
 		return x.DeletionRequestId
 	}
 	return 0
+}
+
+func (x *Error) GetFollowsEarlierAttempt() bool {
+	if x != nil {
+		return x.FollowsEarlierAttempt
+	}
+	return false
 }
 
 // Interest is the state of one subscribing feed, sent to the feed above it.
@@ -3581,7 +3590,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\x05 \x01(\x04R\n" +
-	"fenceCount\"\xa9\x02\n" +
+	"fenceCount\"\xe1\x02\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -3591,7 +3600,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x10is_document_lost\x18\x0f \x01(\bR\x0eisDocumentLost\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x10 \x01(\x04R\tsizeBytes\x12.\n" +
-	"\x13deletion_request_id\x18\x11 \x01(\x06R\x11deletionRequestId\"\xfc\x01\n" +
+	"\x13deletion_request_id\x18\x11 \x01(\x06R\x11deletionRequestId\x126\n" +
+	"\x17follows_earlier_attempt\x18\x12 \x01(\bR\x15followsEarlierAttempt\"\xfc\x01\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +

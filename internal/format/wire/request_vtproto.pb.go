@@ -912,6 +912,7 @@ func (m *Error) CloneVT() *Error {
 	r.IsDocumentLost = m.IsDocumentLost
 	r.SizeBytes = m.SizeBytes
 	r.DeletionRequestId = m.DeletionRequestId
+	r.FollowsEarlierAttempt = m.FollowsEarlierAttempt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3597,6 +3598,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowsEarlierAttempt {
+		i--
+		if m.FollowsEarlierAttempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.DeletionRequestId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletionRequestId))
@@ -4902,6 +4915,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.DeletionRequestId != 0 {
 		n += 10
+	}
+	if m.FollowsEarlierAttempt {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11279,6 +11295,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeletionRequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsEarlierAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsEarlierAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -70,4 +71,18 @@ func TestWaitingMoveDoesNotStartAfterALaterFence(t *testing.T) {
 	c.RunFor(time.Millisecond)
 	require.Nil(t, c.submitRequest(0, newFencedMove(0, 0, true)).Error)
 	require.False(t, c.RunUntil(10*time.Second, c.hasMoved))
+}
+
+func TestAttemptThatFollowsAFencedRetryRaisesTheCountAgain(t *testing.T) {
+	for _, isHeldInSite := range []bool{false, true} {
+		t.Run(fmt.Sprint("isHeldInSite=", isHeldInSite), func(t *testing.T) {
+			c := newCluster(t)
+			c.appendEdits(0, 1, "first")
+			// This stands for an abandoned attempt of the next request, which has raised the count to 1 and is valid under it.
+			require.Nil(t, c.submitRequest(0, newFencedMove(0, 0, true)).Error)
+			response, _ := c.submitWithLateAttempt(&wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(0)}}}, isHeldInSite)
+			require.Nil(t, response.Error)
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_FENCED, c.submitRequest(0, newFencedMove(3, 1, false)).Error.GetCode())
+		})
+	}
 }

@@ -91,6 +91,8 @@ func (s submission) handleResponse(response *wire.Response, responder *link.Peer
 	if isFenced && !s.request.IsFencedByClient {
 		next := s.copyRequest()
 		next.FenceCount, s.isRetry = response.FenceCount, true
+		// An abandoned snapshot or move that has raised the count is still valid under it.
+		next.HasAbandonedAttempt = s.request.GetAppend() == nil && (s.request.HasAbandonedAttempt || failure.FollowsEarlierAttempt)
 		s.retryAfter(0, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", failure.Message))
 		return
 	}
