@@ -25,7 +25,11 @@ without keys would still serve the documents of which they hold a majority. With
 
 The cost is one entry for each node. While tokens are being turned on or off, only the nodes with keys serve clients.
 
+A second model tester found that a disk from before the tokens, or from before the upgrade, still admitted requests at its start, which then waited for the first
+link. A node without keys now refuses clients until another site has answered it, and its admin port waits up to 3 s for that. A request that a cut-off node
+has admitted before tokens were turned on may still run within its 5 s.
+
 ## Test
 
-`TestNodeWithoutTokenKeysServesNothingInAClusterWithTokens` and `TestTokensAreOffOnceEveryNodeHasStartedWithoutKeys` in
+`TestNodeWithoutTokenKeysServesNothingInAClusterWithTokens`, `TestNodeThatMissedTheStartOfTokensServesNothing` and `TestTokensAreOffOnceEveryNodeHasStartedWithoutKeys` in
 `test/cluster`.

@@ -1,9 +1,19 @@
 package node
 
 import (
+	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+)
+
+const (
+	// confirmationInterval separates the attempts of a starting node to hear from another site.
+	confirmationInterval = 50 * time.Millisecond
+	// confirmationTimeout is how long after its start a node delays admin requests for that. A node that then
+	// reaches no other site has only its own clock and cluster state, and its operator needs the admin port.
+	confirmationTimeout = 3 * time.Second
 )
 
 var refusalClockUnconfirmed = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
@@ -16,6 +26,39 @@ type accessState struct {
 	missingKeys *wire.Error
 	// hasClusterState saves the lookup of Membership.HasClusterState in each turn.
 	hasClusterState bool
+	// hasFetchedState is set once a node without keys has heard from another site. Its disk may predate the tokens.
+	hasFetchedState bool
+	// confirmation ends when another site has confirmed the clock or the cluster state, or after confirmationTimeout.
+	confirmation atomic.Pointer[context.Context]
+}
+
+func (a *accessState) waitForConfirmation() {
+	if ctx := a.confirmation.Load(); ctx != nil {
+		<-(*ctx).Done()
+	}
+}
+
+// startConfirmation asks other sites for what the node needs to authorize requests, until one has answered.
+func (n *node) startConfirmation() {
+	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
+	n.access.confirmation.Store(&ctx)
+	var repeatQuery func()
+	repeatQuery = func() {
+		if n.secrets.tokenClock.isConfirmed() || n.access.hasFetchedState {
+			n.publishAccess()
+			cancel()
+			return
+		}
+		if n.secrets.verifier != nil {
+			n.compareClocks()
+		} else if n.fabric.Membership().ClusterID() != 0 {
+			n.fabric.FetchClusterState(func() { n.access.hasFetchedState = true })
+		} else {
+			cancel() // A node without a cluster has nothing to protect.
+		}
+		n.env.Clock.AfterFunc(confirmationInterval, repeatQuery)
+	}
+	repeatQuery()
 }
 
 // trackTokenRequirements runs before the event loop starts.
@@ -52,7 +95,9 @@ func (n *node) publishAccess() {
 	case !n.access.hasClusterState && !membership.HasClusterState():
 		client, admin = refusalNotJoined, refusalNotJoined
 	default:
-		n.access.hasClusterState = true
+		if n.access.hasClusterState = true; !n.access.hasFetchedState {
+			client = refusalNotJoined
+		}
 	}
 	n.access.clientRefusal.Store(client)
 	n.access.adminRefusal.Store(admin)

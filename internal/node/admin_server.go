@@ -58,7 +58,7 @@ func (n *node) findRunningFabric() *fabric.Fabric {
 
 func (n *node) requireToken(authorize func(token string) *protocol.Error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		n.secrets.tokenClock.waitForConfirmation()
+		n.access.waitForConfirmation()
 		if failure := cmp.Or(problem.FromWire(n.access.adminRefusal.Load()), authorize(auth.GetBearerToken(r))); failure != nil {
 			problem.Write(w, failure)
 			return

@@ -185,7 +185,7 @@ func (n *node) startFabric(context.Context) (err error) {
 		return err
 	}
 	n.trackTokenRequirements()
-	n.startClockComparisons()
+	n.startConfirmation()
 	n.transport.Start(n.fabric.Connections())
 	n.loop.AnswerUnread, n.turn.OnWrite = n.transport.AnswerUnread, n.loop.Admission().NoteStep
 	go n.endBootOnDamage(func() { n.loop.Run(n.turn.Begin, n.endTurn) })

@@ -1,19 +1,10 @@
 package node
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
-)
-
-const (
-	// firstComparisonInterval separates the attempts of a node that has not yet compared its clock.
-	firstComparisonInterval = 50 * time.Millisecond
-	// confirmationTimeout is how long after its start a node delays admin requests for a comparison. A node
-	// that then reaches no other site has only its own clock, and its operator needs the admin port.
-	confirmationTimeout = 3 * time.Second
 )
 
 // tokenClock is the time by which tokens expire. After a comparison with the peers it advances with the
@@ -21,8 +12,6 @@ const (
 type tokenClock struct {
 	getWallTime    func() time.Time
 	lastComparison atomic.Pointer[clockComparison]
-	// firstComparison ends with the first comparison, or after confirmationTimeout.
-	firstComparison atomic.Pointer[context.Context]
 }
 
 type clockComparison struct {
@@ -41,12 +30,6 @@ func (c *tokenClock) readTime() time.Time {
 // isConfirmed reports whether readTime has been compared with another site's clock.
 func (c *tokenClock) isConfirmed() bool { return c.lastComparison.Load() != nil }
 
-func (c *tokenClock) waitForConfirmation() {
-	if ctx := c.firstComparison.Load(); ctx != nil {
-		<-(*ctx).Done()
-	}
-}
-
 // checkOffset returns an error while the node's clock disagrees with its peers.
 func (c *tokenClock) checkOffset() *wire.Error {
 	last := c.lastComparison.Load()
@@ -55,25 +38,6 @@ func (c *tokenClock) checkOffset() *wire.Error {
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the node's clock differs from that of its peers by %v: check its time synchronization", -last.offset.Round(time.Second))
-}
-
-// startClockComparisons compares the clocks until that succeeds, after which the periodic tasks continue.
-func (n *node) startClockComparisons() {
-	if n.secrets.verifier == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
-	n.secrets.tokenClock.firstComparison.Store(&ctx)
-	var repeatComparison func()
-	repeatComparison = func() {
-		if n.secrets.tokenClock.isConfirmed() {
-			cancel()
-			return
-		}
-		n.compareClocks()
-		n.env.Clock.AfterFunc(firstComparisonInterval, repeatComparison)
-	}
-	repeatComparison()
 }
 
 // compareClocks runs on the event loop. A node without tokens has no use for a right clock.

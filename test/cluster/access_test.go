@@ -75,3 +75,28 @@ func TestNodeOfARemovedAuthorityLosesItsConnections(t *testing.T) {
 	})
 	d.waitUntilWritable(0)
 }
+
+func TestNodeThatMissedTheStartOfTokensServesNothing(t *testing.T) {
+	d := prepareDeployment(t)
+	var nodes []*process
+	for machine := range 3 {
+		nodes = append(nodes, d.startNode(machine, 0, withoutTokenKeys))
+	}
+	requireSuccess(t, d.directory, d.buildInitArguments(0, "60s")...)
+	d.waitUntilWritable(2)
+	for _, node := range nodes {
+		node.stop(os.Kill)
+	}
+
+	// The request waits at a node whose disk knows of no tokens, while the other nodes start with them.
+	d.startNode(2, 0, withoutTokenKeys)
+	status := make(chan int)
+	go func() {
+		status <- d.getStatus(http.MethodDelete, "https://"+d.getAddress(2, clientPort)+"/v1/docs/notes", "")
+	}()
+	d.startNode(0, 0)
+	d.startNode(1, 0)
+	require.Equal(t, http.StatusServiceUnavailable, <-status)
+	d.waitUntilRefused(2, "has no token_key_files")
+	d.waitUntilWritable(0)
+}

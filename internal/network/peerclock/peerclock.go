@@ -44,7 +44,18 @@ func MeasureOffset(env *host.Environment, links *link.Manager, done func(offset 
 	}
 }
 
-// HandleQuery answers a call of MeasureOffset.
+// CallPeers calls onAnswer for each of the same peers that answers. The node then has that peer's cluster state.
+func CallPeers(env *host.Environment, links *link.Manager, onAnswer func()) {
+	for _, peer := range selectPeers(links) {
+		peer.Call(newReading(env), callTimeout, func(_ *wire.Message, err error) {
+			if err == nil {
+				onAnswer()
+			}
+		})
+	}
+}
+
+// HandleQuery answers a call of MeasureOffset or CallPeers.
 func HandleQuery(env *host.Environment, from *link.Peer, query *wire.Message) {
 	from.Reply(query, newReading(env))
 }

@@ -191,6 +191,11 @@ func (f *Fabric) MeasureClockOffset(done func(offset time.Duration)) {
 	peerclock.MeasureOffset(f.env, f.links, done)
 }
 
+// FetchClusterState calls onReceived, perhaps several times, once the node has the cluster state of another site.
+func (f *Fabric) FetchClusterState(onReceived func()) {
+	peerclock.CallPeers(f.env, f.links, onReceived)
+}
+
 // SetDiskLow makes the node refuse new replicas while its disk is nearly full.
 func (f *Fabric) SetDiskLow(isLow bool) { f.isDiskLow = isLow }
 
