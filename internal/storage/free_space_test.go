@@ -156,7 +156,7 @@ func TestCompactionsThatDoNotFitStopNeitherFlushesNorTheStore(t *testing.T) {
 	fs := newQuotaFS(t)
 	store := fs.openStore(t, mebibyte/2)
 	for tableIndex := range tableCount {
-		fs.setFreeBytes(12 * mebibyte)
+		fs.capacityBytes.Store(int64(tableIndex+12) * mebibyte)
 		for keyIndex := range keysPerTable {
 			store.Set(fmt.Appendf(nil, "k%04d-%04d", keyIndex, tableIndex), makeRandomBytes(mebibyte/keysPerTable))
 		}
