@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/storage/memory"
+)
+
+// checkFormerVotersRefuse returns an error if site acknowledges an edit although the document has moved away.
+// The monitor may report that first, so the run continues past its violations.
+func (s *script) checkFormerVotersRefuse(site string) error {
+	s.requireNoViolation()
+	if isAcknowledged := s.startWrite(site); s.RunUntil(10*time.Second, isAcknowledged) {
+		return errors.New("the former voters acknowledged an edit, so the document has two owners")
+	}
+	return nil
+}
+
+// A is the only holder of B's stop token, and learns neither of its own removal nor of B's next boot.
+func TestStoppedCopyDoesNotResumeWithARemovedHolder(t *testing.T) {
+	s := newScript(t)
+	heal := s.partitionSites("B", "C")
+	s.stopSiteCleanly("B")
+	heal()
+	startStoppedCopy := s.copyDisk("B")
+	isolation := s.Isolate(s.getNode("A"))
+	operator := s.getNode("G")
+	s.monitor.NoteDeclaredLost(s.getNode("A"), operator)
+	operator.Do(func() { getFabric(operator).Membership().DeclareLost("A", "A1", nil) })
+	s.getNode("B").Start()
+	s.writeAt("C")
+	s.runFor(15 * time.Second)
+	s.moveTo(s.owners[s.key].Self.Site, "EFG")
+	s.writeAt("E")
+
+	s.partitionSites("AB", anySite)
+	startStoppedCopy()
+	isolation.Heal()
+	knownbug.ExpectFailure(t, s.checkFormerVotersRefuse("B"))
+}
+
+// removeStoredSites returns image as it would be if sites had joined after the last save of the routing table.
+func removeStoredSites(image world.Image, sites string) world.Image {
+	return image.EditCopy(func(store *memory.Store) {
+		key := disk.TableNode.Key("overlay")
+		value, _ := store.Get(key)
+		state := disk.Decode[wire.OverlayState](value)
+		state.Sites = slices.DeleteFunc(state.Sites, func(site *wire.SiteReport) bool { return strings.Contains(sites, site.Name) })
+		store.Set(key, disk.Encode(state))
+	})
+}
+
+func TestUpgradeWaitsForVotersThatNoStartedNodeKnows(t *testing.T) {
+	s := newScript(t)
+	images := map[*world.Node]world.Image{}
+	for _, node := range s.getNodes("ABC") {
+		images[node] = copyAsFormat2(node)
+	}
+	s.moveUnregistered()
+	for _, node := range s.Nodes() {
+		if isAtSite(node, "ABC") {
+			s.rollBackDisk(node, removeStoredSites(images[node], "DEF"))
+		} else {
+			node.Disk.RollBack(removeStoredSites(copyAsFormat2(node), "DEF"))
+		}
+	}
+	s.rules = nil
+	for _, node := range s.listNodes(func(node *world.Node) bool { return !isAtSite(node, "DEF") }) {
+		node.Start()
+	}
+	knownbug.ExpectFailure(t, s.checkFormerVotersRefuse("A"))
+}
+
+// An HTTP client gives up on G, and repeats its request at A. No node can tell that the two belong together.
+func TestStartedAttemptHasNoEffectAfterItsRepetitionIsRefused(t *testing.T) {
+	s := newScript(t)
+	s.writeAt("G")
+	newRequest := func(clientSeq uint64) *wire.Request {
+		edit := &wire.Append{ClientId: "writer", FirstClientSeq: clientSeq, Edits: [][]byte{{byte(clientSeq)}}}
+		return &wire.Request{Operation: &wire.Request_Append{Append: edit}}
+	}
+	heal := s.partitionSites("G", "ABC")
+	var lateResponse *wire.Response
+	s.submitRequest(s.getNode("G"), newRequest(2), func(response *wire.Response) { lateResponse = response })
+	refusal := s.Submit(s.getNode("A"), s.id, newRequest(2)).Error
+	require.NotNil(t, refusal)
+	require.False(t, refusal.IsRetryable())
+	require.Nil(t, s.Submit(s.getNode("A"), s.id, newRequest(1)).Error)
+	heal()
+	require.True(t, s.RunUntil(10*time.Second, func() bool { return lateResponse != nil }))
+	var symptom error
+	if lateResponse.Error == nil {
+		symptom = errors.New("the edit was applied after the refusal of its repetition")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
