@@ -14,7 +14,7 @@ suspected limit: it surveys 10,000 replicas and holds an election for a third of
 | The recovery's sweep waits as long as requests do | 12.1 s | 696 |
 | No sweep at all, so only the replicas that requests need recover | 12.1 s | 691 |
 
-The last row is the limit of any change to the order of the work, and still misses the bound. Both of the last two leave documents with two working voters
+The last row does no background recovery, and still misses the bound. Both of the last two leave documents with two working voters
 for longer, so neither was adopted. What remains is one survey and one election for each document that the node owned. Skipping the survey would break I8, and
 a shared election for many groups is a new protocol. The misses of `power-loss-stored`, `stored-documents`, `destroy-and-restart` and `storm-collapse`
 were not examined again.
