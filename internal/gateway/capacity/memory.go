@@ -72,15 +72,15 @@ func (r *Reservation) TryResize(sizeBytes int) *protocol.Error {
 
 func (r *Reservation) tryReserve(sizeBytes int) bool {
 	if r.isUpload {
-		return r.gate.tryReserveTransfer(&r.gate.uploadBytes, r.class, sizeBytes)
+		return r.gate.tryReserveTransfer(&r.gate.uploadBytes, r.class, sizeBytes, getHeadroom(sizeBytes))
 	}
 	return r.gate.TryReserve(r.class, sizeBytes, getHeadroom(sizeBytes))
 }
 
 // tryReserveTransfer adds sizeBytes to totalBytes, the size of all transfers of one direction, if it succeeds.
-func (g *Gate) tryReserveTransfer(totalBytes *atomic.Int64, class admission.Class, sizeBytes int) bool {
+func (g *Gate) tryReserveTransfer(totalBytes *atomic.Int64, class admission.Class, sizeBytes, headroomBytes int) bool {
 	previousBytes := totalBytes.Add(int64(sizeBytes)) - int64(sizeBytes)
-	if g.TryReserve(class, sizeBytes, getHeadroom(sizeBytes)) {
+	if g.TryReserve(class, sizeBytes, headroomBytes) {
 		return true
 	}
 	if previousBytes < minTransferBytes && g.GetFreeBytes(admission.Read) >= min(sizeBytes, minTransferBytes) {
@@ -127,7 +127,14 @@ func (g *Gate) HoldBuffers(buffers ...[]byte) (hadRoom bool) {
 	return addedBytes == 0 || g.ReserveOutput(addedBytes)
 }
 
-// ReleaseBuffers ends a HoldBuffers.
+// HoldCachedBuffers is HoldBuffers for the content of a page. If the cache has reserved the same bytes, it
+// releases them when memory is short, so they count toward the headroom.
+func (g *Gate) HoldCachedBuffers(buffers ...[]byte) (hadRoom bool) {
+	addedBytes := g.countHolder(buffers, 1)
+	return addedBytes == 0 || g.reserveOutput(addedBytes, max(0, getHeadroom(addedBytes)-min(addedBytes, g.GetCachedBytes())))
+}
+
+// ReleaseBuffers ends a HoldBuffers or a HoldCachedBuffers.
 func (g *Gate) ReleaseBuffers(buffers ...[]byte) { g.ReleaseOutput(g.countHolder(buffers, -1)) }
 
 // countHolder returns the size of the buffers that have gained their first holder, or lost their last.
@@ -152,7 +159,11 @@ func (g *Gate) countHolder(buffers [][]byte, delta int) (sizeBytes int) {
 
 // ReserveOutput counts output that exists already, and reports whether the budget had room for it.
 func (g *Gate) ReserveOutput(sizeBytes int) (hadRoom bool) {
-	if hadRoom = g.tryReserveTransfer(&g.outputBytes, admission.Read, sizeBytes); !hadRoom {
+	return g.reserveOutput(sizeBytes, getHeadroom(sizeBytes))
+}
+
+func (g *Gate) reserveOutput(sizeBytes, headroomBytes int) (hadRoom bool) {
+	if hadRoom = g.tryReserveTransfer(&g.outputBytes, admission.Read, sizeBytes, headroomBytes); !hadRoom {
 		g.outputBytes.Add(int64(sizeBytes))
 		g.Reserve(admission.Read, sizeBytes)
 	}

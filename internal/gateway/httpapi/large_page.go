@@ -42,7 +42,7 @@ func (c *call) streamPage(body pageBody, worker *capacity.Worker) *protocol.Erro
 	}
 	defer gate.ReleaseBuffers(buffers...)
 	defer gate.ReleaseOutput(streamBytes)
-	if hasStream, hasData := gate.ReserveOutput(streamBytes), gate.HoldBuffers(buffers...); !hasStream || !hasData {
+	if hasStream, hasData := gate.ReserveOutput(streamBytes), gate.HoldCachedBuffers(buffers...); !hasStream || !hasData {
 		return capacity.ErrNoMemory
 	}
 	output := io.Writer(c.response)

@@ -73,7 +73,7 @@ func (c *connection) sendLargePage(id uint32, page *wire.Page, encodeBody func(p
 		content = append(content, *c.runs.GetEncoding(run, encodeRun)...)
 	}
 	defer c.config.Gate.ReleaseBuffers(content...)
-	if !c.config.Gate.HoldBuffers(content...) {
+	if !c.config.Gate.HoldCachedBuffers(content...) {
 		return capacity.ErrNoMemory
 	}
 	body := encodeBody(encodeWithFields(convert.Page(page.CopyHeader(nil)), content))

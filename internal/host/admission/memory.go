@@ -61,6 +61,12 @@ func (c *Controller) Reserve(class Class, sizeBytes int) {
 // Release returns bytes that Admit or Reserve took for class.
 func (c *Controller) Release(class Class, sizeBytes int) { c.Reserve(class, -sizeBytes) }
 
+// SetCachedBytes records how many of the reserved bytes the cache holds.
+func (c *Controller) SetCachedBytes(sizeBytes int) { c.cachedBytes.Store(int64(sizeBytes)) }
+
+// GetCachedBytes returns the value of the last SetCachedBytes.
+func (c *Controller) GetCachedBytes() int { return int(c.cachedBytes.Load()) }
+
 // GetCapacityBytes returns the live memory that the node may have.
 func (c *Controller) GetCapacityBytes() int {
 	c.mutex.Lock()

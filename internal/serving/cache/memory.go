@@ -52,6 +52,7 @@ func (m *memory) reserveBytes(sizeBytes int) *wire.Error {
 		return failure
 	}
 	m.sizeBytes += sizeBytes
+	m.env.Admission.SetCachedBytes(m.sizeBytes)
 	return nil
 }
 
@@ -79,6 +80,7 @@ func (m *memory) addSegment(s *segment) {
 func (m *memory) removeSegment(s *segment) {
 	m.segments.Remove(s.element)
 	m.sizeBytes -= s.sizeBytes
+	m.env.Admission.SetCachedBytes(m.sizeBytes)
 	m.env.Admission.Release(admission.Read, s.sizeBytes)
 	s.addBytes(-s.sizeBytes)
 }

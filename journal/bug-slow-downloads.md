@@ -1,0 +1,30 @@
+# Slow downloads make a node refuse another large document
+
+This bug is only partly fixed.
+
+## Who found it
+
+A model acting as an independent tester.
+
+## How it showed
+
+While two clients downloaded a snapshot of 120 MiB each at 256 KiB/s, a node with default settings refused a third with 429 for as long as they lasted.
+
+## Cause
+
+A download holds its whole page, and must leave 128 MiB free. The new page counted twice, in the cache and as output, although both are one buffer.
+
+## Fix
+
+`HoldCachedBuffers` lets the cache's share count toward the headroom. The third download now succeeds. Each one still holds its page, so
+by the same sum a fourth is refused. These options for that were considered and not built:
+
+| option | why not |
+|---|---|
+| Read the snapshot again by range | The cache allocates and evicts a snapshot as a whole, and a newer one may replace it during the download |
+| Move the rest to a temporary file | The cache is never on disk, and the erasure of a deleted document would have to find the file |
+| End the slowest download | It breaks a download that would have finished, and several slow clients could end each other's for ever |
+
+## Test
+
+`TestCachedSnapshotCountsOnceTowardTheMemoryOfItsDownload` in `internal/gateway`. `TestStalledDownloadsDoNotExcludeAnother` is expected to fail.
