@@ -148,7 +148,7 @@ func (d *document) requestMissingContent(read *wire.Read, tier wire.Tier) *trans
 	if expected != (version{}) {
 		read.Cached = expected.describeGap(missing.Position, min(needed.endSeq, cmp.Or(d.findGapEnd(missing.Position), needed.endSeq)))
 	}
-	if d.findTransfer(missing.Position, tier) == nil {
+	if d.findTransfer(missing, tier) == nil {
 		requested.register()
 	}
 	read.TransferId = requested.id

@@ -14,6 +14,10 @@ const (
 	readAheadBytes = 16 << 20
 	// maxTransfers bounds the copies of a document that readers at different positions can request at once.
 	maxTransfers = 4
+	// maxShortTransfers replaces it for a reader that lacks at most shortEditCount edits. It would otherwise
+	// wait for the whole read-ahead of unrelated content.
+	maxShortTransfers = 4 * maxTransfers
+	shortEditCount    = 512
 )
 
 // transfer brings consecutive content into the cache, from the node's replica or from the tier above.
@@ -43,7 +47,7 @@ type transfer struct {
 // awaitContent calls resume once, when more of needed may be cached or with the reason why it cannot be.
 func (d *document) awaitContent(needed span, tier wire.Tier, resume func(*wire.Error)) {
 	missing, _ := d.skipCached(needed, math.MaxInt)
-	t := d.findTransfer(missing.Position, tier)
+	t := d.findTransfer(missing, tier)
 	if t == nil {
 		t = &transfer{document: d, tier: tier, remaining: missing, emptyResult: errMissing}
 		t.register()
@@ -55,8 +59,12 @@ func (d *document) awaitContent(needed span, tier wire.Tier, resume func(*wire.E
 	t.waiters = append(t.waiters, resume)
 }
 
-// findTransfer returns the transfer that a request of tier for start waits for, or nil if it needs its own.
-func (d *document) findTransfer(start Position, tier wire.Tier) *transfer {
+// findTransfer returns the transfer that a request of tier for missing waits for, or nil if it needs its own.
+func (d *document) findTransfer(missing span, tier wire.Tier) *transfer {
+	start, limit := missing.Position, maxTransfers
+	if start.SnapshotIndex == 0 && missing.endSeq-start.Seq <= shortEditCount {
+		limit = maxShortTransfers
+	}
 	var usable []*transfer
 	for _, t := range d.transfers {
 		if t.tier >= tier {
@@ -67,7 +75,7 @@ func (d *document) findTransfer(start Position, tier wire.Tier) *transfer {
 			usable = append(usable, t)
 		}
 	}
-	if len(usable) < maxTransfers {
+	if len(usable) < limit {
 		return nil
 	}
 	return usable[0]
