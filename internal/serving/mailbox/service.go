@@ -41,11 +41,20 @@ func (s *Service) Submit(documentID string, request *wire.Request, done func(*wi
 			done(&wire.Response{Error: newExpiry()})
 			return false
 		}
-		request.ElapsedMs = uint32(wait.Milliseconds())
+		request.ElapsedMs = uint32(s.estimateElapsed(wait).Milliseconds())
 		s.Fabric.Submit(documentID, request, done)
 		return true
 	}
 	s.Admission.Post(class, func() { s.Admission.PaceStart(class, start) })
+}
+
+// estimateElapsed returns how much of its time a request has used that has waited here for wait. On a busy node it
+// has also waited in its socket, and the timer of its deadline will be late.
+func (s *Service) estimateElapsed(wait time.Duration) time.Duration {
+	if delay := s.Admission.GetDelay(admission.Edit); delay >= admission.BusyDelay {
+		return wait + min(delay, admission.MaxDelay)
+	}
+	return wait
 }
 
 // pendingCall is a request without its response.

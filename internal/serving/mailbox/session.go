@@ -147,7 +147,7 @@ func (s *session) reportExpiredOpen() {
 
 func (s *session) deliverCalls(taken *calls) {
 	if opening := s.opening; opening != nil {
-		opening.options.Elapsed = s.service.Now() - opening.receivedAt
+		opening.options.Elapsed = s.service.estimateElapsed(s.service.Now() - opening.receivedAt)
 		opening.options.HasEdits = len(taken.appends) > 0
 		s.opening, s.opened = nil, s.service.Fabric.Open(opening.options, opening.listener)
 	}
@@ -183,7 +183,7 @@ func (s *session) deliverAppends(appends []pendingAppend, abandonedCount int) {
 			next.done(&wire.Response{Error: newExpiry()})
 			continue
 		}
-		next.edits.ElapsedMs = uint32(wait.Milliseconds())
+		next.edits.ElapsedMs = uint32(s.service.estimateElapsed(wait).Milliseconds())
 		s.opened.Append(next.edits, func(response *wire.Response) { s.service.finishCall(next.pendingCall, response) })
 	}
 }
