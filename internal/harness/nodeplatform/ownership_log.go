@@ -35,9 +35,13 @@ func (l *ownershipLog) recordEvent(key string, record *wire.Record, cause, previ
 	if location.IsShardKey(key) || cause == fabric.CauseCreated || l.writtenBytes > maxOwnershipLogBytes {
 		return
 	}
+	var replicaSites []string
+	for _, member := range record.Configuration.Members {
+		replicaSites = append(replicaSites, member.Node.Site)
+	}
 	_ = json.NewEncoder(&l.buffer).Encode(admin.OwnershipEvent{
 		Time: time.Now(), DocumentID: location.DocumentID(key), Epoch: record.Epoch, Site: l.site, PreviousSite: previousSite, Cause: cause,
-		HandoverSite: findHandoverSite(record.Configuration, previousSite),
+		HandoverSite: findHandoverSite(record.Configuration, previousSite), ReplicaSites: replicaSites,
 	})
 }
 

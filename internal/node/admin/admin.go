@@ -61,4 +61,6 @@ type OwnershipEvent struct {
 	Cause        string    `json:"cause"`
 	// HandoverSite is the target of a move for which PreviousSite had already given up its vote.
 	HandoverSite string `json:"handover_site,omitempty"`
+	// ReplicaSites are those of the document's members.
+	ReplicaSites []string `json:"replica_sites"`
 }

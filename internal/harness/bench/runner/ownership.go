@@ -44,8 +44,12 @@ func (r *runner) countOwnerChanges(measured *result.Measurements) {
 // only when it is next used, so a fault that loses a disk excuses any later failover from its site.
 func (r *runner) countFalseFailover(measured *result.Measurements, event admin.OwnershipEvent, at time.Duration) {
 	from, to := r.plan.FindSite(event.PreviousSite), r.plan.FindSite(event.Site)
+	var replicaSites []int
+	for _, site := range event.ReplicaSites {
+		replicaSites = append(replicaSites, r.plan.FindSite(site))
+	}
 	for index, injection := range r.injections {
-		isRecent := at < r.findRecoveryStart(index)+checker.MaxRecoveryTime
+		isRecent := at < r.findRecoveryStart(index, replicaSites)+checker.MaxRecoveryTime
 		isSuccessorHit := injection.HitsSite(to) || event.HandoverSite != "" && injection.HitsSite(r.plan.FindSite(event.HandoverSite))
 		if injection.Start <= at && injection.Kind != scenario.ClockSkew &&
 			(injection.HitsSite(from) && (isRecent || losesDisk(injection)) || isSuccessorHit && isRecent) {
@@ -65,12 +69,13 @@ func (r *runner) countFalseFailover(measured *result.Measurements, event admin.O
 }
 
 // findRecoveryStart returns the heal time of a fault. A restarted replica cannot recover while another is
-// down, so for a crash it is the last heal of the faults that were in force at the restart.
-func (r *runner) findRecoveryStart(index int) time.Duration {
+// down, so for a crash it is the last heal of the faults that were in force at replicaSites at the restart.
+func (r *runner) findRecoveryStart(index int, replicaSites []int) time.Duration {
 	healedAt := max(r.injections[index].End, r.healTimes[index])
 	start, kind := healedAt, r.injections[index].Kind
 	for otherIndex, other := range r.injections {
-		if (kind == scenario.Crash || kind == scenario.PowerLoss) && other.Start <= healedAt {
+		if (kind == scenario.Crash || kind == scenario.PowerLoss) && other.Start <= healedAt &&
+			other.Kind != scenario.ClockSkew && slices.ContainsFunc(replicaSites, other.HitsSite) {
 			start = max(start, other.End, r.healTimes[otherIndex])
 		}
 	}
