@@ -54,7 +54,7 @@ func newSimulateOverloadCommand() *cobra.Command {
 	}
 	addSeedRunner(command, func(seed uint64, trace io.Writer) simulation.Result { return config.RunSeed(seed, trace) })
 	command.Flags().StringVar(&config.Load, "load", "", "one of "+loads+" (default: each in turn)")
-	command.Flags().Float64Var(&config.CPUSlowdown, "slowdown", 0, "how many times slower than a server's core each node is (default: 10 or 20)")
+	command.Flags().Float64Var(&config.CPUSlowdown, "slowdown", 0, "how many times slower than a server's core each node is (default: 20, 30 or 40)")
 	command.Flags().DurationVar(&config.Duration, "duration", 30*time.Second, "simulated time of the overload")
 	return command
 }

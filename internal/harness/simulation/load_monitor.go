@@ -16,12 +16,10 @@ import (
 
 // The bounds of I10.
 const (
-	minGoodputFraction = 0.85
-	// maxAnswerDelay allows a request's timer to be late by the longest delay that a node accepts.
-	maxAnswerDelay      = service.RequestTimeout + admission.MaxDelay
+	minGoodputFraction  = 0.85
 	latencyRecoveryTime = 5 * time.Second
-	// memoryBudgetBytes is about what a node with the smallest memory_mb has for requests and queues.
-	memoryBudgetBytes = 64 << 20
+	// memoryBudgetBytes is the default budget, reduced about as much as the CPU's speed.
+	memoryBudgetBytes = 32 << 20
 )
 
 // LoadReport holds the measurements of one overload, from its start until its recovery is checked.
@@ -120,7 +118,7 @@ func (r *overloadRun) listBrokenBounds() (broken []string) {
 		{"false failover", l.FailoverCount > 0},
 		{"false repair", l.RepairCount > 0},
 		{"long queue", l.MaxQueueDelay > service.RequestTimeout+r.pauseDuration},
-		{"late answer", l.MaxAnswerDelay > maxAnswerDelay+r.pauseDuration},
+		{"late answer", l.MaxAnswerDelay > service.RequestTimeout+r.pauseDuration},
 		{"memory above the budget", l.MaxHeldBytes > memoryBudgetBytes},
 		{"slow drain", l.DrainDuration >= drainTimeout || (l.DrainDuration-checker.MaxRecoveryTime).Seconds() > float64(l.Backlog)/(minGoodputFraction*l.Capacity)},
 		{"high latency afterwards", l.FinalLatency > 2*l.NormalLatency+5*time.Millisecond},

@@ -62,7 +62,7 @@ func (config OverloadConfig) RunSeed(seed uint64, trace io.Writer) Result {
 	c := newCluster(layout)
 	r := &overloadRun{
 		injector: newInjector(c), load: loads[index], duration: config.Duration, editors: workload{cluster: c},
-		cpuSlowdown: cmp.Or(config.CPUSlowdown, drawOne(c, 10.0, 20, 20)), uplinkBytesPerSecond: drawOne(c, 1, 2, 4) << 20,
+		cpuSlowdown: cmp.Or(config.CPUSlowdown, drawOne(c, 20.0, 30, 40)), uplinkBytesPerSecond: drawOne(c, 1, 2, 4) << 20,
 		targets: c.Nodes()[:layout.nodeCounts[0]], homes: c.Nodes()[:layout.nodeCounts[0]],
 	}
 	r.report = LoadReport{Load: r.load.name, CPUSlowdown: r.cpuSlowdown, MayLeaveSite: c.DrawBool(0.5)}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -22,25 +23,20 @@ var (
 	packetRate     = flag.Int("packet-rate", 150, "packets a second that a node's share of its uplink carries")
 )
 
+const openConcurrency = 560
+
 // BenchmarkColdOpensUnderCongestion writes and reads each open document at a random site, in a closed
 // loop that saturates the uplinks. Its metrics are in simulated time.
 func BenchmarkColdOpensUnderCongestion(b *testing.B) {
-	const siteCount, uplinkCount, documentCount, concurrency = 80, 8, 2000, 560
-	w := startSingleNodeSites(b, siteCount)
-	runOpens(w, documentCount, concurrency, false)
-	w.RunFor(5 * time.Second)
-	uplinks := make([]world.Uplink, uplinkCount)
-	for index, node := range w.Nodes() {
-		node.Uplink = &uplinks[index%uplinkCount]
-		node.Uplink.PacketsPerSecond += *packetRate
-	}
+	const documentCount = 2000
+	w := startCongestedSites(b, documentCount, *packetRate)
 	frameCount := 0
 	w.OnSend = func(_, _ *world.Node, _ *wire.Frame) bool {
 		frameCount++
 		return true
 	}
 	startedAt := w.Now()
-	finishedCount := runOpens(w, documentCount, concurrency, true)
+	finishedCount := runOpens(w, documentCount, openConcurrency, true)
 	var suspicionCount, failoverCount uint64
 	for _, node := range w.Nodes() {
 		suspicionCount += getFabric(node).Links().Statistics().SuspicionCount
@@ -52,7 +48,31 @@ func BenchmarkColdOpensUnderCongestion(b *testing.B) {
 	b.ReportMetric(float64(failoverCount), "failovers")
 }
 
-func startSingleNodeSites(b *testing.B, siteCount int) *world.World {
+func TestColdOpensFinishOnVerySlowUplinks(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	w := startCongestedSites(t, openConcurrency, 50)
+	if finishedCount := runOpens(w, openConcurrency, openConcurrency, true); finishedCount < openConcurrency/10 {
+		symptom = fmt.Errorf("%d of %d opens finished within 20 s", finishedCount, openConcurrency)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// startCongestedSites returns 80 sites with documentCount open documents. Each ten of them share an uplink.
+func startCongestedSites(b testing.TB, documentCount, packetsPerSecond int) *world.World {
+	const siteCount, uplinkCount = 80, 8
+	w := startSingleNodeSites(b, siteCount)
+	runOpens(w, documentCount, openConcurrency, false)
+	w.RunFor(5 * time.Second)
+	uplinks := make([]world.Uplink, uplinkCount)
+	for index, node := range w.Nodes() {
+		node.Uplink = &uplinks[index%uplinkCount]
+		node.Uplink.PacketsPerSecond += packetsPerSecond
+	}
+	return w
+}
+
+func startSingleNodeSites(b testing.TB, siteCount int) *world.World {
 	points := make([]geography.Point, siteCount)
 	c := testbed.New(testbed.Config{
 		World: world.Config{Seed: *congestionSeed}, Sites: testbed.NewSites(siteCount),
