@@ -28,7 +28,9 @@ type queuedEdit struct {
 	clientID string
 	// isInherited is set if the edit comes from a Checkpoint, so another session may have sent it.
 	isInherited bool
-	sendCount   int
+	// isUnattributed is set if another subject may have sent the edit, which an alias would then apply again.
+	isUnattributed bool
+	sendCount      int
 	// minNewSeq is the lowest seq that the edit can get from this session's attempts, or 0 if that is unknown.
 	minNewSeq uint64
 	// ack is set if the edit was acknowledged before an earlier one.

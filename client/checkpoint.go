@@ -34,6 +34,8 @@ type Checkpoint struct {
 	Edits                    []PendingEdit
 	// Subject is the "sub" of the session's tokens. No other subject may send Edits.
 	Subject string
+	// UnattributedEditCount is the number of leading Edits that come from a checkpoint without a Subject.
+	UnattributedEditCount int
 	// OwnsClientID is set if no other edits can have the client_seqs of those under ClientID.
 	OwnsClientID bool
 	// LaterAuthors lists the resumed sessions whose edits follow those under ClientID.
@@ -60,6 +62,9 @@ func (s *Session) Checkpoint() Checkpoint {
 			clientID = edit.clientID
 			checkpoint.LaterAuthors = append(checkpoint.LaterAuthors, CheckpointAuthor{clientID, index})
 		}
+		if edit.isUnattributed {
+			checkpoint.UnattributedEditCount++
+		}
 		checkpoint.Edits = append(checkpoint.Edits, edit.clone())
 	}
 	return checkpoint
@@ -84,7 +89,10 @@ func (c *Client) Resume(checkpoint Checkpoint, options SessionOptions) (*Session
 		if failure := cmp.Or(protocol.ValidateEdit(edit.Data), protocol.ValidateClientID(clientID)); failure != nil {
 			return nil, failure
 		}
-		queue.addEdit(queuedEdit{PendingEdit: edit.clone(), clientID: clientID, isInherited: true})
+		queue.addEdit(queuedEdit{
+			PendingEdit: edit.clone(), clientID: clientID, isInherited: true,
+			isUnattributed: checkpoint.Subject == "" || index < checkpoint.UnattributedEditCount,
+		})
 	}
 	if len(laterAuthors) > 0 {
 		return nil, fmt.Errorf("the checkpoint has %d edits, and a LaterAuthors entry with the FirstIndex %d", len(checkpoint.Edits), laterAuthors[0].FirstIndex)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client"
@@ -104,4 +105,19 @@ func TestCheckpointIsNotSentUnderAnotherSubject(t *testing.T) {
 	require.Equal(t, protocol.CodePermissionDenied, client.GetErrorCode(err))
 	require.NoError(t, resumeWithEdits(t, newClient("alice"), checkpoint).Flush(newContext(t)))
 	require.Equal(t, []string{"saved", "unsaved"}, cluster.readEdits("notes"))
+}
+
+func TestCheckpointWithoutASubjectIsNotAppliedAgainUnderAnAlias(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		checkpoint := client.Checkpoint{DocumentID: "notes", ClientID: "released", NextClientSeq: 1, Edits: []client.PendingEdit{{Data: []byte("x")}}}
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "bob"}).SignedString([]byte("key"))
+		require.NoError(t, err)
+		// The second checkpoint has Bob's subject, which says nothing about the edit.
+		for range 2 {
+			c, dials := startScriptedClientWithConfig(t, client.Config{Token: func(context.Context, string) (string, error) { return token, nil }})
+			session := resumeWithEdits(t, c, checkpoint)
+			require.True(t, takeLastMessage(acceptConnection(dials)).GetAppend().GetRefusesAlias())
+			checkpoint = closeWithCheckpoint(t, session)
+		}
+	})
 }

@@ -60,6 +60,9 @@ func (s *Session) sendAppend() {
 		ExpectedSeq:    s.queue.edits[s.sentCount].ExpectedSeq,
 		KnownSeq:       &s.appendKnownSeq, IsFirstUnacknowledged: s.sentCount == 0,
 	}
+	if s.queue.edits[s.sentCount].isUnattributed && s.token != "" {
+		request.RefusesAlias = new(true)
+	}
 	if s.omitsKnownSeq {
 		request.KnownSeq = nil
 	}

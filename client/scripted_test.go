@@ -23,9 +23,15 @@ type scriptedConn struct {
 
 // startScriptedClient returns a client of the sites "paris" and "london", and the connections that it dials.
 func startScriptedClient(t *testing.T) (*client.Client, chan *scriptedConn) {
+	return startScriptedClientWithConfig(t, client.Config{})
+}
+
+// startScriptedClientWithConfig takes the Token of config.
+func startScriptedClientWithConfig(t *testing.T, config client.Config) (*client.Client, chan *scriptedConn) {
 	dials := make(chan *scriptedConn, 100)
 	c, err := client.New(client.Config{
 		Sites: []client.Site{{Name: "paris", URLs: []string{"http://paris"}}, {Name: "london", URLs: []string{"http://london"}}},
+		Token: config.Token,
 		Dial: func(_ context.Context, _, address string) (net.Conn, error) {
 			clientEnd, nodeEnd := net.Pipe()
 			conn := &scriptedConn{nodeEnd, address, make(chan *protocol.ClientMessage, 1000)}

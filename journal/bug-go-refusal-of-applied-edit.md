@@ -22,6 +22,8 @@ then discards the edits behind it.
 A related mistake could double an edit: resent with another user's token, it was stored again under that user's alias. A session
 and its checkpoint now record their subject, and refuse another while edits are unsaved.
 
+A second model tester doubled an edit with a checkpoint of 6312968, which has no subject. Such edits are now sent with `refuses_alias`.
+
 ## Test
 
 `client/outcome_test.go`.
