@@ -29,6 +29,8 @@ A second model tester found that a disk from before the tokens, or from before t
 link. A node without keys now refuses clients until another site has answered it, and its admin port waits up to 3 s for that. A request that a cut-off node
 has admitted before tokens were turned on may still run within its 5 s.
 
+That tester also removed a node without a token, through an empty node that had not joined yet. Such a node now takes no command but `init`.
+
 ## Test
 
 `TestNodeWithoutTokenKeysServesNothingInAClusterWithTokens`, `TestNodeThatMissedTheStartOfTokensServesNothing` and `TestTokensAreOffOnceEveryNodeHasStartedWithoutKeys` in

@@ -22,6 +22,9 @@ nobody.
 The cost: a restarted node of a 15-node cluster was ready after 0.10 to 0.12 s. With only one other site in reach and clocks that
 disagree, a restarted node serves no client.
 
+A second model tester showed that the first link is to the nearest site, which may have the same wrong time. The first comparison now waits until the node
+has links to four other sites, or to all that it knows, for at most 1.5 s. In a small cluster with a site down, a start takes that much longer.
+
 ## Test
 
 `TestStartingNodeWithSlowClockAcceptsNoExpiredToken` in `internal/gateway/endtoend`.

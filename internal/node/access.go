@@ -2,15 +2,19 @@ package node
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/node/admin"
 )
 
 const (
 	// confirmationInterval separates the attempts of a starting node to hear from another site.
 	confirmationInterval = 50 * time.Millisecond
+	// clockSampleTimeout is how long it waits for further sites, because its nearest may have the same wrong time.
+	clockSampleTimeout = 1500 * time.Millisecond
 	// confirmationTimeout is how long after its start a node delays admin requests for that. A node that then
 	// reaches no other site has only its own clock and cluster state, and its operator needs the admin port.
 	confirmationTimeout = 3 * time.Second
@@ -22,10 +26,14 @@ var refusalClockUnconfirmed = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABL
 // accessState says why the node cannot authorize requests. Other goroutines read only the refusals.
 type accessState struct {
 	clientRefusal, adminRefusal atomic.Pointer[wire.Error]
+	// isUnclaimed is set while a node without keys has no cluster, and so may be about to join one that requires tokens.
+	isUnclaimed atomic.Bool
 	// missingKeys is not nil while another node requires tokens and this one has no keys.
 	missingKeys *wire.Error
 	// hasClusterState saves the lookup of Membership.HasClusterState in each turn.
 	hasClusterState bool
+	// canCompareClocks is set once the links that are up are enough for a first comparison.
+	canCompareClocks bool
 	// hasFetchedState is set once a node without keys has heard from another site. Its disk may predate the tokens.
 	hasFetchedState bool
 	// confirmation ends when another site has confirmed the clock or the cluster state, or after confirmationTimeout.
@@ -42,6 +50,7 @@ func (a *accessState) waitForConfirmation() {
 func (n *node) startConfirmation() {
 	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
 	n.access.confirmation.Store(&ctx)
+	sampleDeadline := n.env.Clock.Now() + clockSampleTimeout
 	var repeatQuery func()
 	repeatQuery = func() {
 		if n.secrets.tokenClock.isConfirmed() || n.access.hasFetchedState {
@@ -50,6 +59,7 @@ func (n *node) startConfirmation() {
 			return
 		}
 		if n.secrets.verifier != nil {
+			n.access.canCompareClocks = n.access.canCompareClocks || n.fabric.HasFullClockSample() || n.env.Clock.Now() >= sampleDeadline
 			n.compareClocks()
 		} else if n.fabric.Membership().ClusterID() != 0 {
 			n.fabric.FetchClusterState(func() { n.access.hasFetchedState = true })
@@ -80,25 +90,34 @@ func (n *node) updateMissingKeys() {
 	}
 }
 
-// publishAccess leaves the admin port of a node without a cluster open, because bivane init needs it.
+// checkAdminRequest returns why the node cannot authorize request, or nil. A node without keys and without a
+// cluster accepts no command but that of bivane init, because its effect would spread to the cluster that it joins.
+func (a *accessState) checkAdminRequest(request *http.Request) *wire.Error {
+	if a.isUnclaimed.Load() && request.Method != http.MethodGet && request.URL.Path != admin.PathInitialize {
+		return refusalNotInitialized
+	}
+	return a.adminRefusal.Load()
+}
+
 func (n *node) publishAccess() {
-	var client, admin *wire.Error
+	var client, operator *wire.Error
 	switch membership := n.fabric.Membership(); {
 	case n.secrets.verifier != nil:
 		if !n.secrets.tokenClock.isConfirmed() {
 			client = refusalClockUnconfirmed
 		}
 	case n.access.missingKeys != nil:
-		client, admin = n.access.missingKeys, n.access.missingKeys
+		client, operator = n.access.missingKeys, n.access.missingKeys
 	case membership.ClusterID() == 0:
 		client = refusalNotInitialized
 	case !n.access.hasClusterState && !membership.HasClusterState():
-		client, admin = refusalNotJoined, refusalNotJoined
+		client, operator = refusalNotJoined, refusalNotJoined
 	default:
 		if n.access.hasClusterState = true; !n.access.hasFetchedState {
 			client = refusalNotJoined
 		}
 	}
 	n.access.clientRefusal.Store(client)
-	n.access.adminRefusal.Store(admin)
+	n.access.adminRefusal.Store(operator)
+	n.access.isUnclaimed.Store(client == refusalNotInitialized)
 }

@@ -79,6 +79,10 @@ func (n *node) newFabricHandler() http.Handler {
 			problem.Write(w, problem.FromWire(refusal))
 			return
 		}
+		if refusal := n.access.checkAdminRequest(r); refusal != nil {
+			problem.Write(w, problem.FromWire(refusal))
+			return
+		}
 		mux.ServeHTTP(w, r)
 	})
 }

@@ -42,7 +42,7 @@ func (c *tokenClock) checkOffset() *wire.Error {
 
 // compareClocks runs on the event loop. A node without tokens has no use for a right clock.
 func (n *node) compareClocks() {
-	if n.secrets.verifier == nil {
+	if !n.access.canCompareClocks {
 		return
 	}
 	clock := &n.secrets.tokenClock

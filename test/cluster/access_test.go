@@ -100,3 +100,9 @@ func TestNodeThatMissedTheStartOfTokensServesNothing(t *testing.T) {
 	d.waitUntilRefused(2, "has no token_key_files")
 	d.waitUntilWritable(0)
 }
+
+func TestNodeWithoutKeysOrClusterTakesNoRemoval(t *testing.T) {
+	d := prepareDeployment(t)
+	d.startNode(3, 0, withoutTokenKeys)
+	requireRefusal(t, "no cluster yet", d.directory, "node", "remove", "--lost", "--force", "node-1", "--admin-url=http://"+d.getAddress(3, adminPort))
+}

@@ -22,9 +22,16 @@ import (
 func TestStartingNodeWithSlowClockAcceptsNoExpiredToken(t *testing.T) {
 	// The node gets its key after the fault, which needs an admin port without tokens.
 	environment, issuer := []string{"BIVANE_TOKEN_KEY_FILES="}, authtest.NewIssuer(t)
-	cluster := launchertest.Start(t, launcher.Config{Map: launchertest.SelectSites(t, 3), Environment: environment})
-	node := cluster.Nodes()[0]
-	require.NoError(t, cluster.AddFault(t.Context(), "clock", emulation.Fault{Nodes: []string{node.Name}, ClockOffset: -time.Hour}))
+	cluster := launchertest.Start(t, launcher.Config{Map: launchertest.SelectSites(t, 5), Environment: environment})
+	node, slowNames := cluster.Nodes()[0], []string{cluster.Nodes()[0].Name, cluster.Nodes()[1].Name}
+	require.NoError(t, cluster.AddFault(t.Context(), "clock", emulation.Fault{Nodes: slowNames, ClockOffset: -time.Hour}))
+	// The first link is that to the other node with a slow clock.
+	var otherSites []string
+	for _, other := range cluster.Nodes()[2:] {
+		otherSites = append(otherSites, other.Site)
+	}
+	require.NoError(t, cluster.AddFault(t.Context(), "distance",
+		emulation.Fault{Nodes: []string{node.Name}, PeerSites: otherSites, LinkDelay: 60 * time.Millisecond}))
 	environment[0] += issuer.PublicKeyFile
 	require.NoError(t, errors.Join(node.Kill(), node.Start()))
 

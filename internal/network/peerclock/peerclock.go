@@ -44,6 +44,11 @@ func MeasureOffset(env *host.Environment, links *link.Manager, done func(offset 
 	}
 }
 
+// HasFullSample reports whether MeasureOffset would compare as many clocks as a cluster of siteCount sites allows.
+func HasFullSample(links *link.Manager, siteCount int) bool {
+	return len(selectPeers(links)) >= min(sampleSize, max(2, siteCount-1))
+}
+
 // CallPeers calls onAnswer for each of the same peers that answers. The node then has that peer's cluster state.
 func CallPeers(env *host.Environment, links *link.Manager, onAnswer func()) {
 	for _, peer := range selectPeers(links) {

@@ -191,6 +191,11 @@ func (f *Fabric) MeasureClockOffset(done func(offset time.Duration)) {
 	peerclock.MeasureOffset(f.env, f.links, done)
 }
 
+// HasFullClockSample reports whether the node has the links for a complete MeasureClockOffset.
+func (f *Fabric) HasFullClockSample() bool {
+	return f.overlay.IsJoined() && peerclock.HasFullSample(f.links, len(f.overlay.KnownSites()))
+}
+
 // FetchClusterState calls onReceived, perhaps several times, once the node has the cluster state of another site.
 func (f *Fabric) FetchClusterState(onReceived func()) {
 	peerclock.CallPeers(f.env, f.links, onReceived)
