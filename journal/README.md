@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, the options that were tried, their measurements and what failed. A file
+Each file records one [bug](#bugs) or one design decision: the problem, the options that were tried, their measurements and what failed. A file
 describes the code at the time of its decision. [The documentation](../README.md#documentation) describes the present product.
 
 ## The whole system
@@ -120,3 +120,112 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [workday.md](workday.md): an eleventh of the workday and the bad day, and what to fix before the full size.
 - [baseline.md](baseline.md): the first build that later versions are measured against.
 - [past-runs.md](past-runs.md): the benchmark results of earlier builds.
+
+## Bugs
+
+Each file says who found a bug, how it showed, its cause, its fix and its test. The [README](../README.md#known-issues) lists those that are open.
+
+- [A resumed node applied a large edit that its client had abandoned](bug-abandoned-large-body.md)
+- [A Yjs upload was stored long after its token had expired](bug-announced-upload-outlives-token.md)
+- [A second provider of a Y.Doc had no visible cursor](bug-awareness-clock-restarts.md)
+- [A backup could join pages of two histories](bug-backup-joins-two-histories.md)
+- [A backup of another release's cluster omitted the client windows](bug-backup-omits-client-windows.md)
+- [A backup or restore retried an overloaded document for ever](bug-backup-retries-overload-for-ever.md)
+- [`BIVANE_CA_FILE` replaced the peer authority](bug-ca-file-variable.md)
+- [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
+- [Another subject could take a client ID](bug-client-id-ownership-expired.md)
+- [Sessions and requests outlived client.close()](bug-close-waits-for-token.md)
+- [No open finishes on very slow uplinks](bug-congestion-collapse.md)
+- [The console stayed green while its node was paused](bug-console-of-paused-node.md)
+- [Deleted Yjs text stayed readable](bug-deleted-yjs-text-stays-readable.md)
+- [A repeated DELETE got 204, and the only PUT of a new ID got 200](bug-deletion-and-creation-answers.md)
+- [The demo showed a stopped cluster as live](bug-demo-of-stopped-cluster.md)
+- [Following the runbook after a revival left home shards without a quorum](bug-disks-return-after-revival.md)
+- [A divided Yjs update showed half of a change](bug-divided-yjs-update.md)
+- [Three `bivane doc` commands did something other than what they reported](bug-doc-command-reports.md)
+- [Limits that were documented after a failing run (open)](bug-documented-limits.md)
+- [An edit from a pagehide listener that was older than the client was lost](bug-early-pagehide-listener.md)
+- [An edit submitted while the page unloaded was lost](bug-edit-at-unload.md)
+- [An edit without a subject was applied twice](bug-edit-without-subject-applied-twice.md)
+- [A forgotten client's edit was applied twice](bug-expired-client-applied-twice.md)
+- [One failed getToken showed a stored draft to the next user](bug-failed-token-shows-previous-draft.md)
+- [A fault with pauses above 40 s moved its documents each time](bug-fault-with-long-pauses.md)
+- [An edit that the first release stored was applied again under the next user](bug-first-release-edit-applied-twice.md)
+- [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
+- [A node with a full disk stayed down after space was freed](bug-full-disk-stays-full.md)
+- [A full document refused a deletion by PATCH](bug-full-document-refuses-patch-deletion.md)
+- [A full Yjs document was closed for lack of memory, and its test allowed that](bug-full-yjs-document-memory-refusal.md)
+- [A failed write left a gap in the browser's store](bug-gap-after-failed-store-write.md)
+- [A session reported a real gap as an outage for ever](bug-gap-reported-as-outage.md)
+- [The Go library reported an applied edit as refused](bug-go-refusal-of-applied-edit.md)
+- [An HTTP request in a callback of the Go library never left a silent node](bug-go-request-in-callback.md)
+- [Idle sockets held every handshake slot of the peer port](bug-handshake-slots.md)
+- [An idle HTTP client was told to start again](bug-idle-http-client-gets-gap.md)
+- [A report drew an infinite latency as 10 or 100 ms](bug-infinite-latency-in-chart.md)
+- [No `init` succeeded after the arbiter had lost its disk](bug-init-after-arbiter-disk-loss.md)
+- [`init` could place the home shards on a part of the ring](bug-init-on-partial-ring.md)
+- [A y-websocket download that outlasted its token never ended](bug-interrupted-yjs-download.md)
+- [A node was safe to stop while another voter still needed a state transfer](bug-lagging-voter.md)
+- [One edit with a client_seq above 2^53 blocked every TypeScript reader](bug-large-client-seq-blocks-typescript.md)
+- [One large client_seq made a document unreadable in TypeScript](bug-large-client-seq.md)
+- [A large first Open or Request got no answer](bug-large-open-gets-no-answer.md)
+- [A restore of large documents stalled in an idle cluster](bug-large-restore-stalls.md)
+- [A burst of cold reads got its first bytes after 8 to 14 s](bug-late-cold-reads.md)
+- [Deleting a lost document left its bytes on former holders](bug-lost-document-not-erased.md)
+- [The answers to a move were not final](bug-move-answers.md)
+- [One node without token keys turned authorization off](bug-node-without-token-keys.md)
+- [An edit from a page that never connected was reported as expired](bug-offline-edit-reported-expired.md)
+- [After an offline reload, typing went into an old state of the draft and was deleted](bug-offline-reload-shows-old-draft.md)
+- [A tab with the first release erased newer stored edits](bug-old-tab-erases-stored-edits.md)
+- [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
+- [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
+- [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
+- [Presence above 16 MiB was dropped without a refusal](bug-presence-overflow.md)
+- [In a full document, the provider's deletion overtook a waiting paste](bug-provider-deletion-overtakes.md)
+- [A y-websocket client that reconnected lost the cursors of idle providers](bug-reconnect-hides-provider-cursors.md)
+- [A refresh could add a subject to a session](bug-refresh-adds-subject.md)
+- [A refused HTTP append created its document](bug-refused-http-append-creates-document.md)
+- [A fenced or older snapshot changed a Yjs document](bug-refused-snapshot-changes-document.md)
+- [One refused stored edit ended every later session](bug-refused-stored-edit-ends-sessions.md)
+- [`remove --wait` never ended at a node of the removed site](bug-remove-wait-never-ends.md)
+- [A removed authority kept its connections](bug-removed-authority.md)
+- [The documented renewal of a certificate broke HTTPS](bug-renewal-loses-hosts.md)
+- [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
+- [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
+- [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
+- [A restore never ended if its node owned a large document of the file](bug-restore-waits-for-own-memory.md)
+- [A checkpoint that was resumed twice acknowledged edits that were never stored](bug-resumed-checkpoint.md)
+- [Text in a reloaded subdocument was called saved and never stored](bug-reused-yjs-ids.md)
+- [A revived home shard never learned of the creations and moves that it had missed](bug-revived-shard-misses-documents.md)
+- [The overlay formed two rings that never merged](bug-rings-that-never-merge.md)
+- [One broken link let `remove --lost` remove a running node](bug-running-node-removed-as-lost.md)
+- [A home shard's record count was too low after a crash](bug-shard-record-count.md)
+- [A short read waited for the transfers of other readers](bug-short-read-waits.md)
+- [A node that started on a slow disk accepted connections and was silent](bug-silent-starting-node.md)
+- [A subscriber heard nothing while a slow link delayed its edits](bug-silent-subscriber.md)
+- [A starting node with a slow clock accepted expired tokens](bug-slow-clock-at-start.md)
+- [Slow downloads make a node refuse another large document](bug-slow-downloads.md)
+- [Writing every stored document after a restart takes more than 10 s (open)](bug-slow-recovery-of-stored-documents.md)
+- [A Yjs snapshot ahead of the document erased an acknowledged edit](bug-snapshot-ahead-skips-check.md)
+- [One invalid edit kept a snapshot's content from connected clients](bug-snapshot-content-misses-clients.md)
+- [A token with only `snapshot` appended edits](bug-snapshot-token-appends.md)
+- [Status omitted a document whose replicas had all vanished in rollbacks](bug-status-after-rollbacks.md)
+- [Two voters that stopped together passed the ownership back and forth](bug-stopping-voters-exchange-ownership.md)
+- [After a restore, one stored edit blocked every later edit](bug-stored-edit-blocks-after-restore.md)
+- [A stored edit was sent as the next user's](bug-stored-edit-sent-as-next-user.md)
+- [Stored edits were never sent](bug-stored-edits-never-sent.md)
+- [Stored edits were overtaken or reordered](bug-stored-edits-reordered.md)
+- [A reload with offline edits deleted saved content](bug-stored-yjs-updates-before-history.md)
+- [Stored Yjs updates deleted saved text when their dependency was lost](bug-stored-yjs-updates-without-dependency.md)
+- [A synced y-websocket client stayed behind](bug-synced-client-stays-behind.md)
+- [A terminal error of getToken was ignored at a refresh](bug-terminal-token-error-ignored.md)
+- [A trimmed window acknowledged other bytes](bug-trimmed-window-acks-other-bytes.md)
+- [The TypeScript library took already_applied as proof for other bytes](bug-typescript-already-applied-without-proof.md)
+- [The TypeScript library reported an applied edit as refused](bug-typescript-applied-edit-reported-refused.md)
+- [A change that Yjs cannot encode ended the process](bug-unencodable-yjs-change.md)
+- [An unused claim made a token invalid](bug-unused-claims.md)
+- [Checks of load and failovers had been weakened](bug-weakened-load-checks.md)
+- [A wiped node that is its own only seed took itself for the cluster](bug-wiped-seed-ready-too-early.md)
+- [A y-websocket client reconnected for ever without a close code](bug-y-websocket-reconnects-without-close-code.md)
+- [A y-websocket change overtook earlier ones](bug-yjs-change-overtakes-earlier-ones.md)
+- [A read of a large Yjs document was silent for over 5 s](bug-yjs-read-waits-for-erasure.md)
