@@ -9,6 +9,15 @@ servers:
 security:
   - token: []
 paths:
+  /v1/docs:
+    post:
+      operationId: createDocumentWithPrefix
+      summary: Create a document with a generated ID. Needs "write". A retry creates another document.
+      parameters:
+        - { name: prefix, in: query, description: "The start of the ID, of at most 230 bytes.", schema: { type: string } }
+      responses:
+        "201": { $ref: "#/components/responses/Creation" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/docs/{id}:
     parameters:
       - $ref: "#/components/parameters/DocumentID"
@@ -111,6 +120,12 @@ paths:
           description: The sites.
           content: { application/json: { schema: { $ref: "#/components/schemas/Sites" } } }
         default: { $ref: "#/components/responses/Problem" }
+    head:
+      operationId: probeSite
+      summary: Check that the node answers.
+      security: []
+      responses:
+        default: { description: The status and headers of GET. }
   /yjs/{id}:
     parameters:
       - $ref: "#/components/parameters/DocumentID"

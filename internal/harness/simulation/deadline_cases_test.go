@@ -132,3 +132,19 @@ func TestStarvedNodeTellsItsSubscriber(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+func TestLargeWriteIsAnsweredWithinTheRequestTimeout(t *testing.T) {
+	s := newScript(t)
+	s.injected.addActiveFault(pauseFault.inject(s.injected, s.getNodes("ABC")))
+	var response *wire.Response
+	request := &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1, Data: make([]byte, 8<<20)}}}
+	testbed.ConnectTo(s.getNode("X")).Submit(s.id, request, func(answer *wire.Response) { response = answer })
+	hasAnswer := func() bool { return response != nil }
+	var symptom error
+	if !s.RunUntil(service.RequestTimeout, hasAnswer) {
+		symptom = fmt.Errorf("a snapshot of 8 MiB has no answer after %v", service.RequestTimeout)
+	}
+	require.True(t, s.RunUntil(service.RequestTimeout, hasAnswer))
+	require.True(t, response.Error.IsRetryable())
+	knownbug.ExpectFailure(t, symptom)
+}
