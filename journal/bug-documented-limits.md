@@ -4,7 +4,7 @@ A model acting as an independent tester listed these limits. Each argument was c
 
 | limit | why it stays | test |
 |---|---|---|
-| A copy of a cleanly stopped disk resumes with a removed holder of its token that still runs, and the document has two owners | For those two nodes, this equals a planned restart while the third voter is down, which must not wait (rule 7). Only dropping that rule would close it. | **`TestStoppedCopyDoesNotResumeWithARemovedHolder`** |
+| A copy of a cleanly stopped disk resumes with a removed holder of its token that still runs, and the document has two owners | For those two nodes, this equals a planned restart while the third voter is down, which must not wait (rule 7). A read of the home shard would tell them apart, but a region that is cut off from that shard could then not restart a node without blocking its documents. | **`TestStoppedCopyDoesNotResumeWithARemovedHolder`** |
 | At the upgrade from the first release, voters that no started node knows are not waited for, and old disks of the former voters then give the document two owners | No started disk differs from that of a cluster without those voters. | **`TestUpgradeWaitsForVotersThatNoStartedNodeKnows`** |
 | An HTTP attempt takes effect after its repetition was refused | The repetition may arrive at any node before the attempt leaves its own, and nothing in it says that it repeats one. Refusing its `client_seq` for good would also refuse the client's next edit. | **`TestStartedAttemptHasNoEffectAfterItsRepetitionIsRefused`** |
 | One bit in the index of a table that spans the node's metadata keeps the node down | Without the index, the lengths of the blocks are unknown. A table of its own for the metadata would let the node start, but with the catalog's range lost. | **`TestDamagedIndexDoesNotKeepTheNodeDown`** |
