@@ -17,9 +17,17 @@ test("a y-websocket client that reconnects sees an idle provider again", async (
   provider.awareness.setLocalState({ name: "idle" });
   await expect.poll(() => peer.awareness.states.has(doc.clientID)).toBe(true);
   await expect.poll(() => provider.awareness.states.has(peer.doc.clientID)).toBe(true);
-  // The state then never becomes old enough for an ordinary renewal.
-  const ownMeta = provider.awareness.meta.get(doc.clientID)!;
-  vi.spyOn(ownMeta, "lastUpdated", "get").mockImplementation(() => Date.now());
+  await provider.waitSynced();
+  // No state then becomes old enough for an ordinary renewal.
+  const { meta } = provider.awareness;
+  vi.spyOn(meta, "get").mockImplementation((id) => {
+    const entry = new Map(meta).get(id);
+    return entry && { ...entry, lastUpdated: Date.now() };
+  });
+  // A state that is still on its way would have a higher clock without a renewal.
+  const getClock = ({ awareness }: typeof peer | typeof provider) =>
+    awareness.meta.get(doc.clientID)?.clock;
+  await expect.poll(() => getClock(peer) === getClock(provider)).toBe(true);
 
   peer.disconnect();
   await expect.poll(() => provider.awareness.states.has(peer.doc.clientID)).toBe(false);
