@@ -33,6 +33,12 @@ originals, and text whose neighbour is lost still has no position.
 
 Each queue that is sent without its document makes a node load that document's history once.
 
+## Still open
+
+Such an update is never applied unless its dependency returns, although stored edits are promised to apply after a restore. Its text has
+no position without the lost neighbour, and the store does not have that neighbour, which had an ack. The expected failure is "a restore has
+lost the dependency of a stored update" in `yjs-known-issues.test.ts`.
+
 ## Test
 
 `sdk/typescript/test/yjs-restored.test.ts`: the seeded property test, with both senders, and the tests of a missing dependency and of

@@ -2337,7 +2337,10 @@ type StoreYjsUpdate struct {
 	// See Open.keep_deleted.
 	KeepDeleted bool `protobuf:"varint,2,opt,name=keep_deleted,json=keepDeleted,proto3" json:"keep_deleted,omitempty"`
 	// A Yjs session of this connection that has the update, and so may receive the edit without its data.
-	ClientId      string `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// Without it, the node answers "yjs_id_conflict" if the document has other content under an ID of the update.
+	ClientId string `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// The node only checks the update's format, dependencies and IDs, and changes nothing.
+	IsDryRun      *bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3,oneof" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2391,6 +2394,13 @@ func (x *StoreYjsUpdate) GetClientId() string {
 		return x.ClientId
 	}
 	return ""
+}
+
+func (x *StoreYjsUpdate) GetIsDryRun() bool {
+	if x != nil && x.IsDryRun != nil {
+		return *x.IsDryRun
+	}
+	return false
 }
 
 // CompactYjsDocument replaces the edits of a Yjs document with a snapshot.
@@ -3435,12 +3445,15 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x06delete\x18\a \x01(\v2\x18.bivane.client.v1.DeleteH\x00R\x06delete\x12L\n" +
 	"\x10store_yjs_update\x18\b \x01(\v2 .bivane.client.v1.StoreYjsUpdateH\x00R\x0estoreYjsUpdate\x12X\n" +
 	"\x14compact_yjs_document\x18\t \x01(\v2$.bivane.client.v1.CompactYjsDocumentH\x00R\x12compactYjsDocumentB\v\n" +
-	"\toperation\"o\n" +
+	"\toperation\"\xa1\x01\n" +
 	"\x0eStoreYjsUpdate\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12!\n" +
 	"\fkeep_deleted\x18\x02 \x01(\bR\vkeepDeleted\x12\x1b\n" +
-	"\tclient_id\x18\x03 \x01(\tR\bclientId\"\x14\n" +
+	"\tclient_id\x18\x03 \x01(\tR\bclientId\x12!\n" +
+	"\n" +
+	"is_dry_run\x18\x04 \x01(\bH\x00R\bisDryRun\x88\x01\x01B\r\n" +
+	"\v_is_dry_run\"\x14\n" +
 	"\x12CompactYjsDocument\"}\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
@@ -3660,6 +3673,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_StoreYjsUpdate)(nil),
 		(*Request_CompactYjsDocument)(nil),
 	}
+	file_bivane_client_v1_client_proto_msgTypes[26].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[28].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[29].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[31].OneofWrappers = []any{}

@@ -58,6 +58,7 @@ const (
 	CodeInvalidDocumentID   = "invalid_document_id"
 	CodeInvalidYjsUpdate    = "invalid_yjs_update"
 	CodeMissingDependency   = "missing_yjs_dependency"
+	CodeYjsIDConflict       = "yjs_id_conflict"
 	CodeInvalidClientID     = "invalid_client_id"
 	CodeProtocolViolation   = "protocol_violation"
 	CodeUnknownEndpoint     = "unknown_endpoint"

@@ -40,6 +40,10 @@ type Target struct {
 	MayAppend bool
 	// RequiresDependencies refuses every update with a missing dependency, and not only a replacement.
 	RequiresDependencies bool
+	// ComparesContent refuses an update if the document has other content under one of its IDs.
+	ComparesContent bool
+	// IsDryRun makes the checks of an update's format, dependencies and IDs, and stores nothing.
+	IsDryRun bool
 	// ClientID, unless it is empty, is the result of service.MakeRequestClientID under which the request appends its edit.
 	ClientID string
 	// KeepsDeleted makes the document keep deleted content from now on.

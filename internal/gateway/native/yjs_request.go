@@ -30,6 +30,7 @@ type announcedUpload struct {
 func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) error {
 	store := request.GetStoreYjsUpdate()
 	target := httpapi.Target{DocumentID: request.DocumentId, HistoryID: store.GetHistoryId(), KeepsDeleted: store.GetKeepDeleted()}
+	target.ComparesContent, target.IsDryRun = store.GetClientId() == "", store.GetIsDryRun()
 	grant, refusal := c.config.Verifier.Authorize(request.Token, request.DocumentId, auth.Write)
 	if refusal = cmp.Or(validateRequest(request), refusal); refusal == nil {
 		target.Subject, target.IsBot = grant.Subject(), grant.IsBot()

@@ -35,12 +35,12 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	if failure := memory.TryResize(max(0, update.MemoryBytes()-len(data))); failure != nil {
 		return 0, failure
 	}
-	if update.HasDeletions() || update.HasMapWrites() {
+	if !target.IsDryRun && (update.HasDeletions() || update.HasMapWrites()) {
 		h.compactor.addWriter(target.DocumentID)
 		defer h.compactor.removeWriter(target.DocumentID)
 	}
 	loaded, failure := h.loadForUpdate(ctx, target, update, memory)
-	if failure != nil {
+	if failure != nil || target.IsDryRun {
 		return 0, failure
 	}
 	request, failure := loaded.planUpdate(update)
@@ -76,9 +76,11 @@ func (h *Handler) loadForUpdate(
 	}
 	loaded, failure := h.loadHistory(ctx, historyRead{
 		documentID: target.DocumentID, historyID: target.HistoryID, memory: memory, keepsDeleted: target.KeepsDeleted,
-		first: &wire.Read{Create: target.HistoryID == 0 && refusal == nil},
+		first: &wire.Read{Create: target.HistoryID == 0 && refusal == nil && !target.IsDryRun},
 	})
 	switch {
+	case failure == nil && target.ComparesContent && loaded.document.HasConflict(update):
+		return nil, protocol.NewError(protocol.CodeYjsIDConflict, "the document has other content under an ID of the update at seq %d", loaded.seq)
 	case failure == nil:
 		return loaded, loaded.checkDependencies(target, update)
 	case failure.Code == protocol.CodeNotFound && target.HistoryID == 0:

@@ -248,8 +248,8 @@ export class Client extends Emitter<ClientEvents> {
     update: Uint8Array,
     options: UploadOptions,
   ): Promise<void> {
-    const { historyId = 0, keepDeleted, clientId = "" } = options;
-    const storeYjsUpdate = { historyId, keepDeleted, clientId };
+    const { historyId = 0, keepDeleted, clientId = "", isDryRun } = options;
+    const storeYjsUpdate = { historyId, keepDeleted, clientId, isDryRun };
     validation.validateBytes(update, validation.MAX_UPLOAD_BYTES, "document_too_large");
     await this.runRequest(documentId, options, (connection, { token, subject }, signal) => {
       validateSubject(subject, options.author);

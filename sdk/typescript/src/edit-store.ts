@@ -52,6 +52,11 @@ export interface QueueMetadata {
   subject?: string;
   /** Present if the edits are the updates of a YjsProvider. */
   yjs?: YjsSettings;
+  /**
+   * The client IDs of the queues that the YjsProvider has taken into its Y.Doc, and that this one must not
+   * overtake. Without it, that may be any older queue.
+   */
+  adoptedClientIds?: string[];
   /** The first URL that the client was configured with. */
   url?: string;
   /** The next few of those URLs. */

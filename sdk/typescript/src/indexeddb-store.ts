@@ -130,7 +130,12 @@ export class IndexedDbEditStore implements EditStore {
     if ([...this.liveKeys].some((liveKey) => indexedDB.cmp(liveKey, key) === 0)) return undefined;
     const released = new Deferred();
     const signal = AbortSignal.timeout(LOCK_TIMEOUT_MS);
-    const locked = this.acquireLock(key, released.promise, { mode: "shared", signal });
+    const acquireLock = (options: LockOptions) =>
+      this.acquireLock(key, released.promise, { mode: "shared", ...options });
+    // On a busy page, the timeout can expire before a free lock is granted.
+    const locked = acquireLock({ signal }).then(
+      (isHeld) => isHeld || acquireLock({ ifAvailable: true }),
+    );
     if (!(await locked)) return undefined;
     let batch: Batch = [];
     try {
@@ -188,9 +193,9 @@ export class IndexedDbEditStore implements EditStore {
     options: LockOptions,
   ): Promise<boolean> {
     return new Promise((resolve) => {
-      const holdLock = () => {
-        resolve(true);
-        return released;
+      const holdLock = (lock: Lock | null) => {
+        resolve(lock !== null);
+        return lock && released;
       };
       navigator.locks.request(this.getLockName(key), options, holdLock).catch(() => resolve(false));
     });

@@ -16,8 +16,8 @@ import { canSendEdits } from "./subject.ts";
  * edits. A claim may first wait 10 s for the token of a closed session.
  */
 const CLAIM_TIMEOUT_MS = 15_000;
-/** No later attempt of this user can save, or prove to be saved, a queue that got one of these. */
-const PERMANENT_ERROR_CODES = ["client_expired", "already_applied", "client_id_taken"];
+/** A queue that got one of these has expired or is another user's, and no longer counts as pending. */
+const PERMANENT_ERROR_CODES = ["client_expired", "client_id_taken"];
 
 /** Edits that an earlier session of the document stored and never got an ack for. */
 export interface RestoredEdits {
@@ -154,6 +154,8 @@ export class Persistence {
       const { queue, clientId, edits, metadata } = claimed;
       const saved = this.listener.handleRestored({ clientId, edits }, metadata);
       if (saved) {
+        const { adoptedClientIds = [] } = this.writer.metadata;
+        this.writer.setMetadata("adoptedClientIds", [...adoptedClientIds, clientId]);
         adoptions.push(saved.then(() => this.deleteQueue(queue, signal)));
       } else {
         unsentQueues.push(claimed);

@@ -6,8 +6,10 @@ import { hasErrorCode } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
 import type { ResendJob } from "./resend.ts";
 
+/** The codes for updates that no Y.Doc of the document can apply whole. */
+const MERGE_REFUSALS = ["missing_yjs_dependency", "yjs_id_conflict"];
 /** The codes with which a node refuses an upload for its content, so that it may accept a prefix. */
-const CONTENT_REFUSALS = ["missing_yjs_dependency", "document_too_large", "invalid_yjs_update"];
+const CONTENT_REFUSALS = [...MERGE_REFUSALS, "document_too_large", "invalid_yjs_update"];
 
 /**
  * Uploads the updates of `job`, which are idempotent and may have any size. The node stores an upload
@@ -22,9 +24,9 @@ export async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<v
   // The author has seen these updates, so its own must not overtake them. Its deletions may make them fit.
   const earlierEdits = job.failedQueues
     .filter(
-      ({ claimed, error }) =>
-        claimed.metadata?.yjs && !hasErrorCode(error, "missing_yjs_dependency"),
+      ({ claimed, error }) => claimed.metadata?.yjs && !hasErrorCode(error, ...MERGE_REFUSALS),
     )
+    .filter(({ claimed }) => job.metadata?.adoptedClientIds?.includes(claimed.clientId) ?? true)
     .flatMap(({ claimed }) => claimed.edits);
   for (let batchLength = edits.length; edits.length > 0;) {
     const batch = edits.slice(0, batchLength);
@@ -36,12 +38,36 @@ export async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<v
       );
     } catch (error) {
       if (batch.length === 1 || !hasErrorCode(error, ...CONTENT_REFUSALS)) throw error;
-      batchLength = Math.ceil(batch.length / 2);
+      batchLength = getPrefixLength(batch);
       continue;
     }
     await queue.deleteEdits(batch.at(-1)!.clientSeq);
     edits = edits.slice(batch.length);
   }
+}
+
+/**
+ * Throws if the edits of `job`, which has no metadata to say what they are, are Yjs updates that the
+ * document cannot take whole. Any other refusal is left to the session that sends them.
+ */
+export async function checkPossibleUpdates(job: ResendJob): Promise<void> {
+  const { context, documentId, edits, signal } = job;
+  const options = { keepDeleted: false, author: undefined, signal, isDryRun: true } as const;
+  try {
+    await context.uploadYjsUpdate(documentId, concatenateUpdates(edits), options);
+  } catch (error) {
+    if (signal.aborted || hasErrorCode(error, ...MERGE_REFUSALS)) throw error;
+  }
+}
+
+/**
+ * Divides a refused `batch` of at least two edits at the middle of the bytes that follow its first. The prefix
+ * then ends before a large paste, and includes the deletion that may make an earlier one fit.
+ */
+function getPrefixLength(batch: PendingEdit[]): number {
+  const sizes = batch.slice(1).map(({ data }) => data.length);
+  let remainingBytes = sizes.reduce((sum, size) => sum + size) / 2;
+  return 1 + sizes.findIndex((size) => (remainingBytes -= size) <= 0);
 }
 
 /** An Open shows whether the document is accessible, without the cost of an upload. */

@@ -5,7 +5,7 @@ import { raceAbort } from "./async.ts";
 import type { ClaimedQueue, QueueMetadata, YjsSettings } from "./edit-store.ts";
 import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
-import { resendUpdates } from "./resend-updates.ts";
+import { checkPossibleUpdates, resendUpdates } from "./resend-updates.ts";
 import type { SessionContext, SessionOptions } from "./session-types.ts";
 import type { Session } from "./session.ts";
 
@@ -17,6 +17,8 @@ export interface UploadOptions extends YjsSettings {
   historyId?: number;
   /** The session that has the update already, and does not download it again. */
   clientId?: string;
+  /** The node only checks the update. */
+  isDryRun?: true;
 }
 
 /** What resendQueue uses of a Client. */
@@ -36,6 +38,8 @@ export interface ResendJob extends ClaimedQueue {
   documentId: string;
   signal: AbortSignal;
   reportWarning: (error: BivaneError) => void;
+  /** No session of the document has seen the queue. That of a YjsProvider would have adopted updates. */
+  isBackground?: boolean;
   /** The older queues of the document that this attempt has failed to send. */
   failedQueues: { claimed: ClaimedQueue; error: unknown }[];
 }
@@ -44,7 +48,8 @@ export interface ResendJob extends ClaimedQueue {
 const GENERATED_ID_PATTERN = /^[\w-]{16}$/;
 
 /** Resolves when every edit of `job` is stored in the document. */
-export function resendQueue(job: ResendJob): Promise<void> {
+export async function resendQueue(job: ResendJob): Promise<void> {
+  if (job.isBackground && !job.metadata) await checkPossibleUpdates(job);
   const yjs = job.metadata?.yjs;
   return yjs ? resendUpdates(job, yjs) : resendEdits(job);
 }

@@ -1,4 +1,5 @@
 import { Deferred } from "./async.ts";
+import type { QueueMetadata } from "./edit-store.ts";
 import { BivaneError, isTransientError, markOutcomeUnknown } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import { Outbox, type Ack, type OutboxListener, type PendingEdit } from "./outbox.ts";
@@ -265,7 +266,14 @@ export class Session extends StateEmitter<SessionEvents> {
   private createPersistence(storedEdits: StoredEdits, ownsClientSeqs: boolean): Persistence {
     const { documentId, clientId } = this;
     const { subject, yjs, urls, source } = this.context;
-    const metadata = { subject, yjs, url: urls[0], otherUrls: urls.slice(1), ownsClientSeqs };
+    const metadata: QueueMetadata = {
+      subject,
+      yjs,
+      url: urls[0],
+      otherUrls: urls.slice(1),
+      ownsClientSeqs,
+    };
+    if (source) metadata.adoptedClientIds = [];
     return new Persistence(storedEdits, { documentId, clientId }, metadata, {
       handleRestored: (restored, restoredMetadata) => {
         this.emit("restore", restored);

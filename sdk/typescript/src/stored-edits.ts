@@ -17,7 +17,7 @@ export function getNextRetryIntervalMs(intervalMs: number): number {
 }
 
 /** The options of StoredEdits.resendQueues. */
-export interface ResendOptions {
+export interface ResendOptions extends Pick<ResendJob, "isBackground"> {
   signal: AbortSignal;
   /** `claimed` is saved, or with `error` stays in the store. */
   handleResult(claimed: ClaimedQueue, error?: BivaneError): void;
@@ -77,7 +77,7 @@ export class StoredEdits {
     claimedQueues: ClaimedQueue[],
     options: ResendOptions,
   ): Promise<void> {
-    const { signal, reportWarning } = options;
+    const { signal, reportWarning, isBackground } = options;
     const failedQueues: ResendJob["failedQueues"] = [];
     for (const claimed of claimedQueues) {
       signal.throwIfAborted();
@@ -87,6 +87,7 @@ export class StoredEdits {
         documentId,
         signal,
         reportWarning,
+        isBackground,
         failedQueues,
       };
       try {
@@ -205,7 +206,8 @@ export class StoredEdits {
         if (hasErrorCode(error, "deleted")) throw error;
         if (error) reportWarning(error);
       };
-      await this.resendQueues(documentId, ownQueues, { signal, handleResult, reportWarning });
+      const options = { signal, handleResult, reportWarning, isBackground: true };
+      await this.resendQueues(documentId, ownQueues, options);
     } finally {
       for (const { queue } of claimedQueues) queue.release();
     }

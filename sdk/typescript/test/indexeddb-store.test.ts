@@ -73,6 +73,25 @@ test("an edit survives from a listener of pagehide that is older than the client
   expect(await readTexts()).toEqual(["flushed"]);
 });
 
+test("a page that is too busy to take a lock in time still sends stored edits first", async () => {
+  await leaveQueue(await openPage(), ["stored"]);
+  const page = await openPage();
+  await page.evaluate(() => {
+    const requestLock = navigator.locks.request.bind(navigator.locks);
+    // The timer of each request expires before the page runs the task of its grant.
+    navigator.locks.request = ((name: string, options: LockOptions, callback: () => unknown) =>
+      requestLock(
+        name,
+        { ...options, signal: options.signal && AbortSignal.abort() },
+        callback,
+      )) as typeof requestLock;
+  });
+  await openSession(page, ["new"]);
+  await expect.poll(() => countBatches(page)).toBe(2);
+  await saveSession(page);
+  expect(await readTexts()).toEqual(["stored", "new"]);
+});
+
 test("a second tab sends the stored edits before its own, while the first is offline", async () => {
   await leaveQueue(await openPage(), ["stored"]);
   const offlinePage = await openPage();

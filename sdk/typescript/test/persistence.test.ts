@@ -231,8 +231,8 @@ test.each([
   await leaveOfflineEdit(store, "stored", clientId);
   document.refuseAppend = () => createError("already_applied", { nextClientSeq: 400 });
   const { session, warningCodes } = openSession(store, document);
-  await session.waitSaved();
-  expect(store.listTexts()).toEqual(expected);
+  await expect.poll(() => session.state.isSaved || warningCodes.length > 0).toBe(true);
+  expect([store.listTexts(), session.state.isSaved]).toEqual([expected, expected.length === 0]);
   expect(warningCodes).toEqual(expected.map(() => "already_applied"));
 });
 

@@ -107,6 +107,40 @@ test("an object that the application modifies in its Y.Doc is no conflict", asyn
   expect(provider.state).toMatchObject({ isSaved: true, refusal: undefined });
 });
 
+test.each(["before", "after"])(
+  "a modified object from a cache that loads %s the provider is no conflict",
+  async (order) => {
+    const author = openEditor();
+    for (const key of ["replaced", "modified"]) author.doc.getMap("shapes").set(key, { x: 1 });
+    await author.provider.waitSaved();
+    const doc = new Y.Doc();
+    const shapes = doc.getMap<{ x: number }>("shapes");
+    new Y.UndoManager(shapes);
+    const loadCache = () => Y.applyUpdate(doc, Y.encodeStateAsUpdate(author.doc), "cache");
+    if (order === "before") loadCache();
+    const { provider } = openEditor("paris", doc);
+    if (order === "after") loadCache();
+    for (const shape of shapes.values()) shape.x++;
+    shapes.set("replaced", shapes.get("replaced")!);
+    await provider.waitSynced();
+    expect(provider.state.refusal).toBeUndefined();
+    await provider.waitSaved();
+  },
+);
+
+test("a cache with another number under the document's IDs is a conflict", async () => {
+  const [author, copy, doc] = [openEditor("paris", createDoc(7)), createDoc(7), new Y.Doc()];
+  author.doc.getMap("map").set("key", 1);
+  await author.provider.waitSaved();
+  Y.applyUpdate(
+    doc,
+    captureTransaction(copy, () => copy.getMap("map").set("key", 2)),
+  );
+  const { provider } = openEditor("paris", doc);
+  await provider.waitSynced();
+  expect(provider.state.refusal?.code).toBe("yjs_id_conflict");
+});
+
 test("keeps a stored update whose IDs the document has for other content", async () => {
   const author = openEditor("paris", createDoc(7));
   author.text.insert(0, "saved");

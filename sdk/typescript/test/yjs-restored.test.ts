@@ -222,8 +222,11 @@ test("an update without its dependency blocks no typing, and is saved when that 
   const { provider, text } = reloadEditor(store);
   await provider.waitSynced();
   text.insert(0, "typed ");
-  await provider.waitSaved();
-  expect(provider.state.refusal?.code).toBe("missing_yjs_dependency");
+  await expect.poll(() => provider.state.pendingCount).toBe(1);
+  expect(provider.state).toMatchObject({
+    isSaved: false,
+    refusal: { code: "missing_yjs_dependency" },
+  });
   expect([await readStoredText(), store.editCount]).toEqual(["typed old", 1]);
 
   await appendUpdates([lost]);
@@ -249,6 +252,23 @@ test("stores the typing after a value that exceeds the quota, once that is delet
   text.insert(0, "typed");
   doc.getMap("images").delete("scan");
   await expect.poll(() => written.getText().toJSON()).toBe("typed");
+});
+
+test("stores a deletion from between disconnect and connect before the sync", async () => {
+  const [author, doc] = [new Y.Doc(), new Y.Doc()];
+  const saved = captureTransaction(author, () => author.getText().insert(0, "saved!"));
+  Y.applyUpdate(doc, saved, "cache");
+  const store = new FixedStore(getDocumentId(), []);
+  store.createQueue = () => ({
+    addEdits: (edits) => Promise.resolve(edits.forEach(({ data }) => Y.applyUpdate(author, data))),
+    deleteEdits: async () => {},
+    release() {},
+  });
+  const { provider, text } = reloadEditor(store, [], doc);
+  provider.disconnect();
+  text.delete(5, 1);
+  provider.connect();
+  await expect.poll(() => author.getText().toJSON()).toBe("saved");
 });
 
 test("a client without the document lets no queue overtake a refused one", async () => {

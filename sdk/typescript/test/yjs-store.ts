@@ -15,13 +15,13 @@ export class FixedStore implements EditStore {
   constructor(
     private readonly documentId: string,
     updatesByQueue: Uint8Array[][],
-    metadata = OPENED_METADATA,
+    metadata: QueueMetadata | null = OPENED_METADATA,
   ) {
     this.queues = updatesByQueue.map((updates, queueIndex) => {
       const claimed: ClaimedQueue = {
         clientId: `closed-${queueIndex}`,
         edits: updates.map((data, index) => ({ clientSeq: index + 1, data })),
-        metadata,
+        metadata: metadata ?? undefined,
         queue: {
           ...this.createQueue(),
           deleteEdits: (lastClientSeq) => {

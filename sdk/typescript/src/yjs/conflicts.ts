@@ -39,7 +39,7 @@ export class ConflictDetector {
     this.received.addAll(insertions);
   }
 
-  /** Takes note that the document has, or will get, the values of `ids` from this Y.Doc. */
+  /** Takes note that the values of `ids` were encoded for the document or for a cache. */
   recordKnownValues(ids: IdSet): void {
     if (!this.conflict) this.knownValues.addAll(ids);
   }
@@ -63,10 +63,10 @@ export class ConflictDetector {
       ids.addRange(client, clock, clock + remote.length);
       for (const [local, start, end] of iterateStructs(doc, ids.intersect(common))) {
         if (!(local instanceof Y.Item)) continue;
-        const isKnown = this.knownValues.hasRange(client, start, end) && hasMutableContent(local);
+        const isKnown = local.deleted || this.knownValues.hasRange(client, start, end);
         if (
           haveSamePosition(local, remote, start) &&
-          (isKnown || haveSameContent(local, remote, start, end))
+          ((isKnown && hasMutableContent(local)) || haveSameContent(local, remote, start, end))
         )
           continue;
         const message = `two Y.Docs have written different content with clientID ${client} at clock ${start}`;
@@ -78,6 +78,8 @@ export class ConflictDetector {
 }
 
 function hasMutableContent({ content }: Y.Item): boolean {
+  if (content instanceof Y.ContentAny)
+    return content.arr.some((value) => typeof value === "object");
   return !(content instanceof Y.ContentString || content instanceof Y.ContentType);
 }
 

@@ -12,7 +12,7 @@ import type { SessionState } from "../state.ts";
 import { ChangeTracker } from "./change-tracker.ts";
 import { CompactionTrigger } from "./compaction.ts";
 import { ConflictDetector } from "./conflicts.ts";
-import { Changes } from "./id-set.ts";
+import { Changes, IdSet } from "./id-set.ts";
 import { RestoredUpdates } from "./restored-updates.ts";
 import { SurrogateRepair } from "./surrogates.ts";
 import { correctOrigins } from "./undo-origins.ts";
@@ -61,6 +61,8 @@ export class DocumentSync {
     documentId: string,
     private readonly doc: Y.Doc,
     private readonly handleChange: () => void,
+    /** The Y.Doc has had local changes without a DocumentSync. Its content does not show deletions. */
+    hasLocalChanges = false,
   ) {
     const { client, readOnly, reportWarning } = context;
     const yjs = { keepDeleted: !doc.gc };
@@ -111,8 +113,10 @@ export class DocumentSync {
     this.tracker.recordChanges(changes);
     this.surrogateRepair.recordInsertions(changes.insertions);
     // Other content is from a cache. A subdocument takes its parent's client ID when it is added.
-    const hasOwnContent = doc.store.clients.has(doc.clientID) || doc._item !== null;
-    if (hasOwnContent) this.queueChanges();
+    const ownIds = new IdSet();
+    ownIds.addRange(doc.clientID, 0, Y.getState(doc.store, doc.clientID));
+    this.detector.recordKnownValues(changes.insertions.subtract(ownIds));
+    if (hasLocalChanges || !ownIds.isEmpty || doc._item !== null) this.queueChanges();
   }
 
   get state(): SessionState {
@@ -161,7 +165,8 @@ export class DocumentSync {
   private readonly finishTransaction = ({ meta, local, origin }: Y.Transaction): void => {
     const changes = meta.get(this) as Changes | undefined;
     if (!changes) return;
-    if (local && this.hasSynced) this.detector.recordKnownValues(changes.insertions);
+    const isKnown = local ? this.hasSynced : origin !== this.context.origin;
+    if (isKnown) this.detector.recordKnownValues(changes.insertions);
     if (local) this.surrogateRepair.repairChanges(changes, origin);
     else this.surrogateRepair.recordInsertions(changes.insertions);
     if (!changes.deletions.isEmpty) this.sender.handleDeletion();

@@ -49,6 +49,8 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
   private status: YjsProviderEvents["status"]["status"] = "disconnected";
   /** The Y.Doc has changed while no binding tracked it. */
   private hasUntrackedChanges: boolean;
+  /** Some of those changes are local or imported, so no cache may have them. */
+  private hasLocalChanges = false;
 
   constructor(
     private readonly client: Client,
@@ -81,7 +83,7 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     const handleChange = () => this.emitChanges();
     const context = { client, readOnly, origin: this, reportWarning };
     doc.off("update", this.recordUntrackedChange);
-    const sync = new DocumentSync(context, documentId, doc, handleChange);
+    const sync = new DocumentSync(context, documentId, doc, handleChange, this.hasLocalChanges);
     this.binding = {
       sync,
       subdocuments: subdocuments
@@ -91,7 +93,7 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     };
     sync.session.on("error", (error) => this.emit("error", error));
     this.phase = "open";
-    this.hasUntrackedChanges = false;
+    this.hasUntrackedChanges = this.hasLocalChanges = false;
     queueMicrotask(handleChange);
   }
 
@@ -131,7 +133,13 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     this.emitChanges();
   }
 
-  private readonly recordUntrackedChange = (): void => {
+  private readonly recordUntrackedChange = (
+    _update: Uint8Array,
+    origin: unknown,
+    _doc: Y.Doc,
+    { local }: Y.Transaction,
+  ): void => {
+    this.hasLocalChanges ||= local || origin === null;
     this.hasUntrackedChanges = true;
     this.emitState();
   };

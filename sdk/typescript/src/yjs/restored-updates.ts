@@ -47,10 +47,8 @@ export class RestoredUpdates {
     return this.queues.find(({ refusal }) => refusal)?.refusal;
   }
 
-  /** The number of held updates, without those of a queue with a refusal, which may last for ever. */
   get pendingCount(): number {
-    const pending = this.queues.filter(({ refusal }) => !refusal);
-    return pending.reduce((count, { updates }) => count + updates.length, 0);
+    return this.queues.reduce((count, { updates }) => count + updates.length, 0);
   }
 
   /** Holds at least one update of the session `clientId`, and resolves when all are saved. */

@@ -460,8 +460,13 @@ export interface StoreYjsUpdate {
   historyId: number;
   /** See Open.keep_deleted. */
   keepDeleted: boolean;
-  /** A Yjs session of this connection that has the update, and so may receive the edit without its data. */
+  /**
+   * A Yjs session of this connection that has the update, and so may receive the edit without its data.
+   * Without it, the node answers "yjs_id_conflict" if the document has other content under an ID of the update.
+   */
   clientId: string;
+  /** The node only checks the update's format, dependencies and IDs, and changes nothing. */
+  isDryRun?: boolean | undefined;
 }
 
 /** CompactYjsDocument replaces the edits of a Yjs document with a snapshot. */
@@ -2903,7 +2908,7 @@ export const Request: MessageFns<Request> = {
 };
 
 function createBaseStoreYjsUpdate(): StoreYjsUpdate {
-  return { historyId: 0, keepDeleted: false, clientId: "" };
+  return { historyId: 0, keepDeleted: false, clientId: "", isDryRun: undefined };
 }
 
 export const StoreYjsUpdate: MessageFns<StoreYjsUpdate> = {
@@ -2916,6 +2921,9 @@ export const StoreYjsUpdate: MessageFns<StoreYjsUpdate> = {
     }
     if (message.clientId !== "") {
       writer.uint32(26).string(message.clientId);
+    }
+    if (message.isDryRun !== undefined) {
+      writer.uint32(32).bool(message.isDryRun);
     }
     return writer;
   },
@@ -2955,6 +2963,14 @@ export const StoreYjsUpdate: MessageFns<StoreYjsUpdate> = {
             }
 
             message.clientId = reader.string();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.isDryRun = reader.bool();
             continue;
           }
         }

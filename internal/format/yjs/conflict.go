@@ -1,0 +1,87 @@
+package yjs
+
+import (
+	"bytes"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// HasConflict reports whether the document has other content than update under one of its IDs, as when two
+// Y.Docs have used one client ID. Yjs would keep the first content, and attach the rest of update to it.
+func (d *Document) HasConflict(update *Update) bool {
+	deletions := make(map[uint64]rangeSet, len(update.deletions))
+	for _, deletion := range update.deletions {
+		deletions[deletion.client] = deletion.ranges
+	}
+	for _, insertion := range update.insertions {
+		if state := d.clients[insertion.client]; state != nil && state.hasConflict(insertion, deletions[insertion.client]) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasConflict takes the ranges that the update of insertion deletes.
+func (s *clientState) hasConflict(insertion clientBlocks, deleted rangeSet) bool {
+	s.sortBlocks()
+	var stored, added blockSlicer
+	for storedIndex, addedIndex := 0, 0; storedIndex < len(s.blocks) && addedIndex < len(insertion.blocks); {
+		storedBlock, addedBlock := s.blocks[storedIndex], insertion.blocks[addedIndex]
+		if storedBlock.end <= addedBlock.end {
+			storedIndex++
+		} else {
+			addedIndex++
+		}
+		common := clockRange{max(storedBlock.start, addedBlock.start), min(storedBlock.end, addedBlock.end)}
+		if common.start >= common.end {
+			continue
+		}
+		if stored.source.clockRange != storedBlock.clockRange {
+			stored = newBlockSlicer(insertion.client, storedBlock)
+		}
+		if added.source.clockRange != addedBlock.clockRange {
+			added = newBlockSlicer(insertion.client, addedBlock)
+		}
+		first, second := stored.sliceItem(common), added.sliceItem(common)
+		if !isSameItem(&first, &second, s.deleted.overlapsRange(common) || deleted.overlapsRange(common)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSameItem compares what two encodings of the same clocks both retain. An application may have modified a
+// value before it deleted it, so with isDeleted only text and shared types are compared.
+func isSameItem(first, second *item, isDeleted bool) bool {
+	const originFlags = flagOrigin | flagRightOrigin
+	switch {
+	case first.kind == kindGC || second.kind == kindGC:
+		return true
+	case first.flags&originFlags != second.flags&originFlags, first.origin != second.origin,
+		first.rightOrigin != second.rightOrigin, !bytes.Equal(first.encodedParent, second.encodedParent):
+		return false
+	case first.kind == kindDeleted || second.kind == kindDeleted:
+		return true
+	case first.kind != second.kind:
+		return false
+	case bytes.Equal(first.payload, second.payload):
+		return true
+	case first.kind == kindString:
+		return bytes.Equal(replaceSurrogatePairs(first.payload), replaceSurrogatePairs(second.payload))
+	default:
+		return isDeleted && first.kind != kindType
+	}
+}
+
+// replaceSurrogatePairs returns text as it is once every pair in it has been divided.
+func replaceSurrogatePairs(text []byte) []byte {
+	replaced := make([]byte, 0, len(text))
+	for _, character := range string(text) {
+		if utf16.RuneLen(character) == 2 {
+			character = utf8.RuneError
+			replaced = utf8.AppendRune(replaced, character)
+		}
+		replaced = utf8.AppendRune(replaced, character)
+	}
+	return replaced
+}

@@ -1,0 +1,22 @@
+# A tab's stored Yjs edit waited behind another tab's refused paste
+
+## Who found it
+
+A model acting as an independent tester.
+
+## How it showed
+
+Two tabs had a nearly full document open. Offline, one pasted more than fits and the other typed a word. After both had closed, a connected client never stored the word.
+
+## Cause
+
+The sender [lets no queue overtake a refused one](bug-provider-deletion-overtakes.md) that its author saw, and assumed that of every older queue.
+
+## Fix
+
+A provider records the queues that it has taken into its `Y.Doc` in `QueueMetadata.adoptedClientIds`, and its queue waits only for those. A queue of a released
+library has no such list, and waits for all.
+
+## Test
+
+"after a refused queue" in `sdk/typescript/test/yjs-background.test.ts`.

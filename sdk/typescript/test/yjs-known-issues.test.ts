@@ -1,0 +1,92 @@
+/** Open bugs of stored Yjs updates. The README's known issues describe them. */
+import { beforeEach, describe, expect, test } from "vitest";
+import * as Y from "yjs";
+import { YjsProvider } from "../src/yjs/index.ts";
+import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { useYjsDocument } from "./yjs-fixtures.ts";
+import { captureTransaction, FixedStore } from "./yjs-store.ts";
+
+const getCluster = useCluster();
+const { getDocumentId, createAdminClient, openEditor, readStoredText } = useYjsDocument(getCluster);
+
+function appendUpdate(update: Uint8Array): Promise<unknown> {
+  return createAdminClient().open(getDocumentId()).append(update);
+}
+
+/** Saves the text "old", and returns its replacement by "new", whose dependency the document lacks. */
+async function createReplacement(): Promise<Uint8Array> {
+  const author = new Y.Doc();
+  await appendUpdate(captureTransaction(author, () => author.getText().insert(0, "old")));
+  author.getText("title").insert(0, "lost by a restore");
+  return captureTransaction(author, () => {
+    author.getText().delete(0, 3);
+    author.getText().insert(0, "new");
+  });
+}
+
+/** Resolves when a client without the document has sent the queues of `store`, or has been refused. */
+async function sendInBackground(store: FixedStore): Promise<void> {
+  const sites = selectSite(getCluster());
+  let isRefused = false;
+  const client = createClient({ sites, store: store.enableBackgroundSending() });
+  client.on("warning", (warning) => (isRefused ||= Reflect.get(warning, "retryable") === false));
+  await expect.poll(() => isRefused || store.editCount === 0).toBe(true);
+}
+
+let text: string;
+
+describe("a restore has lost the dependency of a stored update", () => {
+  beforeEach(async () => {
+    await sendInBackground(new FixedStore(getDocumentId(), [[await createReplacement()]]));
+    text = await readStoredText();
+  });
+  test.fails("the update is applied", () => expect(text).toBe("new"));
+});
+
+describe("the document stores a replacement without its dependency", () => {
+  beforeEach(async () => {
+    await appendUpdate(await createReplacement());
+    text = await readStoredText();
+  });
+  test.fails("a provider shows all of it or nothing", () => expect(["old", "new"]).toContain(text));
+});
+
+describe("a stored update has an invalid value that a later one deletes", () => {
+  beforeEach(async () => {
+    const author = new Y.Doc();
+    const nested: unknown = JSON.parse("[".repeat(600) + "]".repeat(600));
+    const updates = [
+      captureTransaction(author, () => author.getMap("map").set("key", nested)),
+      captureTransaction(author, () => author.getMap("map").delete("key")),
+      captureTransaction(author, () => author.getText().insert(0, "typed")),
+    ];
+    await sendInBackground(new FixedStore(getDocumentId(), [updates]));
+    text = await readStoredText();
+  });
+  test.fails("a client without the document sends the queue", () => expect(text).toBe("typed"));
+});
+
+describe("a cache is older than a stored deletion", () => {
+  beforeEach(async () => {
+    const { doc: author, provider: authorProvider } = openEditor();
+    author.getArray("list").push([new Y.Text("deleted")]);
+    await authorProvider.waitSaved();
+    authorProvider.disconnect();
+    const doc = new Y.Doc();
+    Y.applyUpdate(doc, Y.encodeStateAsUpdate(author), "cache");
+    const replacement = captureTransaction(author, () => {
+      author.getArray("list").delete(0);
+      author.getArray("list").push([new Y.Text("replacement")]);
+    });
+    const store = new FixedStore(getDocumentId(), [[replacement]]);
+    const client = createClient({ sites: [], store });
+    const provider = new YjsProvider(client, getDocumentId(), doc);
+    await expect.poll(() => provider.state.pendingCount).toBe(1);
+    doc.getArray<Y.Text>("list").get(0).insert(0, "typed ");
+    client.setSites(selectSite(getCluster()));
+    await provider.waitSaved();
+    text = doc.getArray("list").toJSON().join();
+    doc.destroy();
+  });
+  test.fails("what is typed before the sync is kept", () => expect(text).toContain("typed"));
+});
