@@ -15,7 +15,7 @@
 | Keep every window, and count it toward the size limit | A document would become unwritable after about a million sessions, and nothing could shrink it. |
 | Keep every window, outside the size limit | Chosen. |
 
-Documents of disk format 3 have already forgotten clients. Their logs still name each edit's author, so the owner rebuilds the windows backward from the expiry watermark to the snapshot, and lowers the watermark with each step. That needs no cursor, and a backup needs no new field for it. The first version refused requests meanwhile with `overloaded`, which the owner's own node passes to the client. They now wait, and are redirected.
+Documents of disk format 3 have already forgotten clients. Their logs still name each edit's author, so the owner rebuilds the windows backward from the expiry watermark to the snapshot, and lowers the watermark with each step. That needs no cursor, and a backup needs no new field for it. The first version refused requests meanwhile with `overloaded`, which the owner's own node passes to the client. They now wait, and are redirected. [The steps are pipelined](bug-window-rebuild-blocks-new-clients.md).
 
 **Cost.** A past client takes about 100 bytes on each replica for ever. A 5-byte document whose clients wrote 256 edits each moves to three new replicas with 8 MB in 1.6 s after 20,000 clients, and with 39 MB in 3.4 s after 100,000 (one run each). Expiry had kept that near 10 MB. Disk format 4 and wire format 3 make the upgrade a full stop.
 

@@ -87,6 +87,9 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	if failure := s.checkNewEdit(author, clientSeq, request); failure != nil {
 		return 0, failure
 	}
+	if failure := s.clients.checkAliasStart(author, clientSeq, data, request); failure != nil {
+		return 0, failure
+	}
 	if failure := s.checkEdit(data, request); failure != nil {
 		return 0, failure
 	}

@@ -33,8 +33,14 @@ func (t *clientTable) hasAlias(request *wire.Append) bool {
 		t.findClient(service.MakeAlias(request.ClientId, request.Subject)).getNextClientSeq() > 1
 }
 
-// The edits that a client ID had before a subject claimed it are shared: any subject may have written them. A
-// session that now needs an alias may still repeat them, and its alias then starts at the client_seq after them.
+// The edits that a client ID had before a subject claimed it are shared, because they name no author. A session
+// that now needs an alias may still repeat them, and its alias then starts at the client_seq after them.
+
+// canRepeatSharedEdits reports whether request, whose author is an alias, continues the numbering of the shared edits.
+// A subject does so only if it has the ack of an earlier edit. Otherwise it numbers its own edits from 1.
+func canRepeatSharedEdits(author *client, request *wire.Append) bool {
+	return author.id != request.ClientId && (request.Subject == "" || request.IsFirstUnacknowledged && request.FirstClientSeq > 1)
+}
 
 func (c *client) getSharedClientSeq() uint64 {
 	if c.subject == "" {
@@ -46,27 +52,42 @@ func (c *client) getSharedClientSeq() uint64 {
 // findSharedSeq answers a retry of a shared edit. It returns neither a seq nor an error if the edit is one for
 // the window of author.
 func (t *clientTable) findSharedSeq(author *client, clientSeq uint64, data []byte, request *wire.Append) (uint64, *wire.Error) {
-	if author.id == request.ClientId {
+	if !canRepeatSharedEdits(author, request) {
 		return 0, nil
 	}
-	original, hasWindow := t.findClient(request.ClientId), author.getNextClientSeq() > 1
-	// The alias has the receipt, or has not reached clientSeq.
-	if clientSeq > original.getSharedClientSeq() || hasWindow && clientSeq+uint64(len(author.receipts)) >= author.getNextClientSeq() {
+	original := t.findClient(request.ClientId)
+	sharedClientSeq := original.getSharedClientSeq()
+	// An alias whose receipts do not follow the shared edits may have an edit of its own under clientSeq.
+	if nextClientSeq := author.getNextClientSeq(); clientSeq > sharedClientSeq ||
+		nextClientSeq > 1 && nextClientSeq-uint64(len(author.receipts)) != sharedClientSeq+1 {
 		return 0, nil
 	}
-	seq, failure := findRetriedSeq(original, clientSeq, data)
-	// A subject with other bytes has only chosen the same ID, and numbers its edits from 1.
-	if failure != nil && (hasWindow || request.Subject != "" && failure.Code == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED) {
-		return 0, nil
-	}
-	return seq, failure
+	return findRetriedSeq(original, clientSeq, data)
 }
 
-// continuesSharedEdits reports whether the edit clientSeq starts the alias author after the shared edits. It must not
-// have overtaken the first edit of a subject that has only chosen the same ID.
+// continuesSharedEdits reports whether the edit clientSeq starts the alias author after the shared edits.
 func (t *clientTable) continuesSharedEdits(author *client, clientSeq uint64, request *wire.Append) bool {
-	return author.id != request.ClientId && (request.IsFirstUnacknowledged || request.FirstClientSeq < clientSeq) &&
-		clientSeq == t.findClient(request.ClientId).getSharedClientSeq()+1
+	return canRepeatSharedEdits(author, request) && clientSeq == t.findClient(request.ClientId).getSharedClientSeq()+1
+}
+
+// checkAliasStart refuses the first edit of the alias author if it may be either a new edit or the retry of a shared one.
+// That depends on what earlier releases did not store: the first one any subject, and the second one sharedClientSeq.
+func (t *clientTable) checkAliasStart(author *client, clientSeq uint64, data []byte, request *wire.Append) *wire.Error {
+	mayBeFirstRelease := request.KnownSeq == nil && !request.IsFirstUnacknowledged
+	if author.id == request.ClientId || author.getNextClientSeq() > 1 || request.Subject != "" && !mayBeFirstRelease {
+		return nil
+	}
+	original := t.findClient(request.ClientId)
+	mayBeShared := clientSeq <= original.getSharedClientSeq() || original.isSharedUnknown && clientSeq < original.appliedClientSeq
+	if !mayBeShared {
+		return nil
+	}
+	if _, failure := findRetriedSeq(original, clientSeq, data); failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED {
+		return nil
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED,
+		"client_id %q belongs to another subject, and the author of its client_seq %d is unknown; the edit may have been applied",
+		request.ClientId, clientSeq)
 }
 
 // getExpectedClientSeq returns the client_seq of the next edit of author. Tokens without a subject cannot be told

@@ -46,6 +46,8 @@ type client struct {
 	isActive      bool
 	// isExpirable is wire.ClientWindow.IsExpirable.
 	isExpirable bool
+	// isSharedUnknown is set if a subject claimed the window in disk format 3, which did not record sharedClientSeq.
+	isSharedUnknown bool
 	// isStored is set while the store has the window of an active client.
 	isStored bool
 }
@@ -103,7 +105,7 @@ func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
 	author.receipts = append(author.receipts, receipt{edit.Seq, xxhash.Sum64(edit.Data)})
 	author.acceptedCount++
 	if author.subject == "" && edit.Subject != "" {
-		author.sharedClientSeq = author.acceptedClientSeq
+		author.sharedClientSeq, author.isSharedUnknown = author.acceptedClientSeq, false
 	}
 	author.subject, author.acceptedClientSeq = edit.Subject, edit.ClientSeq
 }

@@ -38,6 +38,8 @@ type pipeline struct {
 	// staging is nil unless a large snapshot or edit is being written.
 	staging *staging
 	pacer   proposalPacer
+	// rebuild is nil unless requests wait for client windows to be rebuilt.
+	rebuild *windowRebuild
 	// isReservedForRestore is set from the proposal of the configuration that starts a restore's history.
 	isReservedForRestore bool
 }
@@ -163,6 +165,7 @@ func (s *Split) StopOwnership() {
 	}
 	batches, contention := s.pipeline.batches, s.pipeline.contention
 	s.pipeline.pacer.stop()
+	defer s.pipeline.stopRebuild()
 	s.pipeline = nil
 	defer contention.redirectHeld()
 	s.clients.discardAccepted()

@@ -90,7 +90,7 @@ func (s *Split) checkUnknownClient(author *client, clientSeq uint64, request *wi
 		return nil
 	case service.IsRequestClientID(author.id):
 		return newExpiryError(author, forgottenSeq)
-	case clientSeq > 1 && !request.IsFirstUnacknowledged && request.AllowsAlias:
+	case clientSeq > 1 && !request.IsFirstUnacknowledged && (request.AllowsAlias || request.RefusesAlias):
 		// The edit has overtaken an earlier one of its session, which sends it again after the gap is reported.
 		return nil
 	case clientSeq > 1 && !s.canResumeWindow(author, request):

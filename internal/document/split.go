@@ -120,10 +120,10 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if command.LargeEdit != nil {
 		s.state.LargeEdits = append(s.state.LargeEdits, command.LargeEdit.CloneVT())
 	}
+	s.clients.applyRebuiltWindows(command.RebuiltClients)
 	if command.ClientRetention != nil {
 		s.clients.setRetention(command.ClientRetention.CloneVT())
 	}
-	s.clients.applyRebuiltWindows(command.RebuiltClients)
 	s.clients.counts.StartedCount += command.AnonymousCount
 	for index, edit := range command.Edits {
 		s.state.Seq++

@@ -14,7 +14,7 @@ func (c *client) buildWindow() *wire.ClientWindow {
 		olderCount--
 	}
 	window := &wire.ClientWindow{
-		LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable, SharedClientSeq: c.sharedClientSeq,
+		LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable, SharedClientSeq: c.encodeSharedSeq(),
 	}
 	window.Seqs, window.Hashes = splitReceipts(applied[olderCount:])
 	if olderCount > 0 {
@@ -25,10 +25,17 @@ func (c *client) buildWindow() *wire.ClientWindow {
 
 func (c *client) buildHistory() *wire.ClientHistory {
 	history := &wire.ClientHistory{
-		ClientId: c.id, LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable, SharedClientSeq: c.sharedClientSeq,
+		ClientId: c.id, LastClientSeq: c.appliedClientSeq, Subject: c.appliedSubject, IsExpirable: c.isExpirable, SharedClientSeq: c.encodeSharedSeq(),
 	}
 	history.Seqs, history.Hashes = splitReceipts(c.getApplied())
 	return history
+}
+
+func (c *client) encodeSharedSeq() *uint64 {
+	if c.appliedSubject == "" || c.isSharedUnknown {
+		return nil
+	}
+	return new(c.sharedClientSeq)
 }
 
 func splitReceipts(receipts []receipt) (seqs, hashes []uint64) {
@@ -55,7 +62,8 @@ func encodeRuns(receipts []receipt) (runs []uint64) {
 func (c *client) setWindow(window *wire.ClientWindow) {
 	c.appliedClientSeq, c.receipts = window.LastClientSeq, slices.Grow(c.receipts[:0], len(window.Seqs))
 	c.subject, c.appliedSubject = window.Subject, window.Subject
-	c.acceptedClientSeq, c.isExpirable, c.sharedClientSeq = window.LastClientSeq, window.IsExpirable, window.SharedClientSeq
+	c.acceptedClientSeq, c.isExpirable, c.sharedClientSeq = window.LastClientSeq, window.IsExpirable, window.GetSharedClientSeq()
+	c.isSharedUnknown = window.Subject != "" && window.SharedClientSeq == nil
 	var lastSeq uint64
 	for run := range slices.Chunk(window.OlderRuns, 2) {
 		for offset := range run[1] {

@@ -2,50 +2,94 @@ package document
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
 
 // Disk format 3 let the windows of past clients expire, although the log has their edits until a snapshot replaces
-// them. The owner rebuilds those windows, newest edits first. Each step lowers the expired watermark past the edits
-// that it has read, so any later owner can continue. Meanwhile unknown clients and snapshots wait.
+// them. The owner rebuilds those windows, newest edits first. A step that finds any also lowers the expired watermark
+// past the edits read so far, so any later owner can continue. No step waits for the commit of an earlier one.
+// Meanwhile unknown clients and snapshots wait.
 
 const (
 	// A step reads at most this much of the log, or one edit.
 	maxRebuildEditCount = 4096
 	maxRebuildBytes     = 1 << 20
+	// rebuildStepInterval leaves the event loop to other documents between two steps.
+	rebuildStepInterval = time.Millisecond
+	// The rebuild pauses while the pipeline has this many bytes, so that it does not overload the document.
+	maxRebuildPipelineBytes = 4 << 20
 )
+
+// windowRebuild is the owner's progress in a rebuild.
+type windowRebuild struct {
+	// The next step tries to read the editCount edits up to endSeq.
+	endSeq, editCount uint64
+	timer             *host.Timer
+	replies           []func(*wire.Response)
+}
 
 func (s *Split) canRebuildWindows() bool { return s.clients.getExpiredSeq() > s.state.SnapshotSeq }
 
 // redirectAfterRebuild runs the remaining steps, and then has the router send the request again. The request
 // cannot simply continue, because its checks of the fence and the history would be out of date.
 func (s *Split) redirectAfterRebuild(reply func(*wire.Response)) {
-	s.proposeRebuildStep()
-	s.awaitPipeline(waiterFunc(func(isApplied bool) {
-		if !isApplied || s.pipeline == nil || !s.canRebuildWindows() || !s.log.TryRead(func() { s.redirectAfterRebuild(reply) }) {
-			reply(replication.NewRedirect())
-		}
-	}))
+	p := s.getPipeline()
+	if p.rebuild == nil {
+		p.rebuild = &windowRebuild{endSeq: p.state.ClientRetention.Expired.Seq, editCount: maxRebuildEditCount}
+		p.rebuild.timer = s.clock.NewTimer(func() {
+			if !s.log.TryRead(s.runRebuildStep) {
+				p.stopRebuild()
+			}
+		})
+		p.rebuild.timer.RunWithin(0)
+	}
+	p.rebuild.replies = append(p.rebuild.replies, reply)
 }
 
-// proposeRebuildStep proposes the next step, unless one is in the pipeline.
-func (s *Split) proposeRebuildStep() {
-	state, endSeq := s.getPipeline().state, s.clients.getExpiredSeq()
-	if state.ClientRetention.Expired.Seq < endSeq {
+// stopRebuild redirects the requests that wait for the rebuild, if there is one.
+func (p *pipeline) stopRebuild() {
+	rebuild := p.rebuild
+	if rebuild == nil {
 		return
 	}
-	var edits []*wire.Edit
-	for editCount := min(maxRebuildEditCount, endSeq-s.state.SnapshotSeq); edits == nil; editCount = max(editCount/4, 1) {
-		edits = s.readLoggedEdits(endSeq-editCount, endSeq)
+	p.rebuild = nil
+	rebuild.timer.Stop()
+	for _, reply := range rebuild.replies {
+		reply(replication.NewRedirect())
 	}
-	command, next := s.reserveBatch(maxBatchBytes+1), s.copyRetention()
-	next.Expired = &wire.Watermark{Seq: edits[0].Seq - 1}
-	state.ClientRetention, command.ClientRetention, command.RebuiltClients = next, next, s.clients.buildMissingWindows(edits)
+}
+
+func (s *Split) runRebuildStep() {
+	p, rebuild := s.pipeline, s.pipeline.rebuild
+	if rebuild.endSeq <= s.state.SnapshotSeq {
+		s.awaitPipeline(waiterFunc(func(bool) { p.stopRebuild() }))
+		return
+	}
+	rebuild.timer.RunWithin(rebuildStepInterval)
+	if p.sizeBytes >= maxRebuildPipelineBytes {
+		return
+	}
+	editCount := min(rebuild.editCount, rebuild.endSeq-s.state.SnapshotSeq)
+	edits := s.readLoggedEdits(rebuild.endSeq-editCount, rebuild.endSeq)
+	if edits == nil {
+		rebuild.editCount = max(editCount/2, 1)
+		return
+	}
+	rebuild.endSeq, rebuild.editCount = rebuild.endSeq-editCount, min(editCount+editCount/4+1, maxRebuildEditCount)
+	histories := s.clients.buildMissingWindows(edits)
+	if len(histories) == 0 && rebuild.endSeq > s.state.SnapshotSeq {
+		return
+	}
+	command, next := s.reserveBatch(maxBatchBytes+1+len(histories)*editOverheadBytes), s.copyRetention()
+	next.Expired = &wire.Watermark{Seq: rebuild.endSeq}
+	p.state.ClientRetention, command.ClientRetention, command.RebuiltClients = next, next, histories
 }
 
 // readLoggedEdits returns the edits after the seq after up to endSeq, or nil if they exceed maxRebuildBytes.
@@ -66,37 +110,47 @@ func (s *Split) readLoggedEdits(after, endSeq uint64) (edits []*wire.Edit) {
 	return edits
 }
 
-// buildMissingWindows returns a trimmed window for each author of edits that has none.
+// buildMissingWindows returns a trimmed window for each author of edits that has none, or whose window
+// lacks its shared client_seq.
 func (t *clientTable) buildMissingWindows(edits []*wire.Edit) (histories []*wire.ClientHistory) {
-	// An author that has a window maps to nil.
 	byID := map[string]*wire.ClientHistory{}
 	for _, edit := range slices.Backward(edits) {
-		history, isSeen := byID[edit.ClientId]
-		if !isSeen && t.findClient(edit.ClientId).appliedClientSeq == 0 {
-			history = &wire.ClientHistory{ClientId: edit.ClientId, LastClientSeq: edit.ClientSeq, Subject: edit.Subject, IsExpirable: true}
-			histories = append(histories, history)
-		}
-		byID[edit.ClientId] = history
+		history := byID[edit.ClientId]
 		if history == nil {
-			continue
+			history = &wire.ClientHistory{ClientId: edit.ClientId, LastClientSeq: edit.ClientSeq, Subject: edit.Subject, IsExpirable: true}
+			histories, byID[edit.ClientId] = append(histories, history), history
 		}
 		if len(history.Seqs) < trimmedWindowSize && edit.ClientSeq == history.LastClientSeq-uint64(len(history.Seqs)) {
 			history.Seqs = slices.Insert(history.Seqs, 0, edit.Seq)
 			history.Hashes = slices.Insert(history.Hashes, 0, xxhash.Sum64(edit.Data))
 		}
-		if edit.Subject == "" && history.Subject != "" {
-			history.SharedClientSeq = max(history.SharedClientSeq, edit.ClientSeq)
+		if edit.Subject == "" && history.SharedClientSeq == nil {
+			history.SharedClientSeq = new(edit.ClientSeq)
 		}
 	}
-	return histories
+	return slices.DeleteFunc(histories, func(history *wire.ClientHistory) bool {
+		author := t.findClient(history.ClientId)
+		return author.appliedClientSeq > 0 && !author.lacksSharedClientSeq(history)
+	})
 }
 
-// applyRebuiltWindows replaces whatever this replica has not yet swept of the expired windows.
+// lacksSharedClientSeq reports whether older, which precedes the window, has the edits before its subject's claim.
+func (c *client) lacksSharedClientSeq(older *wire.ClientHistory) bool {
+	return c.isSharedUnknown && older.SharedClientSeq != nil && *older.SharedClientSeq < c.appliedClientSeq
+}
+
+// applyRebuiltWindows must run before the step lowers the watermark, which would expose the expired windows that
+// this replica has not yet swept.
 func (t *clientTable) applyRebuiltWindows(histories []*wire.ClientHistory) {
 	for _, history := range histories {
-		author := t.loadClient(history.ClientId)
-		author.setHistory(history)
-		t.counts.PermanentBytes += author.getPermanentBytes()
-		t.activateClient(author)
+		switch author := t.findClient(history.ClientId); {
+		case author.appliedClientSeq == 0:
+			author.setHistory(history)
+			t.counts.PermanentBytes += author.getPermanentBytes()
+			t.activateClient(author)
+		case author.lacksSharedClientSeq(history):
+			author.sharedClientSeq, author.isSharedUnknown = *history.SharedClientSeq, false
+			t.activateClient(author)
+		}
 	}
 }

@@ -1056,8 +1056,8 @@ type ClientWindow struct {
 	OlderRuns []uint64 `protobuf:"varint,6,rep,packed,name=older_runs,json=olderRuns,proto3" json:"older_runs,omitempty"`
 	// The hash of the first edit in older_runs, or 0.
 	FirstHash uint64 `protobuf:"fixed64,7,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
-	// The last client_seq that was applied without a subject, if subject is set.
-	SharedClientSeq uint64 `protobuf:"varint,8,opt,name=shared_client_seq,json=sharedClientSeq,proto3" json:"shared_client_seq,omitempty"`
+	// The last client_seq that was applied without a subject, if subject is set. Disk format 3 did not record it.
+	SharedClientSeq *uint64 `protobuf:"varint,8,opt,name=shared_client_seq,json=sharedClientSeq,proto3,oneof" json:"shared_client_seq,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1142,8 +1142,8 @@ func (x *ClientWindow) GetFirstHash() uint64 {
 }
 
 func (x *ClientWindow) GetSharedClientSeq() uint64 {
-	if x != nil {
-		return x.SharedClientSeq
+	if x != nil && x.SharedClientSeq != nil {
+		return *x.SharedClientSeq
 	}
 	return 0
 }
@@ -1381,7 +1381,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"owner_site\x18\x02 \x01(\tR\townerSite\"\x89\x02\n" +
+	"owner_site\x18\x02 \x01(\tR\townerSite\"\xa4\x02\n" +
 	"\fClientWindow\x12&\n" +
 	"\x0flast_client_seq\x18\x01 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x02 \x03(\x04R\x04seqs\x12\x16\n" +
@@ -1391,8 +1391,9 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
 	"older_runs\x18\x06 \x03(\x04R\tolderRuns\x12\x1d\n" +
 	"\n" +
-	"first_hash\x18\a \x01(\x06R\tfirstHash\x12*\n" +
-	"\x11shared_client_seq\x18\b \x01(\x04R\x0fsharedClientSeq\"D\n" +
+	"first_hash\x18\a \x01(\x06R\tfirstHash\x12/\n" +
+	"\x11shared_client_seq\x18\b \x01(\x04H\x00R\x0fsharedClientSeq\x88\x01\x01B\x14\n" +
+	"\x12_shared_client_seq\"D\n" +
 	"\rInitialShards\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06shards\"\xe0\x01\n" +
 	"\fRetainedCopy\x12\x1d\n" +
@@ -1474,6 +1475,7 @@ func file_bivane_disk_v1_disk_proto_init() {
 	}
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_request_proto_init()
+	file_bivane_disk_v1_disk_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

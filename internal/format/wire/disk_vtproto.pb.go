@@ -355,7 +355,6 @@ func (m *ClientWindow) CloneVT() *ClientWindow {
 	r.Subject = m.Subject
 	r.IsExpirable = m.IsExpirable
 	r.FirstHash = m.FirstHash
-	r.SharedClientSeq = m.SharedClientSeq
 	if rhs := m.Seqs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -370,6 +369,10 @@ func (m *ClientWindow) CloneVT() *ClientWindow {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OlderRuns = tmpContainer
+	}
+	if rhs := m.SharedClientSeq; rhs != nil {
+		tmpVal := *rhs
+		r.SharedClientSeq = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1454,8 +1457,8 @@ func (m *ClientWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SharedClientSeq != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedClientSeq))
+	if m.SharedClientSeq != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SharedClientSeq))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -2150,8 +2153,8 @@ func (m *ClientWindow) SizeVT() (n int) {
 	if m.FirstHash != 0 {
 		n += 9
 	}
-	if m.SharedClientSeq != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedClientSeq))
+	if m.SharedClientSeq != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SharedClientSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4988,7 +4991,7 @@ func (m *ClientWindow) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SharedClientSeq", wireType)
 			}
-			m.SharedClientSeq = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4998,11 +5001,12 @@ func (m *ClientWindow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SharedClientSeq |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.SharedClientSeq = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

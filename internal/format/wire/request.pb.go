@@ -2151,7 +2151,7 @@ type ClientHistory struct {
 	Hashes          []uint64               `protobuf:"fixed64,4,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	Subject         string                 `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
 	IsExpirable     bool                   `protobuf:"varint,6,opt,name=is_expirable,json=isExpirable,proto3" json:"is_expirable,omitempty"`
-	SharedClientSeq uint64                 `protobuf:"varint,7,opt,name=shared_client_seq,json=sharedClientSeq,proto3" json:"shared_client_seq,omitempty"`
+	SharedClientSeq *uint64                `protobuf:"varint,7,opt,name=shared_client_seq,json=sharedClientSeq,proto3,oneof" json:"shared_client_seq,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2229,8 +2229,8 @@ func (x *ClientHistory) GetIsExpirable() bool {
 }
 
 func (x *ClientHistory) GetSharedClientSeq() uint64 {
-	if x != nil {
-		return x.SharedClientSeq
+	if x != nil && x.SharedClientSeq != nil {
+		return *x.SharedClientSeq
 	}
 	return 0
 }
@@ -3493,15 +3493,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06Backup\x12+\n" +
 	"\x0fafter_client_id\x18\x01 \x01(\tH\x00R\rafterClientId\x88\x01\x01\x12$\n" +
 	"\x0emax_size_bytes\x18\x02 \x01(\x04R\fmaxSizeBytesB\x12\n" +
-	"\x10_after_client_id\"\xe9\x01\n" +
+	"\x10_after_client_id\"\x84\x02\n" +
 	"\rClientHistory\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12&\n" +
 	"\x0flast_client_seq\x18\x02 \x01(\x04R\rlastClientSeq\x12\x12\n" +
 	"\x04seqs\x18\x03 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\x06R\x06hashes\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\tR\asubject\x12!\n" +
-	"\fis_expirable\x18\x06 \x01(\bR\visExpirable\x12*\n" +
-	"\x11shared_client_seq\x18\a \x01(\x04R\x0fsharedClientSeq\"\x90\x02\n" +
+	"\fis_expirable\x18\x06 \x01(\bR\visExpirable\x12/\n" +
+	"\x11shared_client_seq\x18\a \x01(\x04H\x00R\x0fsharedClientSeq\x88\x01\x01B\x14\n" +
+	"\x12_shared_client_seq\"\x90\x02\n" +
 	"\fDocumentPart\x127\n" +
 	"\aclients\x18\x01 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x124\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12*\n" +
@@ -3795,6 +3796,7 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[22].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

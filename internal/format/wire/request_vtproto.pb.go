@@ -662,7 +662,6 @@ func (m *ClientHistory) CloneVT() *ClientHistory {
 	r.LastClientSeq = m.LastClientSeq
 	r.Subject = m.Subject
 	r.IsExpirable = m.IsExpirable
-	r.SharedClientSeq = m.SharedClientSeq
 	if rhs := m.Seqs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -672,6 +671,10 @@ func (m *ClientHistory) CloneVT() *ClientHistory {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Hashes = tmpContainer
+	}
+	if rhs := m.SharedClientSeq; rhs != nil {
+		tmpVal := *rhs
+		r.SharedClientSeq = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2783,8 +2786,8 @@ func (m *ClientHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SharedClientSeq != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedClientSeq))
+	if m.SharedClientSeq != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SharedClientSeq))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -4586,8 +4589,8 @@ func (m *ClientHistory) SizeVT() (n int) {
 	if m.IsExpirable {
 		n += 2
 	}
-	if m.SharedClientSeq != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedClientSeq))
+	if m.SharedClientSeq != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SharedClientSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9186,7 +9189,7 @@ func (m *ClientHistory) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SharedClientSeq", wireType)
 			}
-			m.SharedClientSeq = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9196,11 +9199,12 @@ func (m *ClientHistory) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SharedClientSeq |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.SharedClientSeq = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

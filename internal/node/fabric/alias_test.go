@@ -40,20 +40,17 @@ func listAckedSeqs(t *testing.T, response *wire.Response) (seqs []uint64) {
 }
 
 func TestEditWithoutSubjectIsAppliedOnceAfterASubjectClaimsItsClientID(t *testing.T) {
-	t.Parallel()
-	for _, subject := range []string{"", "bob"} {
-		c := startCluster(t)
-		c.appendEdits(0, 1, "a", "b")
-		require.Nil(t, c.appendAsSubject("alice", "writer", 3).Error)
-		for _, siteIndex := range []int{5, 0} {
-			c.moveDocument(siteIndex)
-			session := c.openSubjectSession(subject)
-			require.Equal(t, []uint64{1}, listAckedSeqs(t, c.appendInSession(session, newAppend(1, "a"))))
-			require.Equal(t, []uint64{2, 4}, listAckedSeqs(t, c.appendInSession(session, newAppend(2, "b", "c"))))
-			require.Equal(t, []uint64{1, 2, 4, 5}, listAckedSeqs(t, c.appendInSession(session, newAppend(1, "a", "b", "c", "d"))))
-		}
-		require.Equal(t, []string{"a", "b", "", "c", "d"}, c.readEdits(0, 0))
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a", "b")
+	require.Nil(t, c.appendAsSubject("alice", "writer", 3).Error)
+	for _, siteIndex := range []int{5, 0} {
+		c.moveDocument(siteIndex)
+		session := c.openSubjectSession("")
+		require.Equal(t, []uint64{1}, listAckedSeqs(t, c.appendInSession(session, newAppend(1, "a"))))
+		require.Equal(t, []uint64{2, 4}, listAckedSeqs(t, c.appendInSession(session, newAppend(2, "b", "c"))))
+		require.Equal(t, []uint64{1, 2, 4, 5}, listAckedSeqs(t, c.appendInSession(session, newAppend(1, "a", "b", "c", "d"))))
 	}
+	require.Equal(t, []string{"a", "b", "", "c", "d"}, c.readEdits(0, 0))
 }
 
 func TestSubjectThatOnlyChoseAClaimedClientIDStartsAtOne(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -142,4 +143,70 @@ func TestAliasOutlivesTheForgottenWindowOfItsClientID(t *testing.T) {
 	retry := newKnowingAppend("taken", 1, 10)
 	retry.Subject, retry.AllowsAlias = "alice", true
 	c.requireSeq(11, retry)
+}
+
+func TestRebuiltWindowKeepsSharedEditsOfAnEarlierStep(t *testing.T) {
+	c := newSizedCluster(t, 4, 3)
+	edits := []*wire.Edit{{ClientId: "writer", ClientSeq: 1, Data: []byte("a")}}
+	for index := range uint64(9000) {
+		edits = append(edits, &wire.Edit{ClientId: "other", ClientSeq: index + 1})
+	}
+	c.restoreForgottenClients(0, append(edits, &wire.Edit{ClientId: "writer", ClientSeq: 2, Subject: "alice"}))
+	for _, siteIndex := range []int{0, 3} {
+		c.moveDocument(siteIndex)
+		failure := c.appendInSession(c.openSubjectSession(""), newAppend(1, "a")).Error
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, failure.GetCode())
+		require.EqualValues(t, 2, failure.NextClientSeq)
+	}
+}
+
+func TestOvertakingAppendThatRefusesAliasFindsAGap(t *testing.T) {
+	c := newSizedCluster(t, 3, 3)
+	c.restoreForgottenClients(10, nil)
+	overtaking := newKnowingAppend("new", 2, 10)
+	overtaking.IsFirstUnacknowledged, overtaking.RefusesAlias = false, true
+	c.requireCode(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, overtaking)
+	c.requireSeq(11, newKnowingAppend("new", 1, 10))
+	c.requireSeq(12, overtaking)
+}
+
+func TestRebuildOfALongLogTakesFewRoundTrips(t *testing.T) {
+	const editCount = 600
+	for name, getAuthor := range map[string]func(uint64) (string, uint64){
+		"one client":   func(index uint64) (string, uint64) { return "first", index + 1 },
+		"many clients": func(index uint64) (string, uint64) { return fmt.Sprint(index), 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSizedCluster(t, 3, 3)
+			parts, data := []*wire.DocumentPart{{ExpiredSeq: editCount}}, slices.Repeat([]byte("x"), 70<<10)
+			for index := range uint64(editCount) {
+				edit := &wire.Edit{Seq: index + 1, Data: data}
+				edit.ClientId, edit.ClientSeq = getAuthor(index)
+				parts = append(parts, &wire.DocumentPart{Edits: []*wire.Edit{edit}})
+			}
+			c.restoreParts(parts...)
+			measureAppend := func(expectedSeq uint64) time.Duration {
+				startedAt := c.Now()
+				c.requireSeq(expectedSeq, newPlainAppend(fmt.Sprint("new", expectedSeq), 1))
+				return c.Now() - startedAt
+			}
+			rebuildDuration := measureAppend(editCount + 1)
+			require.Less(t, rebuildDuration, 300*time.Millisecond+5*measureAppend(editCount+2))
+			clientID, clientSeq := getAuthor(0)
+			require.NotNil(t, c.submitAppend(0, newPlainAppend(clientID, clientSeq)).Error)
+		})
+	}
+}
+
+func TestBackupKeepsTheSeqUpToWhichClientsAreForgotten(t *testing.T) {
+	c := newSizedCluster(t, 3, 3)
+	c.restoreForgottenClients(10, nil)
+	c.requireSeq(11, newKnowingAppend("recent", 1, 10))
+	c.copyThroughBackup()
+	submitToCopy := func(edits *wire.Append) *wire.Response {
+		return c.Submit(c.Nodes()[0], "copy/"+documentID, newAppendRequest(edits))
+	}
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED, submitToCopy(newKnowingAppend("idle", 1, 9)).Error.GetCode())
+	require.Equal(t, []uint64{11}, listAckedSeqs(t, submitToCopy(newKnowingAppend("recent", 1, 0))))
+	require.Equal(t, []uint64{12}, listAckedSeqs(t, submitToCopy(newKnowingAppend("idle", 2, 10))))
 }
