@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -66,6 +67,7 @@ It stays draining, also after a restart or Ctrl-C, until it is removed or --canc
 }
 
 func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.Target) error {
+	lowestCount := uint32(math.MaxUint32)
 	return followProgress(command, client, url.Values{"site": {target.Site}, "fresh": {"false"}}, func(status *wire.ClusterStatus) (string, error) {
 		isTarget := func(node *wire.NodeStatus) bool { return operations.MatchesTarget(target, node.Site, node.Name) }
 		if !slices.ContainsFunc(status.Nodes, isTarget) {
@@ -88,6 +90,32 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 		if replicaCount == 0 {
 			return "", nil
 		}
-		return fmt.Sprintf("Replicas left on %s: %d", operations.DescribeTarget(target), replicaCount), nil
+		line := fmt.Sprintf("Replicas left on %s: %d", operations.DescribeTarget(target), replicaCount)
+		if replicaCount < lowestCount {
+			lowestCount = replicaCount
+			return line, nil
+		}
+		if obstacle := findDrainObstacle(command, client); obstacle != "" {
+			return line, fmt.Errorf("%s stays draining, but its last %d replicas do not move, and %s",
+				operations.DescribeTarget(target), replicaCount, obstacle)
+		}
+		return line, nil
 	})
+}
+
+// findDrainObstacle returns a fault of the cluster that can stop a drain, or "" if none is known.
+func findDrainObstacle(command *cobra.Command, client admin.Client) string {
+	status := &wire.ClusterStatus{}
+	switch err := callAdmin(command.Context(), client, http.MethodGet, admin.PathStatus+"?fresh=false", nil, status); {
+	case err != nil:
+		return fmt.Sprintf("the cluster's status is unknown: %v", err)
+	case status.UsableFailureDomains < status.TargetReplicas:
+		return fmt.Sprintf("only %d failure domains take replicas, while each document needs %d: start the unreachable nodes, or add a site",
+			status.UsableFailureDomains, status.TargetReplicas)
+	case status.UnavailableSplits > status.UnreachableDocuments:
+		// An unreachable document has no replica on a node that answers.
+		return fmt.Sprintf("%d splits or home shards have no quorum: `bivane status` lists them", status.UnavailableSplits)
+	default:
+		return ""
+	}
 }

@@ -40,6 +40,18 @@ func TestWaitEndsOnlyWithProofOrANamedCause(t *testing.T) {
 	}
 	partial, noQuorum := &wire.ClusterStatus{Partial: true}, &wire.ClusterStatus{UnderReplicatedSplits: 2, UnavailableSplits: 2}
 	otherNode := &wire.ClusterStatus{Nodes: []*wire.NodeStatus{{Site: "paris", Name: "paris-1", Draining: true}}}
+	newDrainStatus := func(replicaCount, unavailableCount, usableDomainCount uint32) *wire.ClusterStatus {
+		return &wire.ClusterStatus{
+			Nodes:             []*wire.NodeStatus{{Site: "paris", Name: "paris-2", Draining: true, Replicas: replicaCount}},
+			UnavailableSplits: unavailableCount, UsableFailureDomains: usableDomainCount, TargetReplicas: 3,
+		}
+	}
+	var slowDrain, drainBesideOutage []*wire.ClusterStatus
+	for index := range uint32(101) {
+		slowDrain = append(slowDrain, newDrainStatus(1, 0, 3))
+		drainBesideOutage = append(drainBesideOutage, newDrainStatus(100-index, 1, 3))
+	}
+	slowDrain = append(slowDrain, newDrainStatus(0, 0, 3))
 	for name, test := range map[string]struct {
 		wait          func(*cobra.Command, admin.Client) error
 		statuses      []*wire.ClusterStatus
@@ -50,6 +62,10 @@ func TestWaitEndsOnlyWithProofOrANamedCause(t *testing.T) {
 		"quorum that returns":     {waitForRepair, []*wire.ClusterStatus{noQuorum, noQuorum, {}}, ""},
 		"quorum that stays lost":  {waitForRepair, []*wire.ClusterStatus{noQuorum}, "bivane revive"},
 		"drain of an absent node": {waitForDrain, []*wire.ClusterStatus{otherNode}, "no longer lists"},
+		"drain without a quorum":  {waitForDrain, []*wire.ClusterStatus{newDrainStatus(5, 1, 3)}, "have no quorum"},
+		"drain without a domain":  {waitForDrain, []*wire.ClusterStatus{newDrainStatus(5, 0, 2)}, "2 failure domains"},
+		"slow drain":              {waitForDrain, slowDrain, ""},
+		"drain beside an outage":  {waitForDrain, drainBesideOutage, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
