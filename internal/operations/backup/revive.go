@@ -85,6 +85,14 @@ func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) er
 	if len(documentKeys) > 0 {
 		return inspectKeys(documentKeys)
 	}
+	// The node answers when the revived home shards have their documents again, or says why they may not.
+	listed, err := c.listSites(ctx)
+	if err != nil {
+		return err
+	}
+	if listed.ListingGap != "" {
+		c.addFailure("documents may be missing, because " + listed.ListingGap)
+	}
 	return c.visitDocuments(ctx, Partition{Count: 1}, inspectGroup)
 }
 
