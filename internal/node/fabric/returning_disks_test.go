@@ -12,7 +12,6 @@ import (
 	"github.com/bivane/fabric/internal/operations"
 )
 
-// This follows the runbook for BivaneDocumentsUnreachable.
 func TestOriginalDisksReturnAfterARevivalIfEachNodeIsDrainedFirst(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "a")
@@ -59,4 +58,32 @@ func TestOriginalDisksReturnAfterARevivalIfEachNodeIsDrainedFirst(t *testing.T) 
 		return status.UnavailableSplits+status.UnderReplicatedSplits == 0
 	})
 	require.Equal(t, []string{"a"}, c.readEdits(6, 0))
+}
+
+// This follows "Return the original disks" in docs/runbooks.md.
+func TestOriginalDisksReturnOneAtATimeWithEditsThatTheSurvivorMissed(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Second)
+	emptied, survivor := c.listHolders()[:2], c.listHolders()[2]
+	survivor.Crash()
+	c.appendEdits(0, 2, "b")
+	var images []world.Image
+	for _, node := range emptied {
+		node.Crash()
+		images = append(images, node.Disk.CopyImage())
+		node.Disk.Wipe()
+		node.Start()
+	}
+	survivor.Start()
+	c.RunFor(20 * time.Second)
+	require.Positive(t, c.collectStatus().UnavailableSplits)
+	for index, node := range emptied {
+		node.Disk.RollBack(images[index])
+		node.Start()
+		c.RunFor(30 * time.Second)
+	}
+	status := c.collectStatus()
+	require.Zero(t, status.UnavailableSplits+status.UnderReplicatedSplits)
+	require.Equal(t, []string{"a", "b"}, c.readEdits(6, 0))
 }
