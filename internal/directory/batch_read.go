@@ -8,7 +8,33 @@ import (
 
 // ReadHomeShardBatch reads the registered records of documents that have one home shard, linearizably.
 // Unless it fails, done receives one result for each of items, as wire.ShardBatchRead describes.
+//
+// A revived shard may lack a document whose disks were away while the nodes registered theirs again. This node's
+// records are therefore written to it first, so that no replica recovers while its ID is free (I6).
 func (d *Directory) ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
+	d.readBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
+		// An old disk may learn of the revival only with this reply.
+		if failure != nil || !d.HasRevivedHomeShard(items[0].Key) {
+			done(records, failure)
+			return
+		}
+		command := &wire.ShardCommand{}
+		for _, item := range items {
+			if state := d.engine.FindState(item.Key); state != nil {
+				command.Updates = append(command.Updates, &wire.KeyedRecord{Key: item.Key, Record: state.Record})
+			}
+		}
+		d.writeHomeShard(items[0].Key, command, func(_ *wire.Record, failure *wire.Error) {
+			if failure != nil {
+				done(nil, failure)
+			} else {
+				d.readBatch(items, done)
+			}
+		})
+	})
+}
+
+func (d *Directory) readBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
 	request := &wire.Request{Operation: &wire.Request_ShardBatchRead{ShardBatchRead: &wire.ShardBatchRead{Items: items}}}
 	d.router.Submit(location.HomeShardKey(items[0].Key), request, func(response *wire.Response, _ *link.Peer) {
 		done(response.Listing.GetRecords(), response.Error)

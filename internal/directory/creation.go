@@ -41,7 +41,7 @@ func (d *Directory) CreateDocument(creation routing.Creation, done func(*wire.Re
 			fail(err)
 			return
 		}
-		group := &wire.KeyedRecord{Key: creation.Key, Record: location.NewRecord(d.env.NewID(), members)}
+		group := &wire.KeyedRecord{Key: creation.Key, Record: d.newFirstRecord(creation.Key, members)}
 		group.Record.Configuration.CreatedByRestore = creation.Creator.GetRestore() != nil
 		group.Record.Configuration.RequestId = creation.Creator.GetRequestId()
 		// The next attempt chooses another node in place of one whose disk has stalled.

@@ -18,28 +18,50 @@ const (
 	storedRetryDelay     = 200 * time.Millisecond
 )
 
+// recordScan visits keys from startKey in order, while visit returns true. record is nil unless it is to be published.
+type recordScan func(startKey string, visit func(key string, record *wire.Record) bool)
+
 // PublishStoredRecords calls done when the home shards have committed the configuration of every document that
 // this node stores, or a later one. It needs neither an owner nor a recovery, because a stored record is committed.
 func (d *Directory) PublishStoredRecords(done func()) {
-	d.scanStoredRecords("", nil, func(_ string, state *wire.ReplicaState) bool {
+	d.scanStoredRecords("", nil, d.newReplicaScan(func(_ string, state *wire.ReplicaState) bool {
 		// The creation has registered the configuration with index 1.
 		return state.Record.Configuration.Index > 1 && !replication.IsPublished(state)
-	}, done)
+	}), done)
 }
 
 // RepublishStoredRecords is PublishStoredRecords for the documents of some home shards, which may have lost
-// what they had committed.
+// what they had committed. It includes the deleted ones, of which only forwarding pointers remain.
 func (d *Directory) RepublishStoredRecords(hasShardKey map[string]bool, done func()) {
-	d.scanStoredRecords("", nil, func(key string, _ *wire.ReplicaState) bool { return hasShardKey[location.HomeShardKey(key)] }, done)
+	scanReplicas := d.newReplicaScan(func(key string, _ *wire.ReplicaState) bool { return hasShardKey[location.HomeShardKey(key)] })
+	scanDeletions := func(startKey string, visit func(string, *wire.Record) bool) {
+		d.engine.ScanForwardingPointers(startKey, func(key string, pointer *wire.Record) bool {
+			if !pointer.Configuration.Deleted || !hasShardKey[location.HomeShardKey(key)] {
+				pointer = nil
+			}
+			return visit(key, pointer)
+		})
+	}
+	// The pointers go last, because a replica may become one meanwhile.
+	d.scanStoredRecords("", nil, scanReplicas, func() { d.scanStoredRecords("", nil, scanDeletions, done) })
 }
 
-func (d *Directory) scanStoredRecords(
-	startKey string, updates []*wire.KeyedRecord, isSelected func(key string, state *wire.ReplicaState) bool, done func(),
-) {
+func (d *Directory) newReplicaScan(isSelected func(key string, state *wire.ReplicaState) bool) recordScan {
+	return func(startKey string, visit func(string, *wire.Record) bool) {
+		d.engine.ScanStates(startKey, func(key string, state *wire.ReplicaState) bool {
+			if location.IsShardKey(key) || !isSelected(key, state) {
+				return visit(key, nil)
+			}
+			return visit(key, state.Record)
+		})
+	}
+}
+
+func (d *Directory) scanStoredRecords(startKey string, updates []*wire.KeyedRecord, scan recordScan, done func()) {
 	scannedCount := 0
-	d.engine.ScanStates(startKey, func(key string, state *wire.ReplicaState) bool {
-		if !location.IsShardKey(key) && isSelected(key, state) {
-			updates = append(updates, &wire.KeyedRecord{Key: key, Record: state.Record})
+	scan(startKey, func(key string, record *wire.Record) bool {
+		if record != nil {
+			updates = append(updates, &wire.KeyedRecord{Key: key, Record: record})
 		}
 		startKey = key + "\x00"
 		scannedCount++
@@ -49,9 +71,9 @@ func (d *Directory) scanStoredRecords(
 	case scannedCount < storedScanSize:
 		d.writeUpdates(updates, done)
 	case len(updates) >= maxStoredUpdateCount:
-		d.writeUpdates(updates, func() { d.scanStoredRecords(startKey, nil, isSelected, done) })
+		d.writeUpdates(updates, func() { d.scanStoredRecords(startKey, nil, scan, done) })
 	default:
-		d.env.Clock.AfterFunc(time.Millisecond, func() { d.scanStoredRecords(startKey, updates, isSelected, done) })
+		d.env.Clock.AfterFunc(time.Millisecond, func() { d.scanStoredRecords(startKey, updates, scan, done) })
 	}
 }
 

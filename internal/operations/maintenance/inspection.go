@@ -131,7 +131,7 @@ func (i *inspection) queryMembers() {
 	if i.outstandingCount > 0 {
 		return
 	}
-	if !i.hasRereadRecord && i.hasRevivedHomeShard(i.key) && i.lacksQuorumPermanently(required) {
+	if !i.hasRereadRecord && i.Directory.HasRevivedHomeShard(i.key) && i.lacksQuorumPermanently(required) {
 		i.rereadRecord()
 		return
 	}

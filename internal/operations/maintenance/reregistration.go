@@ -13,7 +13,6 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
-	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -22,9 +21,7 @@ import (
 // registers its documents again, and until all have, a record in that shard does not prove where a document is (I9).
 
 const (
-	// revivalKeyPrefix and a home shard's key name the cluster entry whose version is the shard's generation.
-	// Its value becomes reregistrationComplete when some node has found that all have finished.
-	revivalKeyPrefix       = "revival/"
+	// reregistrationComplete is the value of a revival entry once some node has found that all have finished.
 	reregistrationComplete = "1"
 	// reregisteredKeyPrefix and a node's name name the entry for the revivals after which it has registered its documents.
 	reregisteredKeyPrefix = "reregistered/"
@@ -49,8 +46,8 @@ type reregistration struct {
 func (e *Executor) FollowShardRevivals() {
 	e.reregistration.startedVersions = map[string]uint64{}
 	timer := e.Env.Clock.NewTimer(e.reregisterDocuments)
-	e.Membership.Subscribe(revivalKeyPrefix, func(*wire.ClusterEntry) { timer.RunWithin(reregistrationDelay) })
-	if revivals := e.Membership.ListEntries(revivalKeyPrefix); e.hasReregistered(e.Env.Self, digestRevivals(revivals)) {
+	e.Membership.Subscribe(directory.RevivalKeyPrefix, func(*wire.ClusterEntry) { timer.RunWithin(reregistrationDelay) })
+	if revivals := e.Membership.ListEntries(directory.RevivalKeyPrefix); e.hasReregistered(e.Env.Self, digestRevivals(revivals)) {
 		for _, entry := range revivals {
 			e.reregistration.startedVersions[entry.Key] = entry.Version
 		}
@@ -62,7 +59,7 @@ func (e *Executor) FollowShardRevivals() {
 // AnnounceShardRevival does nothing for a home shard that has never been revived.
 func (e *Executor) AnnounceShardRevival(shard *replication.Replica) {
 	if generation := shard.Configuration().Generation; generation > 0 {
-		e.Membership.MergeEntries(&wire.ClusterEntry{Key: revivalKeyPrefix + shard.Key(), Version: generation})
+		e.Membership.MergeEntries(&wire.ClusterEntry{Key: directory.RevivalKeyPrefix + shard.Key(), Version: generation})
 	}
 }
 
@@ -74,8 +71,12 @@ func isIncomplete(revival *wire.ClusterEntry) bool {
 func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, request *wire.Request) *wire.Error {
 	command := request.GetShardCommand()
 	key := cmp.Or(command.GetCreate().GetKey(), command.GetAbort().GetKey(), request.GetShardRead().GetKey())
-	if key == "" || !isIncomplete(e.Membership.GetEntry(revivalKeyPrefix+shardKey)) || shard.FindRecord(key) != nil {
+	revival := e.Membership.GetEntry(directory.RevivalKeyPrefix + shardKey)
+	if key == "" || revival == nil || shard.FindRecord(key) != nil {
 		return nil
+	}
+	if !isIncomplete(revival) {
+		return directory.CheckCreationGeneration(command.GetCreate(), revival)
 	}
 	if len(e.reregistration.waiters) == 0 {
 		e.awaitReregistration(func(error) {})
@@ -98,11 +99,11 @@ func (e *Executor) hasReregistered(node *wire.Node, digest string) bool {
 
 func (e *Executor) reregisterDocuments() {
 	state, hasShardKey := &e.reregistration, map[string]bool{}
-	for _, entry := range e.Membership.ListEntries(revivalKeyPrefix) {
+	for _, entry := range e.Membership.ListEntries(directory.RevivalKeyPrefix) {
 		if entry.Version > state.startedVersions[entry.Key] {
 			state.startedVersions[entry.Key] = entry.Version
 			if isIncomplete(entry) {
-				hasShardKey[strings.TrimPrefix(entry.Key, revivalKeyPrefix)] = true
+				hasShardKey[strings.TrimPrefix(entry.Key, directory.RevivalKeyPrefix)] = true
 			}
 		}
 	}
@@ -118,7 +119,7 @@ func (e *Executor) reregisterDocuments() {
 }
 
 func (e *Executor) announceReregistration() {
-	state, revivals := &e.reregistration, e.Membership.ListEntries(revivalKeyPrefix)
+	state, revivals := &e.reregistration, e.Membership.ListEntries(directory.RevivalKeyPrefix)
 	if !slices.ContainsFunc(revivals, isIncomplete) {
 		return
 	}
@@ -132,15 +133,11 @@ func (e *Executor) announceReregistration() {
 	e.Membership.MergeEntries(finished)
 }
 
-func (e *Executor) hasRevivedHomeShard(key string) bool {
-	return !location.IsShardKey(key) && e.Membership.GetEntry(revivalKeyPrefix+location.HomeShardKey(key)) != nil
-}
-
 // awaitReregistration reports an error unless, within reregistrationTimeout, every node that is not removed
 // has registered its documents since the last revival of a home shard.
 func (e *Executor) awaitReregistration(done func(error)) {
 	state := &e.reregistration
-	if !slices.ContainsFunc(e.Membership.ListEntries(revivalKeyPrefix), isIncomplete) {
+	if !slices.ContainsFunc(e.Membership.ListEntries(directory.RevivalKeyPrefix), isIncomplete) {
 		done(nil)
 		return
 	}
@@ -157,7 +154,7 @@ func (e *Executor) awaitReregistration(done func(error)) {
 }
 
 func (e *Executor) pollReregistration(sites []*overlay.Site, deadline time.Duration) {
-	state, revivals := &e.reregistration, e.Membership.ListEntries(revivalKeyPrefix)
+	state, revivals := &e.reregistration, e.Membership.ListEntries(directory.RevivalKeyPrefix)
 	err := e.checkReregistration(sites, revivals)
 	if state.lastError = err; err != nil && e.Env.Clock.Now() < deadline {
 		e.Env.Clock.AfterFunc(pollInterval, func() { e.pollReregistration(sites, deadline) })
