@@ -81,16 +81,19 @@ func (f *docFlags) newCommand(usage, summary string, checkArguments cobra.Positi
 	}
 }
 
+func (f *docFlags) getToken(command *cobra.Command) string {
+	if command.Flags().Changed("token") {
+		return f.token
+	}
+	return os.Getenv("BIVANE_TOKEN")
+}
+
 // connectClient fails at once if the first attempt does. Later failures cause a failover.
 func (f *docFlags) connectClient(command *cobra.Command) (*client.Client, error) {
 	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
 	config := client.Config{URLs: []string{cmp.Or(f.url, os.Getenv("BIVANE_URL"), defaultClientURL)}, OnDialError: cancel}
-	token := f.token
-	if !command.Flags().Changed("token") {
-		token = os.Getenv("BIVANE_TOKEN")
-	}
-	if token != "" {
+	if token := f.getToken(command); token != "" {
 		config.Token = func(context.Context, string) (string, error) { return token, nil }
 	}
 	var err error

@@ -7,9 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // With --lines, input is read ahead by at most this much.
@@ -90,31 +94,50 @@ func (a *lineAppender) appendFirstLine() error {
 // skipAppliedLines compares the lines before endClientSeq with the document's edits, because already_applied
 // says nothing of their bytes.
 func (a *lineAppender) skipAppliedLines(endClientSeq uint64) error {
-	clientSeq := max(1, a.options.NextClientSeq)
-	for after, hasMore := uint64(0), true; hasMore; {
-		page, err := a.readPage(client.ReadOptions{After: after, HistoryID: a.options.HistoryID})
-		if err != nil {
-			return err
-		}
-		after, a.options.HistoryID = page.GetEndSeq(after), page.HistoryId
-		hasMore = after < page.Seq
-		for _, edit := range page.Edits {
-			if edit.ClientId != a.options.ClientID || edit.ClientSeq != clientSeq {
-				continue
-			}
-			if !bytes.Equal(edit.Data, a.line) {
-				return protocol.NewError(protocol.CodeClientSeqReused, "client_seq %d was applied with other bytes than line %d", clientSeq, a.lineCount+1)
-			}
-			clientSeq++
-			if err := a.advanceLine(); err != nil || len(a.line) == 0 || clientSeq == endClientSeq {
-				a.options.NextClientSeq = clientSeq
-				return err
-			}
-		}
+	claims := jwt.MapClaims{}
+	_, _, _ = jwt.NewParser().ParseUnverified(a.getToken(a.command), claims)
+	subject, _ := claims.GetSubject() // Anything but a JWT has none.
+	a.options.NextClientSeq = max(1, a.options.NextClientSeq)
+	isDone, err := a.skipLinesOfSubjects(endClientSeq, subject)
+	if err == nil && a.lineCount == 0 && subject != "" {
+		// The subject may have continued edits that were stored without one.
+		isDone, err = a.skipLinesOfSubjects(endClientSeq, subject, "")
+	}
+	if isDone || err != nil {
+		return err
 	}
 	return protocol.NewError(protocol.CodeAlreadyApplied, "each client_seq below %d is applied, but the document no longer has those edits to "+
 		"compare with the input; if they are its lines, append the rest, from line %d, with --client-seq %d",
-		endClientSeq, uint64(a.lineCount)+endClientSeq-clientSeq+1, endClientSeq)
+		endClientSeq, uint64(a.lineCount)+endClientSeq-a.options.NextClientSeq+1, endClientSeq)
+}
+
+// skipLinesOfSubjects skips the lines that subjects have appended under the client ID, or under the alias of the first
+// subject. It reports whether it has reached endClientSeq or the end of the input.
+func (a *lineAppender) skipLinesOfSubjects(endClientSeq uint64, subjects ...string) (isDone bool, _ error) {
+	options, alias := &a.options, service.MakeAlias(a.options.ClientID, subjects[0])
+	for after, hasMore := uint64(0), true; hasMore; {
+		page, err := a.readPage(client.ReadOptions{After: after, HistoryID: options.HistoryID})
+		if err != nil {
+			return false, err
+		}
+		after, options.HistoryID = page.GetEndSeq(after), page.HistoryId
+		hasMore = after < page.Seq
+		for _, edit := range page.Edits {
+			isOwn := edit.ClientId == alias || edit.ClientId == options.ClientID && slices.Contains(subjects, edit.Subject)
+			if !isOwn || edit.ClientSeq != options.NextClientSeq {
+				continue
+			}
+			if !bytes.Equal(edit.Data, a.line) {
+				return false, protocol.NewError(protocol.CodeClientSeqReused,
+					"client_seq %d was applied with other bytes than line %d", edit.ClientSeq, a.lineCount+1)
+			}
+			options.NextClientSeq++
+			if err := a.advanceLine(); err != nil || len(a.line) == 0 || options.NextClientSeq == endClientSeq {
+				return true, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // submitLines waits for the acks of the lines that it has submitted, also if a later line fails.
