@@ -29,6 +29,8 @@ type clientTable struct {
 	active       []*client
 	byID         map[string]*client
 	inlineActive [2]*client
+	// changes is nil unless a backup needs several responses for the windows.
+	changes *clientChanges
 }
 
 type client struct {
@@ -130,6 +132,7 @@ func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable bool) {
 	}
 	t.counts.PermanentBytes += max(author.getPermanentBytes(), previousBytes) - previousBytes
 	t.unsweptEditCount++
+	t.recordChange(author.id, edit.Seq)
 }
 
 // canStartAnywhere reports whether a window of clientID may start above client_seq 1, because it continues

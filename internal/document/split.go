@@ -146,6 +146,7 @@ func (s *Split) recordEpochStart(epoch uint64, ownerSite string) {
 func (s *Split) Checkpoint() {
 	s.clients.writeWindows()
 	s.clients.sweepWindows()
+	s.clients.expireChanges(s.clock.Now())
 	s.state.AbsentClientMask = s.clients.absentMask
 	s.log.Values().Set(stateName, disk.Encode(&s.state))
 }

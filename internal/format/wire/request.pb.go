@@ -2090,12 +2090,15 @@ func (x *ShardListing) GetMore() bool {
 // the document's first page; every other has a page without content.
 type Backup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last client_id of the previous answer.
+	// The last client_id of the stored windows in the previous answers.
 	AfterClientId *string `protobuf:"bytes,1,opt,name=after_client_id,json=afterClientId,proto3,oneof" json:"after_client_id,omitempty"`
 	// If not 0, a larger document gets DOCUMENT_TOO_LARGE, before any node holds its content in memory.
-	MaxSizeBytes  uint64 `protobuf:"varint,2,opt,name=max_size_bytes,json=maxSizeBytes,proto3" json:"max_size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxSizeBytes uint64 `protobuf:"varint,2,opt,name=max_size_bytes,json=maxSizeBytes,proto3" json:"max_size_bytes,omitempty"`
+	// The previous answers have no window that lacks an edit up to this seq. The windows that have changed
+	// since then follow the stored ones, if the owner knows them.
+	ChangedAfterSeq uint64 `protobuf:"varint,3,opt,name=changed_after_seq,json=changedAfterSeq,proto3" json:"changed_after_seq,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -2138,6 +2141,13 @@ func (x *Backup) GetAfterClientId() string {
 func (x *Backup) GetMaxSizeBytes() uint64 {
 	if x != nil {
 		return x.MaxSizeBytes
+	}
+	return 0
+}
+
+func (x *Backup) GetChangedAfterSeq() uint64 {
+	if x != nil {
+		return x.ChangedAfterSeq
 	}
 	return 0
 }
@@ -2443,6 +2453,8 @@ type Response struct {
 	MoreClients       bool             `protobuf:"varint,52,opt,name=more_clients,json=moreClients,proto3" json:"more_clients,omitempty"`
 	ExpiredSeq        uint64           `protobuf:"varint,53,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
 	ExpiredRequestSeq uint64           `protobuf:"varint,58,opt,name=expired_request_seq,json=expiredRequestSeq,proto3" json:"expired_request_seq,omitempty"`
+	// For Backup: the position after these windows. Wire format 2 does not set it.
+	NextBackup *Backup `protobuf:"bytes,65,opt,name=next_backup,json=nextBackup,proto3" json:"next_backup,omitempty"`
 	// For Restore: an earlier request has written the part.
 	IsPartRepeated bool `protobuf:"varint,59,opt,name=is_part_repeated,json=isPartRepeated,proto3" json:"is_part_repeated,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2645,6 +2657,13 @@ func (x *Response) GetExpiredRequestSeq() uint64 {
 		return x.ExpiredRequestSeq
 	}
 	return 0
+}
+
+func (x *Response) GetNextBackup() *Backup {
+	if x != nil {
+		return x.NextBackup
+	}
+	return nil
 }
 
 func (x *Response) GetIsPartRepeated() bool {
@@ -3489,10 +3508,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tafter_key\x18\x01 \x01(\tR\bafterKey\"Y\n" +
 	"\fShardListing\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\arecords\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"o\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x9b\x01\n" +
 	"\x06Backup\x12+\n" +
 	"\x0fafter_client_id\x18\x01 \x01(\tH\x00R\rafterClientId\x88\x01\x01\x12$\n" +
-	"\x0emax_size_bytes\x18\x02 \x01(\x04R\fmaxSizeBytesB\x12\n" +
+	"\x0emax_size_bytes\x18\x02 \x01(\x04R\fmaxSizeBytes\x12*\n" +
+	"\x11changed_after_seq\x18\x03 \x01(\x04R\x0fchangedAfterSeqB\x12\n" +
 	"\x10_after_client_id\"\x84\x02\n" +
 	"\rClientHistory\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12&\n" +
@@ -3518,7 +3538,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xfd\a\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xb6\b\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3553,7 +3573,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\fmore_clients\x184 \x01(\bR\vmoreClients\x12\x1f\n" +
 	"\vexpired_seq\x185 \x01(\x04R\n" +
 	"expiredSeq\x12.\n" +
-	"\x13expired_request_seq\x18: \x01(\x04R\x11expiredRequestSeq\x12(\n" +
+	"\x13expired_request_seq\x18: \x01(\x04R\x11expiredRequestSeq\x127\n" +
+	"\vnext_backup\x18A \x01(\v2\x16.bivane.wire.v1.BackupR\n" +
+	"nextBackup\x12(\n" +
 	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
@@ -3756,19 +3778,20 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	10, // 40: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
 	24, // 41: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
 	26, // 42: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	12, // 43: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	31, // 44: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	39, // 45: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 46: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 47: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 48: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	32, // 49: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	34, // 50: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	25, // 43: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	12, // 44: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	31, // 45: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	39, // 46: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 47: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 48: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 49: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	32, // 50: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	34, // 51: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }

@@ -638,6 +638,7 @@ func (m *Backup) CloneVT() *Backup {
 	}
 	r := new(Backup)
 	r.MaxSizeBytes = m.MaxSizeBytes
+	r.ChangedAfterSeq = m.ChangedAfterSeq
 	if rhs := m.AfterClientId; rhs != nil {
 		tmpVal := *rhs
 		r.AfterClientId = &tmpVal
@@ -768,6 +769,7 @@ func (m *Response) CloneVT() *Response {
 	r.MoreClients = m.MoreClients
 	r.ExpiredSeq = m.ExpiredSeq
 	r.ExpiredRequestSeq = m.ExpiredRequestSeq
+	r.NextBackup = m.NextBackup.CloneVT()
 	r.IsPartRepeated = m.IsPartRepeated
 	if rhs := m.Acks; rhs != nil {
 		tmpContainer := make([]*Ack, len(rhs))
@@ -2741,6 +2743,11 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangedAfterSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedAfterSeq))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.MaxSizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSizeBytes))
 		i--
@@ -3037,6 +3044,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.NextBackup != nil {
+		size, err := m.NextBackup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.EarlyId != 0 {
 		i -= 8
@@ -4555,6 +4574,9 @@ func (m *Backup) SizeVT() (n int) {
 	if m.MaxSizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSizeBytes))
 	}
+	if m.ChangedAfterSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedAfterSeq))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4744,6 +4766,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.EarlyId != 0 {
 		n += 10
+	}
+	if m.NextBackup != nil {
+		l = m.NextBackup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.DocumentId)
 	if l > 0 {
@@ -8903,6 +8929,25 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedAfterSeq", wireType)
+			}
+			m.ChangedAfterSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedAfterSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10205,6 +10250,42 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EarlyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 65:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBackup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NextBackup == nil {
+				m.NextBackup = &Backup{}
+			}
+			if err := m.NextBackup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DocumentId", wireType)

@@ -62,12 +62,18 @@ func TestDocumentThatARestoreCreatesServesNoClientBeforeItsFirstPart(t *testing.
 }
 
 // copyThroughBackup backs the document up, and restores it under the prefix "copy/".
-func (c *cluster) copyThroughBackup() {
+func (c *cluster) copyThroughBackup() { c.copyDuringActivity(func() {}) }
+
+// copyDuringActivity is copyThroughBackup with a call of runActivity before each further page of client windows.
+func (c *cluster) copyDuringActivity(runActivity func()) {
 	t := c.t
 	var worldMutex sync.Mutex
 	callNode := func(_ context.Context, call *wire.MaintenanceCall) (result *wire.MaintenanceResult, _ error) {
 		worldMutex.Lock()
 		defer worldMutex.Unlock()
+		if windows := call.GetRequest().GetRead().GetBackup(); windows != nil && windows.AfterClientId != nil {
+			runActivity()
+		}
 		node := c.getOperatorNode()
 		node.Do(func() {
 			getFabric(node).Maintenance().Execute(call, func(actual *wire.MaintenanceResult) { result = actual })

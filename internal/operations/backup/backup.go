@@ -89,11 +89,11 @@ func (c *Cluster) copyDocument(
 	return &archive.Document{Id: documentID, Deleted: true}, nil
 }
 
-// documentCopy is one attempt to copy a document that is being edited, without state at its owner.
+// documentCopy is one attempt to copy a document that is being edited.
 //
 // It reads the client windows first and the edits afterwards. Each window is then as of some seq
-// between the first read and the last edit, and restoring the edits brings it up to date. That fails
-// only if a snapshot has replaced edits after the first read.
+// between windowSeq and the last edit, and restoring the edits brings it up to date. That fails only if
+// a snapshot has replaced edits after windowSeq, which is that of the last windows unless the owner has changed.
 type documentCopy struct {
 	cluster        *Cluster
 	key            string
@@ -108,18 +108,23 @@ type documentCopy struct {
 func (d *documentCopy) readParts(ctx context.Context) error {
 	defer func() { d.largeDocuments.Release(d.heldBytes) }()
 	response, err := d.readPage(ctx, newRead(0, &wire.Backup{}))
-	firstSeq := response.GetPage().GetSeq()
+	windowSeq, firstExpiredSeq := response.GetPage().GetSeq(), response.GetExpiredSeq()
 	for err == nil && response.MoreClients {
 		d.addPart(response)
-		next := &wire.Backup{AfterClientId: &response.Clients[len(response.Clients)-1].ClientId}
+		next := cmp.Or(response.NextBackup, &wire.Backup{AfterClientId: &response.Clients[len(response.Clients)-1].ClientId})
+		next.MaxSizeBytes = 0
 		response, err = d.readPage(ctx, newRead(0, next))
 	}
-	if max(response.GetExpiredSeq(), response.GetExpiredRequestSeq()) > firstSeq {
-		// A client that arrived after its part of the windows was read may be behind the watermark.
+	if err != nil {
+		return err
+	}
+	windowSeq = max(windowSeq, response.NextBackup.GetChangedAfterSeq())
+	// A client that arrived, or whose window was rebuilt, after its part of the windows was read may be missing.
+	if max(response.ExpiredSeq, response.ExpiredRequestSeq) > windowSeq || response.ExpiredSeq < firstExpiredSeq {
 		return errReplaced
 	}
-	for endSeq := response.GetPage().GetSeq(); err == nil; {
-		if snapshot := response.Page.Snapshot; snapshot != nil && (snapshot.Seq > firstSeq || d.document.Seq > 0) {
+	for endSeq := response.Page.Seq; err == nil; {
+		if snapshot := response.Page.Snapshot; snapshot != nil && (snapshot.Seq > windowSeq || d.document.Seq > 0) {
 			return errReplaced
 		}
 		d.addPart(response)
