@@ -25,4 +25,5 @@ A cache that differs from the document only in the fields of objects, under equa
 
 ## Test
 
-"a modified object from a cache" and the test after it in `sdk/typescript/test/yjs-ids.test.ts`.
+"a modified object from a cache" and the test after it in `sdk/typescript/test/yjs-ids.test.ts`. `yjs-false-conflicts.test.ts` compares seeded
+histories in different encodings, at a node and in a provider.

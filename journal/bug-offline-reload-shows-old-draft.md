@@ -18,13 +18,21 @@ Before the sync, the provider applied a stored queue only up to its first deleti
 A deletion of content that the stored queues themselves insert no longer waits, so a draft appears whole. If some updates must still
 wait, a queue is held back entirely when they delete any of the content that it would show.
 
+A cache that was written before the offline edits had the same effect: it showed saved content that a waiting update deletes. A queue now stores a hash
+of its author's last state vector, and all queues apply at once if the cache and their insertions together have that hash. The state vector itself was
+rejected, because it grows with every client that has ever written, and each stored batch carries the metadata.
+
+## Cost
+
+One hash of the state vector for each stored update.
+
 ## Still open
 
-A cache can be older than the store, and then shows saved content that a waiting update deletes. Text that is typed into it before the
-sync is deleted with it, as it is when another user deletes it concurrently. Applying such deletions at once is the earlier bug: the
-cache may also lack what their author saw, and an editor then deletes saved content without any user's action.
+A cache that also lacks some saved content still shows what a waiting update deletes, as does any cache with a queue of a released library. Text that is
+typed into that content before the sync is deleted with it, as it is when another user deletes it concurrently. Applying such deletions at once is the
+earlier bug: an editor then finds a parent empty, and deletes saved content without any user's action.
 
 ## Test
 
-In `sdk/typescript/test/yjs-restored.test.ts`: "an offline page shows the last state of a draft", and the two tests after it.
-The expected failure is "a cache is older than a stored deletion" in `yjs-known-issues.test.ts`.
+In `sdk/typescript/test/yjs-restored.test.ts`: "an offline page shows the last state of a draft", and the three tests after it.
+The expected failure is "a cache lacks saved content from before a stored deletion" in `yjs-known-issues.test.ts`.

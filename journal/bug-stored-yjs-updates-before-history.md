@@ -23,7 +23,7 @@ of a download are applied together with them, in one transaction.
 Checking dependencies alone is not enough. An update that only deletes names nothing but the deleted item, so it can be applied before
 the page with the sibling that its author saw. Before the sync, a queue therefore stops at its first deletion of saved content, unless its session was
 never opened and so saw nothing from the document. Storing a state vector with each update would give the exact condition, but costs
-one entry for each past author with every keystroke, and the released stores have none.
+one entry for each past author with every keystroke, and the released stores have none. A queue has only its hash.
 
 The same mistake was in the sender. It encoded a transaction while an observer's transaction had already changed the `Y.Doc`, so the
 first edit could carry a tombstone without its replacement. It now encodes all transactions of one call together.

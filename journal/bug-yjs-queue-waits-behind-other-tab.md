@@ -15,8 +15,8 @@ The sender [lets no queue overtake a refused one](bug-provider-deletion-overtake
 ## Fix
 
 A provider records the queues that it has taken into its `Y.Doc` in `QueueMetadata.adoptedClientIds`, and its queue waits only for those. A queue of a released
-library has no such list, and waits for all.
+library has no such list, and waits for all. The list also names a queue of the first release, which has no metadata and which a deletion used to overtake.
 
 ## Test
 
-"after a refused queue" in `sdk/typescript/test/yjs-background.test.ts`.
+"after a refused queue" and the test after it in `sdk/typescript/test/yjs-background.test.ts`.

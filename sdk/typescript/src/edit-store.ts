@@ -57,6 +57,8 @@ export interface QueueMetadata {
    * overtake. Without it, that may be any older queue.
    */
   adoptedClientIds?: string[];
+  /** Identifies the insertions that the YjsProvider's Y.Doc had at its last edit. */
+  stateDigest?: string;
   /** The first URL that the client was configured with. */
   url?: string;
   /** The next few of those URLs. */

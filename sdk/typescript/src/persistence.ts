@@ -88,6 +88,10 @@ export class Persistence {
     this.writer.setMetadata("ownsClientSeqs", true);
   }
 
+  recordStateDigest(stateDigest: string): void {
+    this.writer.setMetadata("stateDigest", stateDigest);
+  }
+
   recordSubject(subject: string): void {
     this.writer.setMetadata("subject", subject);
     this.subjectKnown.resolve();

@@ -23,10 +23,11 @@ export async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<v
   let { edits } = job;
   // The author has seen these updates, so its own must not overtake them. Its deletions may make them fit.
   const earlierEdits = job.failedQueues
+    .filter(({ error }) => !hasErrorCode(error, ...MERGE_REFUSALS))
     .filter(
-      ({ claimed, error }) => claimed.metadata?.yjs && !hasErrorCode(error, ...MERGE_REFUSALS),
+      ({ claimed }) =>
+        job.metadata?.adoptedClientIds?.includes(claimed.clientId) ?? claimed.metadata?.yjs,
     )
-    .filter(({ claimed }) => job.metadata?.adoptedClientIds?.includes(claimed.clientId) ?? true)
     .flatMap(({ claimed }) => claimed.edits);
   for (let batchLength = edits.length; edits.length > 0;) {
     const batch = edits.slice(0, batchLength);

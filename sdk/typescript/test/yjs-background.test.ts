@@ -7,7 +7,7 @@ import { MAX_UPLOAD_BYTES } from "../src/validation.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
-import { captureTransaction, FixedStore } from "./yjs-store.ts";
+import { captureTransaction, encodeText, FixedStore, OPENED_METADATA } from "./yjs-store.ts";
 
 const getCluster = useCluster();
 const { getDocumentId, createAdminClient, readStoredText } = useYjsDocument(getCluster);
@@ -25,11 +25,6 @@ function startSender(store: FixedStore): string[] {
 
 function appendUpdate(update: Uint8Array): Promise<unknown> {
   return createAdminClient().open(getDocumentId()).append(update);
-}
-
-function encodeText(text: string, clientID: number): Uint8Array {
-  const doc = Object.assign(new Y.Doc(), { clientID });
-  return captureTransaction(doc, () => doc.getText().insert(0, text));
 }
 
 test.each(["new", "a longer draft"])("keeps %o, whose IDs name other content", async (text) => {
@@ -115,6 +110,25 @@ test.each([
   const codes = startSender(store);
   await expect.poll(() => codes.length >= 2 || store.editCount < 2).toBe(true);
   expect(await readStoredText()).toBe(expected);
+});
+
+test("a deletion does not overtake a refused queue without metadata that it has seen", async () => {
+  const author = new Y.Doc();
+  await appendUpdate(captureTransaction(author, () => author.getText().insert(0, "original")));
+  const nested: unknown = JSON.parse("[".repeat(600) + "]".repeat(600));
+  const refused = captureTransaction(author, () => author.getMap("map").set("copy", nested));
+  const deletion = captureTransaction(author, () => author.getText().delete(0, 8));
+  const metadata = { ...OPENED_METADATA, adoptedClientIds: ["closed-0"] };
+  const store = new FixedStore(getDocumentId(), [[refused], [deletion]], metadata);
+  const claimQueues = store.claimQueues.bind(store);
+  store.claimQueues = async () =>
+    (await claimQueues()).map((claimed) =>
+      claimed.clientId === "closed-0" ? { ...claimed, metadata: undefined } : claimed,
+    );
+  await createAdminClient().compactYjsDocument(getDocumentId());
+  const codes = startSender(store);
+  await expect.poll(() => codes.length >= 2 || store.editCount < 2).toBe(true);
+  expect([await readStoredText(), store.editCount]).toEqual(["original", 2]);
 });
 
 test("sends an undone paste and the typing after it, before a paste that does not fit", async () => {

@@ -66,14 +66,15 @@ describe("a stored update has an invalid value that a later one deletes", () => 
   test.fails("a client without the document sends the queue", () => expect(text).toBe("typed"));
 });
 
-describe("a cache is older than a stored deletion", () => {
+describe("a cache lacks saved content from before a stored deletion", () => {
   beforeEach(async () => {
     const { doc: author, provider: authorProvider } = openEditor();
     author.getArray("list").push([new Y.Text("deleted")]);
-    await authorProvider.waitSaved();
-    authorProvider.disconnect();
     const doc = new Y.Doc();
     Y.applyUpdate(doc, Y.encodeStateAsUpdate(author), "cache");
+    author.getText().insert(0, "saved after the cache");
+    await authorProvider.waitSaved();
+    authorProvider.disconnect();
     const replacement = captureTransaction(author, () => {
       author.getArray("list").delete(0);
       author.getArray("list").push([new Y.Text("replacement")]);

@@ -2,11 +2,12 @@
 import * as prng from "lib0/prng";
 import { expect, onTestFinished, test } from "vitest";
 import * as Y from "yjs";
-import type { BivaneError, EditStore } from "../src/index.ts";
+import { Deferred } from "../src/async.ts";
+import type { BivaneError, EditStore, PendingEdit, QueueMetadata } from "../src/index.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
-import { captureTransaction, FixedStore, OPENED_METADATA } from "./yjs-store.ts";
+import { captureTransaction, encodeText, FixedStore, OPENED_METADATA } from "./yjs-store.ts";
 
 /** A page has at most 1 MiB. */
 const PADDING = "x".repeat(1_100_000);
@@ -194,6 +195,39 @@ test("a stored deletion of cached content waits for the content that its author 
   client.setSites(selectSite(getCluster()));
   await provider.waitSaved();
   expect(states).toEqual([["new"]]);
+});
+
+test.each([
+  ["has", "replacement"],
+  ["lacks", "deleted"],
+])("offline, a cache that %s what a stored deletion's author saw", async (state, expected) => {
+  const authorStore = new FixedStore(getDocumentId(), []);
+  const written = new Deferred<[PendingEdit[], QueueMetadata]>();
+  authorStore.createQueue = () => ({
+    addEdits: (edits, metadata) => {
+      if (edits[0]!.clientSeq === 3) written.resolve([edits, metadata]);
+      return Promise.resolve();
+    },
+    deleteEdits: async () => {},
+    release() {},
+  });
+  const author = reloadEditor(authorStore);
+  const [list, cached] = [author.doc.getArray("list"), new Y.Doc()];
+  await author.provider.waitSynced();
+  list.push(["deleted"]);
+  Y.applyUpdate(cached, Y.encodeStateAsUpdate(author.doc));
+  // The replacement does not depend on the content of another client ID.
+  Y.applyUpdate(author.doc, encodeText("other", 7));
+  if (state === "has") Y.applyUpdate(cached, Y.encodeStateAsUpdate(author.doc));
+  await author.provider.waitSaved();
+  author.client.setSites([]);
+  author.doc.transact(() => (list.delete(0), list.push(["replacement"])));
+  const [edits, metadata] = await written.promise;
+
+  const store = new FixedStore(getDocumentId(), [[edits[0]!.data]], metadata);
+  const { provider } = reloadEditor(store, [], cached);
+  await expect.poll(() => provider.state.pendingCount).toBe(1);
+  expect(cached.getArray("list").toJSON()).toEqual([expected]);
 });
 
 test("an offline page shows all updates of a session that was never opened", async () => {

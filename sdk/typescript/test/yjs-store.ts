@@ -1,4 +1,4 @@
-import type * as Y from "yjs";
+import * as Y from "yjs";
 import type { ClaimedQueue, EditQueue, EditStore, QueueMetadata } from "../src/index.ts";
 
 /** The metadata of a provider's queue, if its session was opened. */
@@ -64,4 +64,10 @@ export function captureTransaction(doc: Y.Doc, change: () => unknown): Uint8Arra
   doc.once("update", (data) => (update = data));
   doc.transact(change);
   return update;
+}
+
+/** Returns the update with which `clientID` inserts `text` into an empty Y.Doc. */
+export function encodeText(text: string, clientID: number): Uint8Array {
+  const doc = Object.assign(new Y.Doc(), { clientID });
+  return captureTransaction(doc, () => doc.getText().insert(0, text));
 }

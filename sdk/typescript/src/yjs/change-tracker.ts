@@ -1,7 +1,13 @@
 import type * as Y from "yjs";
 import type { Persistence } from "../persistence.ts";
 import { Changes } from "./id-set.ts";
-import { encodeChanges, getDocumentChanges, omitImpliedDeletions, type Update } from "./updates.ts";
+import {
+  computeStateDigest,
+  encodeChanges,
+  getDocumentChanges,
+  omitImpliedDeletions,
+  type Update,
+} from "./updates.ts";
 
 /** An update that is in the local store, and that the document may lack. */
 export interface QueuedUpdate extends Update {
@@ -30,7 +36,10 @@ export class ChangeTracker {
 
   constructor(
     private readonly doc: Y.Doc,
-    private readonly persistence?: Pick<Persistence, "recordEdit" | "recordAck">,
+    private readonly persistence?: Pick<
+      Persistence,
+      "recordEdit" | "recordAck" | "recordStateDigest"
+    >,
   ) {}
 
   get isSaved(): boolean {
@@ -113,6 +122,7 @@ export class ChangeTracker {
     const handleSaved = () => this.persistence?.recordAck(clientSeq);
     this.unqueued = new Changes();
     this.addUpdate({ data, changes, isNew, handleSaved });
+    this.persistence?.recordStateDigest(computeStateDigest(this.doc));
     this.persistence?.recordEdit({ clientSeq, data });
   }
 

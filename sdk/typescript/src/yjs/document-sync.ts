@@ -257,8 +257,7 @@ export class DocumentSync {
   ): Promise<void> | undefined {
     const updates = edits.map(({ data }) => parseUpdate(data));
     if (!updates.every((update) => update !== undefined)) return undefined;
-    const wasOpened = !metadata || metadata.historyId !== undefined;
-    const saved = this.restored.addQueue(clientId, updates, wasOpened);
+    const saved = this.restored.addQueue(clientId, updates, metadata);
     // The other queues of the store follow at once, and this one may depend on them.
     queueMicrotask(() => {
       this.isReleaseDue = true;

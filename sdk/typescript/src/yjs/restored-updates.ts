@@ -1,10 +1,17 @@
 import * as Y from "yjs";
 import { Deferred } from "../async.ts";
+import type { QueueMetadata } from "../edit-store.ts";
 import { BivaneError } from "../errors.ts";
 import type { ChangeTracker } from "./change-tracker.ts";
 import type { ConflictDetector } from "./conflicts.ts";
 import { IdSet } from "./id-set.ts";
-import { getDependencies, getDocumentChanges, hasIntegrated, type Update } from "./updates.ts";
+import {
+  computeStateDigest,
+  getDependencies,
+  getDocumentChanges,
+  hasIntegrated,
+  type Update,
+} from "./updates.ts";
 
 interface RestoredUpdate extends Update {
   dependencies: IdSet;
@@ -17,6 +24,8 @@ interface RestoredQueue {
   updates: RestoredUpdate[];
   /** The session may have received content that its queue does not contain. */
   wasOpened: boolean;
+  /** See QueueMetadata.stateDigest. */
+  stateDigest?: string;
   /** Why the synced Y.Doc cannot take the first of `updates`. */
   refusal?: BivaneError;
   saved: Deferred;
@@ -52,11 +61,18 @@ export class RestoredUpdates {
   }
 
   /** Holds at least one update of the session `clientId`, and resolves when all are saved. */
-  addQueue(clientId: string, updates: Update[], wasOpened: boolean): Promise<void> {
+  addQueue(clientId: string, updates: Update[], metadata?: QueueMetadata): Promise<void> {
+    const wasOpened = !metadata || metadata.historyId !== undefined;
     const saved = new Deferred();
     const held = updates.map((update) => ({ ...update, dependencies: getDependencies(update) }));
     for (const { changes } of updates) this.insertions.addAll(changes.insertions);
-    this.queues.push({ clientId, updates: held, wasOpened, saved });
+    this.queues.push({
+      clientId,
+      updates: held,
+      wasOpened,
+      stateDigest: metadata?.stateDigest,
+      saved,
+    });
     return saved.promise;
   }
 
@@ -65,11 +81,12 @@ export class RestoredUpdates {
    * the Y.Doc has all of the document.
    */
   releaseUpdates(isSynced: boolean, applyUpdate: (update: Update) => void): void {
-    const queues = isSynced ? this.queues : this.omitOutdatedQueues();
+    const hasSeenContent = isSynced || this.hasAuthorState();
+    const queues = isSynced ? this.queues : this.omitOutdatedQueues(hasSeenContent);
     // Each queue is first compared with the content of the earlier ones. The last group is for queues
     // that need each other, as when a later session has stored again what a restore had lost.
     for (const group of [...queues.map((queue) => [queue]), queues]) {
-      const prefixes = this.selectPrefixes(group, isSynced);
+      const prefixes = this.selectPrefixes(group, hasSeenContent);
       for (const prefix of prefixes) prefix.forEach(applyUpdate);
       group.forEach((queue, index) => this.queueUpdates(queue, prefixes[index]!));
     }
@@ -77,13 +94,19 @@ export class RestoredUpdates {
     if (isSynced) this.queues.forEach((queue) => this.reportQueue(queue));
   }
 
+  /** Reports whether the Y.Doc and the queues together have just the insertions that an author saw last. */
+  private hasAuthorState(): boolean {
+    const digest = computeStateDigest(this.doc, this.insertions);
+    return this.queues.some(({ stateDigest }) => stateDigest === digest);
+  }
+
   /**
    * Returns the queues without those whose applicable prefix inserts content that a waiting update
    * deletes. What the user types into such content would be deleted with it at the sync.
    */
-  private omitOutdatedQueues(): RestoredQueue[] {
+  private omitOutdatedQueues(hasSeenContent: boolean): RestoredQueue[] {
     for (let { queues } = this; ;) {
-      const prefixes = this.selectPrefixes(queues, false);
+      const prefixes = this.selectPrefixes(queues, hasSeenContent);
       const applicable = new Set(prefixes.flat());
       const [applied, waiting] = [new IdSet(), new IdSet()];
       for (const update of this.queues.flatMap(({ updates }) => updates)) {
@@ -98,8 +121,11 @@ export class RestoredUpdates {
     }
   }
 
-  /** Returns the longest prefixes of `queues` that together have all their dependencies. */
-  private selectPrefixes(queues: RestoredQueue[], isSynced: boolean): RestoredUpdate[][] {
+  /**
+   * Returns the longest prefixes of `queues` that together have all their dependencies. `hasSeenContent`
+   * says that the Y.Doc has the saved content that their authors saw.
+   */
+  private selectPrefixes(queues: RestoredQueue[], hasSeenContent: boolean): RestoredUpdate[][] {
     const { doc } = this;
     let deleted: IdSet | undefined;
     // An update does not name the content that its author saw beside what it deletes. Without that
@@ -112,7 +138,7 @@ export class RestoredUpdates {
       takeWhile(
         updates,
         (update) =>
-          (isSynced || !wasOpened || !deletesSavedContent(update)) &&
+          (hasSeenContent || !wasOpened || !deletesSavedContent(update)) &&
           !this.detector.findConflict(update),
       ),
     );

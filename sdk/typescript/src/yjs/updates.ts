@@ -1,5 +1,7 @@
 /** Converts between Changes and the updates, transactions and documents of Yjs. */
+import { toBase64 } from "lib0/buffer";
 import { writeVarUint } from "lib0/encoding";
+import { digest } from "lib0/hash/sha256";
 import { setIfUndefined } from "lib0/map";
 import * as Y from "yjs";
 import { Changes, IdSet } from "./id-set.ts";
@@ -50,6 +52,17 @@ export function getDocumentChanges(doc: Y.Doc): Changes {
     for (const struct of structs) addStruct(changes, struct);
   }
   return changes;
+}
+
+/** Returns a hash of the state vector that `doc` has once it has integrated `insertions`. */
+export function computeStateDigest(doc: Y.Doc, insertions = new IdSet()): string {
+  const clocks = new Map<number, number>();
+  for (const client of doc.store.clients.keys()) clocks.set(client, Y.getState(doc.store, client));
+  for (const [client, start, end] of insertions) {
+    const clock = clocks.get(client) ?? 0;
+    if (start <= clock && clock < end) clocks.set(client, end);
+  }
+  return toBase64(digest(Y.encodeStateVector(clocks)).slice(0, 12));
 }
 
 /** Returns what `transaction` has integrated, including updates that had waited for it. */
