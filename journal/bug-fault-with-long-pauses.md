@@ -9,3 +9,6 @@ Five stalls of a disk, 1 or 4 minutes apart, caused 10 changes of owner, and now
 10 minutes after a fault that has recurred. Faults that are more than 5 minutes apart count as separate ones.
 
 `TestFaultWithLongPausesStopsMovingItsDocument` shows it.
+
+A model that tested this change found that a fault which only eased, from 600 to 100 ms, was withdrawn 81 s after its end. The smaller delay did not count as a
+symptom, so its first 40 s looked like a pause. It now counts (`TestFaultThatEasesIsNotTakenForOneThatReturns`).

@@ -33,3 +33,19 @@ func TestFaultWithLongPausesStopsMovingItsDocument(t *testing.T) {
 		}
 	}
 }
+
+func TestFaultThatEasesIsNotTakenForOneThatReturns(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	c.allowsErrors = true
+	c.openSession(west, true).startTyping(time.Hour, time.Second)
+	c.RunFor(10 * time.Second)
+	site := testbed.GetFabric(c.Nodes()[west]).Overlay().LocalSite()
+	c.Nodes()[west].Disk.SetExtraDelay(400 * time.Millisecond)
+	c.RunFor(15 * time.Second)
+	c.Nodes()[west].Disk.SetExtraDelay(60 * time.Millisecond)
+	c.RunFor(90 * time.Second)
+	require.True(t, site.HasImpairedNode())
+	c.Nodes()[west].Disk.SetExtraDelay(0)
+	c.RunFor(50 * time.Second)
+	require.False(t, site.HasImpairedNode())
+}

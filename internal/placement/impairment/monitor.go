@@ -88,6 +88,9 @@ func (s *symptom) recordRound(delay, now time.Duration, held *hold) {
 		s.delay, s.heldUntil = confirmed, held.recordSymptom(now)
 	case confirmed > s.delay/2:
 		s.heldUntil = held.recordSymptom(now)
+	case confirmed > 0:
+		// A smaller delay does not extend the published one, but it is no pause of the fault either.
+		held.recordSymptom(now)
 	}
 }
 
