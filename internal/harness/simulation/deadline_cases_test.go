@@ -88,6 +88,37 @@ func TestRetriesOfAReadShareOneSlowTransfer(t *testing.T) {
 	require.Less(t, s.getNode("A").SentBytes-sentBytes, largeSnapshotBytes*3/2)
 }
 
+// startReadOfReplacedSnapshot repeats a refused read after a new snapshot. Its result is nil until the answer.
+func (s *script) startReadOfReplacedSnapshot() (getResponse func() *wire.Response) {
+	require.True(s.t, s.requireReadAnswer("X", func() {}).Error.IsRetryable())
+	s.largeSnapshotSeqs = append(s.largeSnapshotSeqs, s.group.Seq())
+	s.writeSnapshot(s.getNode("A"), s.group.Seq())
+	s.runFor(40 * time.Second)
+	var response *wire.Response
+	request := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}
+	testbed.ConnectTo(s.getNode("X")).Submit(s.id, request, func(answer *wire.Response) { response = answer })
+	return func() *wire.Response { return response }
+}
+
+func TestRetryOfASlowReadSucceedsAfterANewSnapshot(t *testing.T) {
+	s := newScriptWithSlowTransfer(t)
+	getResponse := s.startReadOfReplacedSnapshot()
+	require.True(t, s.RunUntil(time.Minute, func() bool { return getResponse() != nil }))
+	require.Nil(t, getResponse().Error, "with a snapshot before each retry, no retry would ever succeed")
+	require.Equal(t, s.group.Seq(), getResponse().Page.Snapshot.Seq)
+}
+
+func TestRetryOfASlowReadIsRefusedOnceNoChunkArrives(t *testing.T) {
+	s := newScriptWithSlowTransfer(t)
+	getResponse := s.startReadOfReplacedSnapshot()
+	s.runFor(7 * time.Second)
+	require.Nil(t, getResponse())
+	s.injected.addActiveFault(pauseFault.inject(s.injected, s.getNodes("ABC")))
+	// The chunks in flight arrive within a second.
+	require.True(t, s.RunUntil(service.RequestTimeout+time.Second, func() bool { return getResponse() != nil }))
+	require.True(t, getResponse().Error.IsRetryable())
+}
+
 func TestSubscriberIsToldOfAnEditThatASlowLinkDelays(t *testing.T) {
 	// The smaller edit is pushed. The larger one is announced, and the session reads it.
 	for name, editBytes := range map[string]int{"push": 400 << 10, "read": 600 << 10} {

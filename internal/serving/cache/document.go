@@ -23,6 +23,10 @@ type document struct {
 	// isForBackup is set while a backup is the document's only reader at this node.
 	isForBackup bool
 	usedAt      time.Duration
+	// receivedAt is when a transfer last received content, or 0.
+	receivedAt time.Duration
+	// refusal is nil until a read has timed out during a transfer.
+	refusal *refusal
 }
 
 // acquireDocument returns the document of key. The caller must release it.

@@ -158,6 +158,7 @@ func (t *transfer) receiveContent(from *link.Peer, page *wire.Page, fragment *wi
 	if !hasContent(page) || t.isFinished {
 		return
 	}
+	t.document.receivedAt = t.document.cache.env.Clock.Now()
 	if !from.IsSelf() {
 		t.document.cache.statistics.ReceivedBytes += uint64(page.SizeVT())
 	}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/cache"
@@ -16,6 +17,7 @@ func newReadTimeout() *wire.Error {
 }
 
 // readWithDeadline calls done once, by readTimeout. A transfer that takes longer continues, and the client's retry joins it.
+// If new snapshots prevent that, the read waits for as long as chunks arrive.
 func (m *Manager) readWithDeadline(key string, request *wire.Request, done func(*wire.Response)) {
 	isAnswered := false
 	answer := func(response *wire.Response) {
@@ -24,7 +26,14 @@ func (m *Manager) readWithDeadline(key string, request *wire.Request, done func(
 			done(response)
 		}
 	}
-	timer := m.env.Clock.AfterFunc(max(0, readTimeout-request.GetElapsed()), func() { answer(&wire.Response{Error: newReadTimeout()}) })
+	var timer *host.Timer
+	timer = m.env.Clock.AfterFunc(max(0, readTimeout-request.GetElapsed()), func() {
+		if extension := m.cache.ExtendRead(key, readTimeout); extension > 0 {
+			timer.Reset(extension)
+		} else {
+			answer(&wire.Response{Error: newReadTimeout()})
+		}
+	})
 	m.cache.Read(key, request, m.chooseUpstream(key, wire.Tier_TIER_GATEWAY), cache.LargePage, func(response *wire.Response) {
 		timer.Stop()
 		answer(response)
