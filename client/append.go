@@ -18,7 +18,9 @@ const (
 type editQueue struct {
 	edits          []queuedEdit
 	firstClientSeq uint64
-	byteCount      int
+	// clientSeqOffset is added to each client_seq that the application gets, so that its numbers continue under a new client ID.
+	clientSeqOffset uint64
+	byteCount       int
 	// inheritedCount is the number of leading edits that come from a Checkpoint.
 	inheritedCount int
 }
@@ -28,9 +30,7 @@ type queuedEdit struct {
 	clientID string
 	// isInherited is set if the edit comes from a Checkpoint, so another session may have sent it.
 	isInherited bool
-	// isUnattributed is set if another subject may have sent the edit, which an alias would then apply again.
-	isUnattributed bool
-	sendCount      int
+	sendCount   int
 	// minNewSeq is the lowest seq that the edit can get from this session's attempts, or 0 if that is unknown.
 	minNewSeq uint64
 	// ack is set if the edit was acknowledged before an earlier one.
@@ -47,7 +47,8 @@ type outcome struct {
 }
 
 // Submit queues a copy of data as an edit and returns at once; OnAck reports when it is saved.
-// The returned client_seq falls by one for each earlier AppendIf that then fails.
+// The returned client_seq falls by one for each earlier AppendIf that then fails. In a resumed session it continues
+// the numbers of the checkpoint, although the document numbers the edits of the new client ID from 1.
 //
 // If the fabric refuses the edit, the session ends, because later edits may depend on it.
 func (s *Session) Submit(data []byte) (clientSeq uint64, err error) {
@@ -138,7 +139,8 @@ func (s *Session) enqueueEdit(edit PendingEdit, result *outcome) (clientSeq uint
 	if s.queue.byteCount >= maxQueuedBytes {
 		return 0, ErrQueueFull
 	}
-	clientSeq = s.queue.getFirstOwnClientSeq() + uint64(len(s.queue.edits)-s.queue.inheritedCount)
+	clientSeq = s.queue.clientSeqOffset + s.queue.firstClientSeq + uint64(len(s.queue.edits))
+	edit.Subject = s.subject
 	s.queue.addEdit(queuedEdit{PendingEdit: edit, clientID: s.clientID, outcome: result})
 	s.client.expediteReconnect()
 	if len(s.queue.edits) == 1 {
@@ -154,6 +156,11 @@ func (q *editQueue) getFirstOwnClientSeq() uint64 {
 		return 1
 	}
 	return q.firstClientSeq
+}
+
+// restartClientSeqs numbers the queued edits from 1, for a new client ID.
+func (q *editQueue) restartClientSeqs() {
+	q.firstClientSeq, q.clientSeqOffset = 1, q.clientSeqOffset+q.firstClientSeq-1
 }
 
 func (q *editQueue) addEdit(edit queuedEdit) {

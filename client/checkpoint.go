@@ -16,6 +16,8 @@ type PendingEdit struct {
 	ExpectedSeq *uint64
 	// KnownSeq is a seq that the document had reached before the edit was sent, or 0.
 	KnownSeq uint64
+	// Subject is the "sub" of its author's token, or empty if that is unknown. No other subject may send the edit.
+	Subject string
 }
 
 func (e PendingEdit) clone() PendingEdit {
@@ -32,10 +34,8 @@ type Checkpoint struct {
 	DocumentID, ClientID     string
 	HistoryID, NextClientSeq uint64
 	Edits                    []PendingEdit
-	// Subject is the "sub" of the session's tokens. No other subject may send Edits.
-	Subject string
-	// UnattributedEditCount is the number of leading Edits that come from a checkpoint without a Subject.
-	UnattributedEditCount int
+	// ClientSeqOffset plus NextClientSeq is the number by which Submit and OnAck report the first of Edits.
+	ClientSeqOffset uint64
 	// OwnsClientID is set if no other edits can have the client_seqs of those under ClientID.
 	OwnsClientID bool
 	// LaterAuthors lists the resumed sessions whose edits follow those under ClientID.
@@ -54,16 +54,13 @@ func (s *Session) Checkpoint() Checkpoint {
 	defer s.client.unlock()
 	checkpoint := Checkpoint{
 		DocumentID: s.documentID, ClientID: s.options.ClientID, HistoryID: s.options.HistoryID, NextClientSeq: s.queue.firstClientSeq,
-		Subject: s.subject, OwnsClientID: s.ownsClientSeqs,
+		ClientSeqOffset: s.queue.clientSeqOffset, OwnsClientID: s.ownsClientSeqs,
 	}
 	clientID := checkpoint.ClientID
 	for index, edit := range s.queue.edits {
 		if edit.clientID != clientID {
 			clientID = edit.clientID
 			checkpoint.LaterAuthors = append(checkpoint.LaterAuthors, CheckpointAuthor{clientID, index})
-		}
-		if edit.isUnattributed {
-			checkpoint.UnattributedEditCount++
 		}
 		checkpoint.Edits = append(checkpoint.Edits, edit.clone())
 	}
@@ -80,7 +77,9 @@ func (c *Client) Resume(checkpoint Checkpoint, options SessionOptions) (*Session
 		return nil, ErrHistoryLost
 	}
 	options.HistoryID = cmp.Or(options.HistoryID, checkpoint.HistoryID)
-	queue := editQueue{firstClientSeq: checkpoint.NextClientSeq, inheritedCount: len(checkpoint.Edits)}
+	queue := editQueue{
+		firstClientSeq: max(checkpoint.NextClientSeq, 1), clientSeqOffset: checkpoint.ClientSeqOffset, inheritedCount: len(checkpoint.Edits),
+	}
 	clientID, laterAuthors := checkpoint.ClientID, checkpoint.LaterAuthors
 	for index, edit := range checkpoint.Edits {
 		if len(laterAuthors) > 0 && laterAuthors[0].FirstIndex == index && index > 0 {
@@ -89,15 +88,15 @@ func (c *Client) Resume(checkpoint Checkpoint, options SessionOptions) (*Session
 		if failure := cmp.Or(protocol.ValidateEdit(edit.Data), protocol.ValidateClientID(clientID)); failure != nil {
 			return nil, failure
 		}
-		queue.addEdit(queuedEdit{
-			PendingEdit: edit.clone(), clientID: clientID, isInherited: true,
-			isUnattributed: checkpoint.Subject == "" || index < checkpoint.UnattributedEditCount,
-		})
+		queue.addEdit(queuedEdit{PendingEdit: edit.clone(), clientID: clientID, isInherited: true})
 	}
 	if len(laterAuthors) > 0 {
 		return nil, fmt.Errorf("the checkpoint has %d edits, and a LaterAuthors entry with the FirstIndex %d", len(checkpoint.Edits), laterAuthors[0].FirstIndex)
 	}
-	author := authorship{ownsClientSeqs: checkpoint.OwnsClientID || len(queue.edits) == 0, subject: checkpoint.Subject}
+	if len(queue.edits) == 0 {
+		queue.restartClientSeqs()
+	}
+	author := authorship{ownsClientSeqs: checkpoint.OwnsClientID || len(queue.edits) == 0}
 	return c.openSession(checkpoint.DocumentID, options, queue, author)
 }
 
@@ -123,7 +122,8 @@ func (s *Session) finishFirstEdit(ack Ack, err error) {
 		clientID = s.queue.edits[0].clientID
 	}
 	if clientID != s.options.ClientID {
-		s.options.ClientID, s.queue.firstClientSeq, s.ownsClientSeqs = clientID, 1, true
+		s.options.ClientID, s.ownsClientSeqs, s.logSearch = clientID, true, nil
+		s.queue.restartClientSeqs()
 	}
 }
 
@@ -136,11 +136,17 @@ func (s *Session) findLostCondition(ack Ack) *Error {
 	if edit := &s.queue.edits[0]; !edit.isInherited || edit.ExpectedSeq == nil || ack.Seq == *edit.ExpectedSeq+1 {
 		return nil
 	}
-	return protocol.NewError(protocol.CodeClientSeqReused, "client_seq %d was applied at seq %d", ack.ClientSeq, ack.Seq)
+	return newReuseError(ack.ClientSeq, ack.Seq)
 }
+
+func newReuseError(clientSeq, seq uint64) *Error {
+	return protocol.NewError(protocol.CodeClientSeqReused, "another edit with client_seq %d was applied at seq %d", clientSeq, seq)
+}
+
+var errConditionFailedEarlier = protocol.NewError(protocol.CodeExpectedSeqMismatch, "another edit has taken the client_seq of this conditional one")
 
 // hasConditionFailedEarlier reports whether failure shows that an earlier session of the checkpoint has dropped the first queued edit.
 func (s *Session) hasConditionFailedEarlier(failure *Error) bool {
 	edit := &s.queue.edits[0]
-	return failure.Code == protocol.CodeClientSeqReused && edit.isInherited && edit.ExpectedSeq != nil && s.ownsClientSeqs
+	return failure.Code == protocol.CodeClientSeqReused && edit.isInherited && edit.ExpectedSeq != nil
 }

@@ -16,8 +16,10 @@ type authorship struct {
 	// ownsClientSeqs is set if no other edits can have the client_seqs of the queued ones: the library has
 	// generated the ID, or an edit of this session has proved that it is the client's latest.
 	ownsClientSeqs bool
-	// subject is the last "sub" of the session's tokens that was not empty.
+	// subject is the "sub" of the session's token.
 	subject string
+	// logSearch is nil unless "already_applied" has left an inherited edit in doubt.
+	logSearch *logSearch
 }
 
 // updateAuthorship takes the ack of the first queued edit.

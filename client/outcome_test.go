@@ -84,16 +84,52 @@ func TestTokenFailureAfterAnUnansweredRequestHasUnknownOutcome(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 }
 
-func TestCheckpointIsNotSentUnderAnotherSubject(t *testing.T) {
-	t.Parallel()
+// startClusterWithSubjects returns a constructor of clients whose tokens arrive after the first edit of a session.
+func startClusterWithSubjects(t *testing.T) (*testCluster, func(subject string) *client.Client) {
 	issuer := authtest.NewIssuer(t)
 	cluster := startCluster(t, gateway.Config{Verifier: issuer.Verifier}, "paris")
-	newClient := func(subject string) *client.Client {
+	return cluster, func(subject string) *client.Client {
 		claims := auth.Claims{Document: new("notes"), Permissions: []auth.Permission{auth.Write}}
 		claims.Subject = subject
-		c, _ := cluster.newClient(client.Config{Token: func(context.Context, string) (string, error) { return issuer.SignClaims(claims, time.Hour), nil }})
+		c, _ := cluster.newClient(client.Config{Token: func(context.Context, string) (string, error) {
+			time.Sleep(50 * time.Millisecond)
+			return issuer.SignClaims(claims, time.Hour), nil
+		}})
 		return c
 	}
+}
+
+func TestNewEditOfAResumedSessionKeepsItsOwnSubject(t *testing.T) {
+	for _, inherited := range [][]client.PendingEdit{nil, {{Data: []byte("alice"), Subject: "alice"}}} {
+		cluster, newClient := startClusterWithSubjects(t)
+		first := openSession(t, newClient("alice"), "notes", client.SessionOptions{})
+		appendEdit(t, first, "alice")
+		checkpoint := closeWithCheckpoint(t, first)
+		checkpoint.Edits = inherited
+		editCount := 1 + len(inherited)
+		for index, subject := range []string{"bob", "alice", "bob"} {
+			session := resumeWithEdits(t, newClient(subject), checkpoint)
+			if index == 0 {
+				if _, err := session.Submit([]byte("bob")); err == nil {
+					editCount++
+				}
+			}
+			_ = session.Flush(newContext(t)) // It fails at an edit of the other user.
+			checkpoint = closeWithCheckpoint(t, session)
+		}
+		require.Empty(t, checkpoint.Edits)
+		require.Len(t, cluster.readEdits("notes"), editCount)
+		result, err := newClient("alice").ReadAll(newContext(t), "notes", 0)
+		require.NoError(t, err)
+		for _, edit := range result.Edits {
+			require.Equal(t, string(edit.Data), edit.GetSubject())
+		}
+	}
+}
+
+func TestCheckpointIsNotSentUnderAnotherSubject(t *testing.T) {
+	t.Parallel()
+	cluster, newClient := startClusterWithSubjects(t)
 	alice := newClient("alice")
 	session := openSession(t, alice, "notes", client.SessionOptions{})
 	appendEdit(t, session, "saved")

@@ -60,7 +60,8 @@ func (s *Session) sendAppend() {
 		ExpectedSeq:    s.queue.edits[s.sentCount].ExpectedSeq,
 		KnownSeq:       &s.appendKnownSeq, IsFirstUnacknowledged: s.sentCount == 0,
 	}
-	if s.queue.edits[s.sentCount].isUnattributed && s.token != "" {
+	// An earlier session may have sent the edit with another subject, and an alias would then apply it again.
+	if edit := &s.queue.edits[s.sentCount]; edit.isInherited && (edit.Subject == "") != (s.token == "") {
 		request.RefusesAlias = new(true)
 	}
 	if s.omitsKnownSeq {
@@ -144,6 +145,7 @@ func (s *Session) recordAck(ack Ack) {
 func (s *Session) acknowledgeFirst(ack Ack) {
 	ack.Resent = s.queue.edits[0].sendCount > 1
 	s.updateAuthorship(ack)
+	ack.ClientSeq += s.queue.clientSeqOffset
 	s.queue.firstClientSeq++
 	s.finishFirstEdit(ack, nil)
 	s.lastRetryError = nil
@@ -174,8 +176,9 @@ func (s *Session) handleAppendFailure() {
 	case s.countConfirmedEdits(failure) > 0:
 		s.acknowledgeWithoutSeqs(s.countConfirmedEdits(failure))
 		s.restartPipeline()
+	case s.resolveFromLog(failure):
 	case s.hasConditionFailedEarlier(failure):
-		s.dropConditionalEdit(protocol.NewError(protocol.CodeExpectedSeqMismatch, "the condition has failed in an earlier session of the checkpoint"))
+		s.dropConditionalEdit(errConditionFailedEarlier)
 	case s.queue.edits[0].mayApplyDespite(failure):
 		s.endSession(markOutcomeUnknown(failure))
 	case failure.Code == protocol.CodeExpectedSeqMismatch:

@@ -137,6 +137,71 @@ func TestCheckpointOfAReusedClientIDTakesNoAckOfOtherEdits(t *testing.T) {
 	require.ErrorIs(t, resumeWithEdits(t, c, closeWithCheckpoint(t, second)).Flush(newContext(t)), client.ErrOutcomeUnknown)
 }
 
+func TestResumedSessionContinuesTheNumbersOfItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster, c := startClient(t)
+	checkpoint := createOfflineCheckpoint(t, cluster, c)
+	for run := range uint64(3) {
+		c.SetSites(nil)
+		offline := resumeWithEdits(t, c, checkpoint)
+		clientSeq, err := offline.Submit([]byte("new"))
+		require.NoError(t, err)
+		require.Equal(t, 2+run, clientSeq)
+		c.SetSites(cluster.sites)
+
+		acks := make(chan uint64, 2)
+		online, err := c.Resume(closeWithCheckpoint(t, offline), client.SessionOptions{OnAck: func(ack client.Ack) { acks <- ack.ClientSeq }})
+		require.NoError(t, err)
+		if run == 0 {
+			require.EqualValues(t, 1, receiveValue(t, acks))
+		}
+		require.Equal(t, clientSeq, receiveValue(t, acks))
+		checkpoint = closeWithCheckpoint(t, online)
+	}
+}
+
+func TestCheckpointResumesAfterACrashedSessionHasSentMoreThanAWindow(t *testing.T) {
+	for name, expectedSeq := range map[string]*uint64{"plain": nil, "condition holds": new(uint64(1)), "condition fails": new(uint64(0))} {
+		for _, ownsClientID := range []bool{false, true} {
+			for _, editCount := range []int{2, 2 * protocol.MaxUnacknowledgedEdits} {
+				t.Run(fmt.Sprint(name, " ", ownsClientID, " ", editCount), func(t *testing.T) {
+					t.Parallel()
+					cluster, c := startClient(t)
+					appendEdit(t, openSession(t, c, "notes", client.SessionOptions{}), "other")
+					checkpoint := client.Checkpoint{DocumentID: "notes", ClientID: "device", NextClientSeq: 1, OwnsClientID: ownsClientID}
+					var expected []string
+					for index := range editCount {
+						expected = append(expected, fmt.Sprint(index))
+						checkpoint.Edits = append(checkpoint.Edits, client.PendingEdit{Data: []byte(expected[index])})
+					}
+					if checkpoint.Edits[0].ExpectedSeq = expectedSeq; name == "condition fails" {
+						expected = expected[1:]
+					}
+					// The first session is the one that crashes.
+					for range 2 {
+						session := resumeWithEdits(t, c, checkpoint, "new")
+						require.NoError(t, session.Flush(newContext(t)))
+						session.Close()
+					}
+					require.Equal(t, append(expected, "new", "new"), cluster.readEdits("notes")[1:])
+				})
+			}
+		}
+	}
+}
+
+func TestEditThatASnapshotHasReplacedIsNotConfirmedWithoutProof(t *testing.T) {
+	t.Parallel()
+	_, c := startClient(t)
+	checkpoint := client.Checkpoint{DocumentID: "notes", ClientID: "device", NextClientSeq: 1}
+	checkpoint.Edits = slices.Repeat([]client.PendingEdit{{Data: []byte("x")}}, protocol.MaxUnacknowledgedEdits+1)
+	require.NoError(t, resumeWithEdits(t, c, checkpoint).Flush(newContext(t)))
+	require.NoError(t, c.WriteSnapshot(newContext(t), "notes", 1, []byte("x")))
+	err := resumeWithEdits(t, c, checkpoint).Flush(newContext(t))
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Equal(t, protocol.CodeAlreadyApplied, client.GetErrorCode(err))
+}
+
 func TestReleasedCheckpointResumes(t *testing.T) {
 	t.Parallel()
 	cluster, c := startClient(t)

@@ -214,6 +214,10 @@ func (s *Session) sendOpen() {
 	if s.err != nil || s.connection != nil || !s.ensureToken() || conn == nil {
 		return
 	}
+	if failure := s.checkSubject(); failure != nil {
+		s.endWithUnansweredEdits(failure, 0)
+		return
+	}
 	if s.isHeld = !conn.canSendRequest(); s.isHeld {
 		conn.holdRequest(s.sendHeldOpen, len(s.queue.edits) > 0)
 		return

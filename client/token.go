@@ -68,13 +68,25 @@ func isUnexpired(token string) bool {
 	return expiresAt != nil && time.Until(expiresAt.Time) > 0
 }
 
-// adoptSubject refuses another user's token while edits are unsaved. A node would store them a second time, under an alias.
-func (s *Session) adoptSubject(token string) *Error {
-	subject, _ := readClaims(token).GetSubject()
-	if s.subject != "" && subject != s.subject && len(s.queue.edits) > 0 {
-		return protocol.NewError(protocol.CodePermissionDenied, "the token has the subject %q, and the unsaved edits are those of %q", subject, s.subject)
+// adoptSubject attributes the session's own edits that have no subject yet to that of token.
+func (s *Session) adoptSubject(token string) {
+	s.subject, _ = readClaims(token).GetSubject()
+	for index := s.queue.inheritedCount; index < len(s.queue.edits); index++ {
+		s.queue.edits[index].Subject = cmp.Or(s.queue.edits[index].Subject, s.subject)
 	}
-	s.subject = cmp.Or(subject, s.subject)
+}
+
+// checkSubject refuses to send another user's edit, which a node would store a second time, under an alias.
+// The unsaved edits of one client ID have one subject, so it checks the next edit and the first of the session's own.
+func (s *Session) checkSubject() *Error {
+	for _, index := range []int{0, s.queue.inheritedCount} {
+		if s.token == "" || index == len(s.queue.edits) {
+			break
+		}
+		if author := s.queue.edits[index].Subject; author != "" && author != s.subject {
+			return protocol.NewError(protocol.CodePermissionDenied, "the token has the subject %q, and an unsaved edit is one of %q", s.subject, author)
+		}
+	}
 	return nil
 }
 
@@ -117,7 +129,8 @@ func (s *Session) handleToken(token string, err error) (finished bool) {
 		return false
 	}
 	s.token, s.fetchingToken = token, false
-	if failure := cmp.Or(protocol.ValidateTokenSize(token), s.adoptSubject(token)); failure != nil {
+	s.adoptSubject(token)
+	if failure := cmp.Or(protocol.ValidateTokenSize(token), s.checkSubject()); failure != nil {
 		s.endWithUnansweredEdits(failure, 0)
 	} else if s.connection == nil {
 		s.sendOpen()

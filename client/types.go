@@ -72,7 +72,8 @@ func convertRoute(route *protocol.Route) Route {
 
 // Ack confirms that an edit is stored in two failure domains.
 type Ack struct {
-	// Seq and the placement are zero if the first ack was lost, and the document has since discarded it.
+	// The placement is zero if the first ack was lost and the document has since discarded it, and Seq may be.
+	// ClientSeq is the number that Submit has returned.
 	ClientSeq, Seq, Epoch uint64
 	// HistoryID names the history that Seq belongs to.
 	HistoryID uint64

@@ -28,8 +28,18 @@ a paused node arrived after that proof, between the new ones. And an edit that a
 the crashed run's, so its checkpoint failed for ever. No answer can prove that a `client_seq` will stay unused.
 
 The cost is that `Session.ClientID` differs from the checkpoint's, that the document keeps one more client record for each resumed
-session that writes, and that such a session opens twice. A checkpoint of 6312968 records no ownership, so `already_applied` ends
-its session with `ErrOutcomeUnknown`.
+session that writes, and that such a session opens twice.
+
+A third model tester found three regressions of that design:
+
+| symptom | cause | fix |
+|---|---|---|
+| The ack of a stored edit had the number that `Submit` had returned for an unsaved one | Both client IDs count from 1 | The application's numbers continue those of the checkpoint |
+| After a crash, a checkpoint with a named ID, a conditional edit or from 6312968 could never be resumed | `already_applied` proves nothing for those, and ended each session | The session reads the log and compares the edits itself |
+| The next user's first edit was stored as the checkpoint's user | The subject belonged to the session | Each edit has its own |
+
+Resending only the last edit, whose hash the document still has, was rejected: equal last bytes say nothing about the edits before.
+The search downloads the whole document once. If a snapshot has replaced the edits, no proof is left, and the session ends with `ErrOutcomeUnknown`.
 
 ## Test
 
