@@ -31,6 +31,10 @@ has admitted before tokens were turned on may still run within its 5 s.
 
 That tester also removed a node without a token, through an empty node that had not joined yet. Such a node now takes no command but `init`.
 
+A third model tester did the same through a cut-off node whose disk predated the tokens. That node's configuration, disk and peers are those of the last survivor of a cluster
+without tokens, which must be able to remove the others, so this stays. The tester also stopped a cluster without tokens by adding one node with a key. Letting the
+others remove that node would let anybody turn tokens off, so the manual gives the way out.
+
 ## Test
 
 `TestNodeWithoutTokenKeysServesNothingInAClusterWithTokens`, `TestNodeThatMissedTheStartOfTokensServesNothing` and `TestTokensAreOffOnceEveryNodeHasStartedWithoutKeys` in
