@@ -19,6 +19,6 @@ Documents of disk format 3 have already forgotten clients. Their logs still name
 
 **Cost.** A past client takes about 100 bytes on each replica for ever. A 5-byte document whose clients wrote 256 edits each moves to three new replicas with 8 MB in 1.6 s after 20,000 clients, and with 39 MB in 3.4 s after 100,000 (one run each). Expiry had kept that near 10 MB. Disk format 4 and wire format 3 make the upgrade a full stop.
 
-**Not fixable.** If format 3 forgot a client and a snapshot replaced its edits, no stored byte names it. Its first edit without `known_seq` is then identical to that of a new client. Refusing both would break every program that omits `known_seq` on that document for ever, so both are accepted. `TestEditThatWasForgottenAndCompactedIsNotAppliedAgain` is expected to fail.
+**Not fixable.** If format 3 forgot a client and a snapshot replaced its edits, no stored byte names it. Its first edit without `known_seq` is then identical to that of a new client. Refusing both would break every program that omits `known_seq` on that document for ever, so both are accepted. A second attempt did refuse both, and no new client without `known_seq` could then write to the document that 6312968 had written. The form of an ID does not help either, because the Go libraries of both releases generate the same one. `TestEditThatWasForgottenAndCompactedIsNotAppliedAgain` is expected to fail.
 
 **Test.** `TestNamedClientIsNeverForgotten`, `TestOnlyAnonymousAppendsExpire`, `TestForgottenWindowsAreRebuiltFromTheLog`, and `TestClientsThatTheSecondReleaseForgotAreRebuilt`, which opens a cluster that 6312968 wrote.
