@@ -10,8 +10,7 @@ with an invalid escape by itself, with a status that a browser does not show.
 **Fix.** The endpoint selects the first subprotocol offered, as the reference server does. A stray `%` in the first request of a connection to `/yjs/` is masked
 before `net/http` reads it, and the handler closes with 4400.
 
-**Still open.** The mask is applied below TLS, so it has no effect at a node that terminates TLS. `net/http` has no hook for a request that it cannot parse. A wrapper
-above TLS hides the `*tls.Conn` from it, and the node would have to take over the handshake, its timeout and its error handling for every client.
-That was not built. `TestRoomNameWithAStrayPercentGetsACloseCodeOverTLS` is expected to fail.
+With TLS, the mask must be applied to the decrypted input. That hides the `*tls.Conn` from `net/http`, so the wrapper runs the handshake, with the same timeout and the
+same answer to a plaintext request. Its log message for a failure is "TLS handshake error".
 
-**Tests.** `TestHandshakeSelectsTheFirstOfferedSubprotocol` and `TestRoomNameWithAStrayPercentGetsACloseCode`.
+**Tests.** `TestHandshakeSelectsTheFirstOfferedSubprotocol` and `internal/gateway/yjsocket/room_name_test.go`.

@@ -44,10 +44,10 @@ func (n *node) listenHTTP(key, address string, hasTLS bool, maxConnections int, 
 		})
 	}})
 	if hasTLS {
-		listener = tls.NewListener(listener, &tls.Config{
+		listener = socket.NewTLSListener(listener, socket.TLSConfig{HandshakeTimeout: readHeaderTimeout, Logger: n.logger, Config: &tls.Config{
 			NextProtos:     []string{"http/1.1"},
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.secrets.httpsCertificate.Load(), nil },
-		})
+		}})
 	}
 	return &httpServer{listener: listener, Server: http.Server{
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,

@@ -18,7 +18,7 @@ var (
 	percentPattern  = regexp.MustCompile(`%([[:xdigit:]]{2})?`)
 )
 
-// maskStrayPercents changes the start of a connection in place. It has no effect below TLS.
+// maskStrayPercents changes the start of a connection in place. It has no effect on a TLS record.
 func maskStrayPercents(input []byte) {
 	if bytes.IndexByte(input, '%') < 0 {
 		return

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -59,7 +58,7 @@ type backlogConn struct {
 
 // getBacklogConn returns the result of WrapStream that conn is or contains.
 func getBacklogConn(conn net.Conn) *backlogConn {
-	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
+	if encrypted, isTLS := conn.(interface{ NetConn() net.Conn }); isTLS {
 		conn = encrypted.NetConn()
 	}
 	return conn.(*backlogConn)

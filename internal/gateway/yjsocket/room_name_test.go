@@ -5,18 +5,19 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 // sendHandshake sends room unencoded, which net/url refuses to do. It returns the status and the later input.
@@ -32,10 +33,9 @@ func sendHandshake(t *testing.T, conn net.Conn, room string) (status int, input 
 	return response.StatusCode, reader
 }
 
-func TestRoomNameWithAStrayPercentGetsACloseCode(t *testing.T) {
-	f := startFixture(t, gateway.Config{})
+func checkStrayPercents(t *testing.T, dial func() (net.Conn, error)) {
 	for _, room := range []string{"100%", "%%41", "a%4", "100%%20sure"} {
-		conn, err := net.Dial("tcp", strings.TrimPrefix(f.URL, "http://"))
+		conn, err := dial()
 		require.NoError(t, err)
 		status, input := sendHandshake(t, conn, room)
 		require.Equal(t, http.StatusSwitchingProtocols, status)
@@ -49,16 +49,46 @@ func TestRoomNameWithAStrayPercentGetsACloseCode(t *testing.T) {
 	}
 }
 
-func TestRoomNameWithAStrayPercentGetsACloseCodeOverTLS(t *testing.T) {
+func TestRoomNameWithAStrayPercentGetsACloseCode(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	checkStrayPercents(t, func() (net.Conn, error) { return net.Dial("tcp", strings.TrimPrefix(f.URL, "http://")) })
+}
+
+// startTLSServer serves a gateway with the listeners of a node.
+func startTLSServer(t *testing.T, handshakeTimeout time.Duration) (address string, clientConfig *tls.Config) {
+	certified := httptest.NewTLSServer(nil) // It only provides a certificate.
+	certified.Close()
 	server := httptest.NewUnstartedServer(startFixture(t, gateway.Config{}).Gateway)
-	server.Listener = socket.NewListener(server.Listener, socket.ListenerConfig{MaxConnections: 10})
-	server.StartTLS()
+	server.Listener = socket.NewTLSListener(socket.NewListener(server.Listener, socket.ListenerConfig{MaxConnections: 10}),
+		socket.TLSConfig{Config: certified.TLS, HandshakeTimeout: handshakeTimeout, Logger: slog.New(slog.DiscardHandler)})
+	server.Config.ConnContext = socket.AttachConn
+	server.Start()
 	t.Cleanup(server.Close)
-	conn, err := tls.Dial("tcp", server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig)
+	return server.Listener.Addr().String(), certified.Client().Transport.(*http.Transport).TLSClientConfig
+}
+
+func TestRoomNameWithAStrayPercentGetsACloseCodeOverTLS(t *testing.T) {
+	address, config := startTLSServer(t, testTimeout)
+	checkStrayPercents(t, func() (net.Conn, error) { return tls.Dial("tcp", address, config) })
+}
+
+func TestTLSListenerExplainsItsRefusalOfPlaintext(t *testing.T) {
+	address, _ := startTLSServer(t, testTimeout)
+	response, err := http.Get("http://" + address)
 	require.NoError(t, err)
-	var symptom error
-	if status, _ := sendHandshake(t, conn, "100%"); status != http.StatusSwitchingProtocols {
-		symptom = fmt.Errorf("the handshake got status %d, which y-websocket cannot read", status)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusBadRequest, response.StatusCode)
+	text, err := bufio.NewReader(response.Body).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, text, "HTTPS")
+}
+
+func TestTLSListenerClosesASilentConnection(t *testing.T) {
+	address, _ := startTLSServer(t, 10*time.Millisecond)
+	conn, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
+	_, err = conn.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }
