@@ -25,6 +25,9 @@ func (d *Document) Compact() ([]byte, error) {
 		if !slices.Equal(state.inserted, compacted.inserted) || !slices.Equal(state.deleted, compacted.deleted) {
 			return nil, fmt.Errorf("verify compacted document: the IDs of client %d differ", client)
 		}
+		if state.integrated > 0 {
+			compacted.integrated = state.integrated
+		}
 	}
 	result.compacted = encoded
 	*d = result

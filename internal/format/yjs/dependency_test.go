@@ -49,3 +49,27 @@ func TestParseClientSequenceRefusesOtherData(t *testing.T) {
 		require.Error(t, err, "%x", data)
 	}
 }
+
+func TestPendingElementIsNoDependency(t *testing.T) {
+	var document Document
+	missing := yjstest.EncodeInsertion(1, 0, "abc")
+	document.Apply(ParseValidUpdate(yjstest.EncodeInsertion(4, 0, "saved")))
+	// Client 2 inserts after an element of missing.
+	document.Apply(ParseValidUpdate(yjstest.Encode(1, 1, 2, 0, byte(0x84), 1, 2, "x", 0)))
+	updates := map[string][]byte{
+		"next clock": yjstest.Encode(1, 1, 2, 1, byte(0x84), 4, 0, "y", 0),
+		"origin":     yjstest.Encode(1, 1, 3, 0, byte(0x84), 2, 0, "y", 0),
+		"deletion":   yjstest.EncodeDeletion(2, 0, 1),
+	}
+	for name, data := range updates {
+		require.False(t, document.HasDependencies(ParseValidUpdate(data)), name)
+		require.True(t, document.HasDependencies(ParseValidUpdate(MergeValidUpdates([][]byte{data, missing}))), name)
+		_, hasDependencies := document.ExtendVector(StateVector{1: 3}, ParseValidUpdate(data))
+		require.True(t, hasDependencies, name)
+		require.False(t, document.HasDependencies(ParseValidUpdate(data)), "%s: a check has changed the document", name)
+	}
+	document.Apply(ParseValidUpdate(missing))
+	for name, data := range updates {
+		require.True(t, document.HasDependencies(ParseValidUpdate(data)), name)
+	}
+}

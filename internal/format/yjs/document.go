@@ -41,6 +41,8 @@ type clientState struct {
 	inserted rangeSet
 	// deleted may name elements that have not arrived yet.
 	deleted rangeSet
+	// integrated caches a clock below which Yjs keeps no element pending.
+	integrated uint64
 }
 
 // emptyClient is the read-only state of every unknown client.
@@ -165,7 +167,9 @@ func (d *Document) Clone() *Document {
 	clone.Yield = nil
 	clone.clients = make(map[uint64]*clientState, len(d.clients))
 	for client, state := range d.clients {
-		clone.clients[client] = &clientState{slices.Clone(state.blocks), state.isUnsorted, slices.Clone(state.inserted), slices.Clone(state.deleted)}
+		clone.clients[client] = &clientState{
+			slices.Clone(state.blocks), state.isUnsorted, slices.Clone(state.inserted), slices.Clone(state.deleted), state.integrated,
+		}
 	}
 	return &clone
 }
@@ -192,6 +196,8 @@ func (s *clientState) sortBlocks() {
 }
 
 // searchBlock returns the index of the first of the sorted blocks that ends after clock.
-func (s *clientState) searchBlock(clock uint64) int {
-	return sort.Search(len(s.blocks), func(index int) bool { return s.blocks[index].end > clock })
+func (s *clientState) searchBlock(clock uint64) int { return searchBlocks(s.blocks, clock) }
+
+func searchBlocks(blocks []block, clock uint64) int {
+	return sort.Search(len(blocks), func(index int) bool { return blocks[index].end > clock })
 }

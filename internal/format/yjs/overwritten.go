@@ -96,36 +96,3 @@ func (d *Document) findBlock(id itemID) (_ blockID, found bool) {
 	index := state.searchBlock(id.clock)
 	return blockID{id.client, index}, index < len(state.blocks) && state.blocks[index].start <= id.clock
 }
-
-// getIntegratedVector returns the state vector of a client that has loaded the document, which omits the
-// blocks with a missing dependency. It requires sorted blocks.
-func (d *Document) getIntegratedVector() StateVector {
-	vector, nextIndexes := StateVector{}, map[uint64]int{}
-	// isWaiting is set while a client is on the stack, and stays set if its dependency is missing.
-	isWaiting := map[uint64]bool{}
-	for client, state := range d.clients {
-		if len(state.blocks) == 0 || isWaiting[client] {
-			continue
-		}
-		for stack := []itemID{{client, state.blocks[len(state.blocks)-1].end - 1}}; len(stack) > 0; {
-			required := stack[len(stack)-1]
-			if isWaiting[required.client] = required.clock >= vector[required.client]; !isWaiting[required.client] {
-				stack = stack[:len(stack)-1]
-				continue
-			}
-			blocks, index := d.getClient(required.client).blocks, nextIndexes[required.client]
-			if index == len(blocks) || blocks[index].start != vector[required.client] {
-				break
-			}
-			missing, isMissing := blocks[index].findDependency(func(id itemID) bool { return id.clock >= vector[id.client] })
-			if !isMissing {
-				vector[required.client], nextIndexes[required.client] = blocks[index].end, index+1
-			} else if isWaiting[missing.client] {
-				break
-			} else {
-				stack = append(stack, missing)
-			}
-		}
-	}
-	return vector
-}

@@ -95,12 +95,3 @@ func (s rangeSet) overlapsRange(other clockRange) bool {
 	index := sort.Search(len(s), func(index int) bool { return s[index].end > other.start })
 	return index < len(s) && s[index].start < other.end
 }
-
-// findGap returns the lowest clock from start on that the set does not contain.
-func (s rangeSet) findGap(start uint64) uint64 {
-	index := sort.Search(len(s), func(index int) bool { return s[index].end > start })
-	if index < len(s) && s[index].start <= start {
-		return s[index].end
-	}
-	return start
-}

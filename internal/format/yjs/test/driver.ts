@@ -12,6 +12,7 @@ export interface Scenario {
 /** See driver/main.go. Only `isValid` is set if an update was refused. */
 export interface Result {
   isValid: boolean;
+  hasDependencies: boolean[];
   added: Uint8Array[];
   merged: Uint8Array[];
   parts: Uint8Array[];

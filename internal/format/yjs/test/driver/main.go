@@ -25,6 +25,8 @@ type scenario struct {
 
 type result struct {
 	IsValid bool `json:"isValid"`
+	// HasDependencies has the answer for each update on its arrival.
+	HasDependencies []bool `json:"hasDependencies"`
 	// Each list of updates is equivalent to the scenario's.
 	Added  [][]byte `json:"added"`
 	Merged [][]byte `json:"merged"`
@@ -60,6 +62,8 @@ func runScenario(input scenario) (output result) {
 			if err != nil {
 				return result{}
 			}
+			_, hasDependencies := document.ExtendVector(nil, update)
+			output.HasDependencies = append(output.HasDependencies, hasDependencies)
 			output.Added = append(output.Added, document.Apply(update).Encode())
 		}
 		output.Merged = append(output.Merged, yjs.MergeValidUpdates(batch))
