@@ -69,31 +69,32 @@ func (c *connection) getAuthorKey() authorKey { return authorKey{c.room.document
 // enqueueEdit waits while the connection has too many unacknowledged bytes, or the node admits no edits.
 // The protocol has no refusal, and the room's keepalives continue. It discards data only if the connection
 // is closed.
-func (a *appender) enqueueEdit(data []byte) {
+func (a *appender) enqueueEdit(data []byte) (isQueued bool) {
 	c := a.connection
 	c.socket.RecordClass(admission.Edit)
 	if c.socket.Acquire(len(data)) != nil {
-		return
+		return false
 	}
 	if c.handler.config.Gate.WaitToAdmitEdit(c.socket.Context(), len(data)) != nil {
 		c.socket.Release(len(data))
-		return
+		return false
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.hasFailed {
 		a.releaseUpdate(len(data))
-		return
+		return false
 	}
 	a.queue = append(a.queue, data)
 	if a.signal != nil {
 		notifyReceiver(a.signal)
-		return
+		return true
 	}
 	a.signal = make(chan struct{}, 1)
 	a.worker.Add(1)
 	c.room.appendingCount.Add(1)
 	c.handler.config.Gate.Tasks.Add(a.runWorker)
+	return true
 }
 
 // stopIfIdle reports whether the worker must exit.

@@ -1,9 +1,12 @@
 package yjsocket_test
 
 import (
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -11,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 var (
@@ -60,6 +64,80 @@ func TestChangeOfAClientThatLeavesEarlyIsStoredOnlyWithoutOfflineEdits(t *testin
 			sendAndLeave()
 			require.Equal(t, compactUpdates([][]byte{storedEdit, offlineEdit, change}), f.mergeStored())
 		})
+	}
+}
+
+// outageService delays the first subscription until ended is closed, and reports failure to it unless that is nil.
+type outageService struct {
+	service.Service
+	ended   chan struct{}
+	failure *wire.Error
+	once    sync.Once
+}
+
+func (s *outageService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	if !options.SkipHistory {
+		s.once.Do(func() {
+			if <-s.ended; s.failure != nil {
+				listener.HandleError(s.failure)
+			}
+		})
+	}
+	return s.Service.Open(options, listener)
+}
+
+func TestHeldChangeIsStoredAfterAnOutageThatOutlastsItsClient(t *testing.T) {
+	for name, failure := range map[string]*wire.Error{
+		"no answer":     nil,
+		"isolated site": wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, gateway.Config{})
+			f.postEdits(storedEdit)
+			outage := &outageService{Service: f.service, ended: make(chan struct{}), failure: failure}
+			f = f.startGateway(gateway.Config{Service: outage})
+			author, change := f.dialClient(), encodeInsertion(1, 3, "new")
+			author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+			author.sendMessage(yjs.MessageUpdate, change)
+			author.closeSocket()
+			time.Sleep(service.RequestTimeout + time.Second)
+			close(outage.ended)
+			f.waitForSeq(2)
+			f.waitForRelease()
+			require.Equal(t, compactUpdates([][]byte{storedEdit, change}), f.mergeStored())
+		})
+	}
+}
+
+func TestHeldChangeIsNotStoredAfterADiscardedOne(t *testing.T) {
+	const pasteBytes = 17 << 20 // Two pastes exceed the unacknowledged bytes of a connection.
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit)
+	var answers []func()
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if response := execute(); request.GetAppend() == nil {
+			done(response)
+		} else {
+			answers = append(answers, func() { done(response) })
+		}
+	})
+	author, paste := f.dialClient(), strings.Repeat("x", pasteBytes)
+	author.sendMessage(yjs.MessageUpdate, encodeInsertion(1, 3, paste))
+	author.sendMessage(yjs.MessageUpdate, encodeInsertion(1, 3+pasteBytes, paste))
+	author.sendMessage(yjs.MessageUpdate, laterChanges["deletion"])
+	_ = author.socket.Close(websocket.StatusNormalClosure, "") // A node whose window is full may not answer.
+	f.waitForSeq(2)
+	f.service.SetInterceptor(nil)
+	f.service.Run(func() {
+		for _, answer := range answers {
+			answer()
+		}
+	})
+	f.waitForRelease()
+	var stored yjs.Document
+	stored.Apply(yjs.ParseValidUpdate(f.mergeStored()))
+	if stored.Subtract(yjs.ParseValidUpdate(laterChanges["deletion"])).IsEmpty() {
+		require.EqualValues(t, 3+2*pasteBytes, stored.StateVector()[1], "the deletion has overtaken a paste")
 	}
 }
 

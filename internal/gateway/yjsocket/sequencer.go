@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"context"
 	"maps"
 	"sync"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/host/admission"
-	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // heldCheckInterval is the time between the checks of held updates whose sync step 2 has not arrived.
@@ -25,6 +25,8 @@ type sequencer struct {
 	connection *connection
 
 	mutex sync.Mutex
+	// room is that of the connection, unless retryHeld has replaced it after a failure.
+	room *room
 	// accepted extends the room's state vector by the updates that the appender has received.
 	accepted yjs.StateVector
 	// claimed is the state vector of the client's first sync step 1, until its first sync step 2.
@@ -40,7 +42,7 @@ type sequencer struct {
 }
 
 func newSequencer(c *connection) *sequencer {
-	return &sequencer{connection: c, accepted: yjs.StateVector{}, isAnswerDue: true}
+	return &sequencer{connection: c, room: c.room, accepted: yjs.StateVector{}, isAnswerDue: true}
 }
 
 func (s *sequencer) handleStep1(vector yjs.StateVector) {
@@ -61,7 +63,7 @@ func (s *sequencer) handleStep2(update *yjs.Update) {
 		update = s.mergeHeld(update.Encode())
 	}
 	if !update.IsEmpty() {
-		extension, _ := s.connection.room.extendVector(s.accepted, update)
+		extension, _ := s.room.extendVector(s.accepted, update)
 		s.acceptUpdate(update, extension)
 	}
 }
@@ -71,7 +73,7 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 	defer s.mutex.Unlock()
 	c := s.connection
 	if s.isOrdered && len(s.held) == 0 {
-		if extension, hasDependencies := c.room.extendVector(s.accepted, update); hasDependencies {
+		if extension, hasDependencies := s.room.extendVector(s.accepted, update); hasDependencies {
 			s.acceptUpdate(update, extension)
 			return nil
 		}
@@ -83,7 +85,7 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 	s.held = append(s.held, data)
 	if !s.isAnswerDue {
 		s.isAnswerDue = true
-		c.sendMessage(yjs.MessageSyncStep1, c.room.getStateVector().Encode())
+		c.sendMessage(yjs.MessageSyncStep1, s.room.getStateVector().Encode())
 	}
 	return s.memory.TryResize(s.memory.GetSizeBytes() + len(data) + capacity.OperationBytes)
 }
@@ -100,21 +102,45 @@ func (s *sequencer) checkHeld() {
 func (s *sequencer) finish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.held) == 0 || s.acceptHeldIfComplete() {
-		return
+	if len(s.held) > 0 {
+		s.retryHeld()
+		s.clearHeld()
 	}
-	select {
-	case <-s.connection.member.becameCurrent:
-		s.acceptHeldIfComplete()
-	case <-time.After(service.RequestTimeout):
-	case <-s.connection.handler.ctx.Done():
+}
+
+// retryHeld waits up to retryTimeout for the stored content, against which the held updates are checked.
+func (s *sequencer) retryHeld() {
+	c := s.connection
+	ctx, cancel := context.WithTimeout(c.handler.ctx, retryTimeout)
+	defer cancel()
+	releaseReplacement := func() {}
+	defer func() { releaseReplacement() }()
+	for !s.acceptHeldIfComplete() {
+		var becameCurrent <-chan struct{}
+		switch failure := s.room.failure.Load(); {
+		case failure != nil && !failure.Retryable:
+			return
+		case failure != nil:
+			releaseReplacement()
+			replacement := c.handler.acquireRoom(s.room.documentID)
+			s.room, releaseReplacement = replacement, func() { c.handler.releaseRoom(replacement) }
+		case s.room == c.room:
+			becameCurrent = c.member.becameCurrent
+		}
+		select {
+		case <-becameCurrent:
+			s.acceptHeldIfComplete()
+			return
+		case <-time.After(heldCheckInterval):
+		case <-ctx.Done():
+			return
+		}
 	}
-	s.clearHeld()
 }
 
 // acceptHeldIfComplete stops waiting for a sync step 2 if that could not add an element.
 func (s *sequencer) acceptHeldIfComplete() bool {
-	room := s.connection.room
+	room := s.room
 	if room.failure.Load() != nil {
 		return false
 	}
@@ -142,7 +168,7 @@ func (s *sequencer) acceptEachHeld() bool {
 	vector, held := maps.Clone(s.accepted), s.held
 	for _, data := range held {
 		release := s.connection.handler.admitInput(len(data))
-		extension, hasDependencies := s.connection.room.extendVector(vector, yjs.ParseValidUpdate(data))
+		extension, hasDependencies := s.room.extendVector(vector, yjs.ParseValidUpdate(data))
 		release()
 		if !hasDependencies {
 			return false
@@ -152,7 +178,9 @@ func (s *sequencer) acceptEachHeld() bool {
 	s.accepted, s.isOrdered = vector, true
 	s.clearHeld()
 	for _, data := range held {
-		s.connection.appender.enqueueEdit(data)
+		if !s.connection.appender.enqueueEdit(data) {
+			break // The later ones would overtake it.
+		}
 	}
 	return true
 }
