@@ -23,21 +23,28 @@ have any prefix of those.
 | Only keep the last part whole | Rejected. A cache that loads after sync step 1 still releases pending parts. |
 | A placeholder struct in front of each author's pieces, which depends on an ID that comes last | Rejected from the source of Yjs, and not run. One of length 1 can replace the real element when pending updates merge, and one of length 0 is dropped from them. |
 | Always one message | Atomic for every receiver, but a download of over 30 s never ends, because y-websocket reconnects. |
-| One message, and parts only after that has failed | Chosen. |
+| One message, and parts for every client after that has failed | Built first, and replaced. It still lost content, as described below. |
+| One message, and parts after a failure only where no other provider can do harm | Chosen. |
 
 Every update is now one message. A node remembers the downloads that got no receipt. Only when the same Yjs client returns 25 s or more after
 the start of one does it get parts, cut for the state vector of that connection, and the last part is never divided. The races of a page load are over by then.
 
-What remains: a second provider that adds part of the same content during such a download releases pending parts.
-`TestDownloadInPartsStaysPendingWhenAnotherProviderAddsContent` is expected to fail for that reason. Removing the call of `sendPieces` closes
-this gap, at the price of the third option.
+That was not enough. Tiptap with y-websocket and y-indexeddb downloaded 1.3 MB in parts. A second tab then opened, and passed its older
+cache to the first. That released pending parts, and the editor deleted a saved heading. No real dependency can prevent this, because another
+provider can deliver each of them. An invented one would spread, because `Y.encodeStateAsUpdate` includes pending structs.
+
+So there are parts in only two cases. If the client lacks one author's insertions and the document has no deletions, an early release
+applies everything at once. Otherwise the application must declare with `single_provider=true` that nothing else adds content.
 
 ## Cost
 
-A download of over 30 s wastes its first 30 s, at each node that the client tries. A client without an awareness state never gets parts.
+**With default parameters, y-websocket never finishes a download of over 30 s** of a document with deletions or several authors. The same holds for its
+reference server. `TestSlowClientWithDefaultParametersGetsMessagesThatFitItsTimeout` is expected to fail. With `single_provider`, such a download wastes its first
+30 s, at each node that the client tries.
 
 ## Tests
 
 `tools/yjs-replay/test/downloads.test.ts` checks after every message that a real client has a state that the document once had, over seeded
 client IDs, sizes, deletions and caches. `internal/format/yjs/test/division.test.ts` checks the parts in the same way.
-`TestLargeChangeIsOneMessage` covers the choice between the two.
+The case "another provider that adds content during a repeated download" applies older states between the messages.
+`TestLargeChangeIsOneMessage` and `TestRepeatedDownloadIsWholeWhenAnotherProviderAddsContent` cover the choice between one message and parts.

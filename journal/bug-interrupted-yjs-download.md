@@ -14,4 +14,10 @@ Skipping the parts that an earlier connection confirmed needs proof that the `Y.
 it `synced` could be wrong. For the same reason a WebSocket message or an HTTP body that a client uploads starts again.
 `TestInterruptedDownloadInPartsContinues` is expected to fail.
 
+Asking the client was tried with the `yjs` package, because a sync step 2 includes pending structs. A request for the highest element got the same 14 bytes from a
+`Y.Doc` with 1,000 pending characters and from one with a million. Proof of a million took an upload of 1 MB, which is no shorter than downloading them again.
+
+**A race in the first fix.** The expiry's callback could run after the transfer had ended, and the client then got one later edit. The test failed in 11 of 360 runs under load.
+The end of a transfer now checks the token itself, and 480 runs passed.
+
 **Test.** `TestDownloadOutlastsItsTokenAndTheClientGetsNothingElse`.

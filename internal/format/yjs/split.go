@@ -97,6 +97,10 @@ func (c *contentCursor) countClocks(minBytes int) (length uint64) {
 // IsEmpty reports whether no piece is left.
 func (p Pieces) IsEmpty() bool { return p.sizeBytes == 0 }
 
+// IsAtomicForAnyReceiver reports whether the receiver may get other updates between the parts. That holds
+// for the insertions of one client without deletions: a part that applies early takes all later elements along.
+func (p Pieces) IsAtomicForAnyReceiver() bool { return len(p.tail) <= 1 }
+
 // SizeBytes estimates the size of the update that is left.
 func (p Pieces) SizeBytes() int { return p.sizeBytes }
 

@@ -56,6 +56,13 @@ func (q *query) getNumber(name string, minimum uint64) *uint64 {
 	return &number
 }
 
+// ParseBoolean returns false if values has no parameter name.
+func ParseBoolean(values url.Values, name string) (bool, *protocol.Error) {
+	parameters := &query{values: values}
+	value := parameters.getBoolean(name, false)
+	return value, parameters.failure
+}
+
 func (q *query) getBoolean(name string, defaultValue bool) bool {
 	text, found := q.getString(name)
 	if !found {

@@ -45,6 +45,8 @@ type connection struct {
 	warnedCodes   sync.Map
 	token         string
 	hasTokenInURL bool
+	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
+	isSingleProvider bool
 
 	// The remaining fields are zero if the handshake was refused.
 	room *room
@@ -75,7 +77,7 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 		idFailure = protocol.NewError(protocol.CodeInvalidDocumentID, "the room name is not percent-encoded; pass it through encodeURIComponent")
 	}
 	query, queryFailure := parseParameters(r.URL.RawQuery)
-	c.hasTokenInURL = query.token != ""
+	c.hasTokenInURL, c.isSingleProvider = query.token != "", query.isSingleProvider
 	c.token = strings.Clone(cmp.Or(auth.GetBearerToken(r), query.token))
 	grant, tokenFailure := h.config.Verifier.Authorize(c.token, documentID, auth.Read)
 	if failure := cmp.Or(idFailure, queryFailure, tokenFailure, h.config.CheckHealth()); failure != nil {

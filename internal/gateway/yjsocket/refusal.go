@@ -69,16 +69,17 @@ func (i *clientIdentity) setYjsClient(client uint64) (isFirst bool) {
 	return isFirst
 }
 
-func (i *clientIdentity) waitForYjsClient(timeout time.Duration) (client uint64, isKnown bool) {
+// waitForYjsClient returns 0 if the connection has announced no client after timeout.
+func (i *clientIdentity) waitForYjsClient(timeout time.Duration) uint64 {
 	select {
 	case <-i.isKnown:
 	case <-time.After(timeout):
 	}
 	select {
 	case <-i.isKnown:
-		return i.yjsClient, true
+		return i.yjsClient
 	default:
-		return 0, false
+		return 0
 	}
 }
 
@@ -98,7 +99,7 @@ func (c *connection) closeWithError(failure *protocol.Error) {
 
 func (c *connection) refuseClient(failure *protocol.Error) {
 	key := refusalKey{requestHash: c.identity.requestHash, reason: failure.Code}
-	key.yjsClient, _ = c.identity.waitForYjsClient(identityTimeout)
+	key.yjsClient = c.identity.waitForYjsClient(identityTimeout)
 	c.handler.delayRepeatedRefusal(c.socket.Context(), key, c.openedAt)
 	c.closeWithCode(terminalCloseBase+problem.GetStatus(failure), failure)
 }

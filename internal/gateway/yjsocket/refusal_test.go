@@ -128,7 +128,8 @@ func TestTokenExpiryClosesForAReconnect(t *testing.T) {
 
 func TestMisleadingParametersAreRefused(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
-	for _, f.query = range []string{"&gc=0", "&GC=false", "&gc=false&gc=true", "&readOnly=true", "&at_seq=3", "&%zz"} {
+	for _, f.query = range []string{"&gc=0", "&GC=false", "&gc=false&gc=true", "&readOnly=true", "&at_seq=3", "&%zz",
+		"&single_provider=1", "&singleProvider=true", "&single_provider=true&single_provider=false"} {
 		f.dialClient().expectClose(4400, "invalid_request")
 	}
 	f.query = "&gc=true&application=notes"

@@ -27,8 +27,8 @@ const (
 //
 // It is one message, because only that is atomic whatever the receiver has. But y-websocket reconnects
 // after 30 s without a complete message. A client that returns after such a failure therefore gets its
-// sync step 2 in parts, which are cut for the state vector that it has just sent. Its local cache and
-// other tabs, which race with the first connection of a page, have long delivered their content by then.
+// sync step 2 in parts, if no other provider can make Yjs apply half of a change. They are cut for the state
+// vector that it has just sent. Its local cache, which races with the first connection of a page, has loaded by then.
 type transfer struct {
 	messageType yjs.MessageType
 	update      []byte
@@ -36,7 +36,8 @@ type transfer struct {
 	vector yjs.StateVector
 }
 
-// downloadKey identifies one client's copy of a document across its connections.
+// downloadKey identifies one client's copy of a document across its connections. The clients of one subject
+// that have no awareness state share a key.
 type downloadKey struct {
 	authorKey
 	yjsClient uint64
@@ -57,31 +58,44 @@ func (r *room) sendUpdate(c *connection, next transfer) {
 
 // runTransfer returns when the client has received the update, or has left.
 func (c *connection) runTransfer(current transfer) {
-	downloads, key, isKnown := c.handler.unfinishedDownloads, downloadKey{authorKey: c.getAuthorKey()}, false
-	hasFailed := false
-	if key.yjsClient, isKnown = c.identity.waitForYjsClient(identityTimeout - time.Since(c.openedAt)); isKnown {
-		startedAt, found, _ := downloads.PeekOrAdd(key, time.Now())
-		hasFailed = found && time.Since(startedAt) >= c.handler.config.Limits.DownloadTimeout
+	downloads, key := c.handler.unfinishedDownloads, downloadKey{authorKey: c.getAuthorKey()}
+	var timeout time.Duration
+	if current.vector != nil {
+		timeout = identityTimeout // The awareness message follows the first sync step 1.
 	}
+	key.yjsClient = c.identity.waitForYjsClient(timeout)
+	startedAt, found, _ := downloads.PeekOrAdd(key, time.Now())
+	hasFailed := found && time.Since(startedAt) >= c.handler.config.Limits.DownloadTimeout
+	var pieces yjs.Pieces
 	if hasFailed && current.vector != nil {
-		c.sendPieces(current)
+		pieces = c.divideUpdate(current)
+	}
+	if !pieces.IsEmpty() {
+		c.sendPieces(current.messageType, pieces)
 	} else {
 		c.sendMessage(current.messageType, current.update)
 	}
-	if c.socket.WaitUntilReceived() == nil && isKnown {
+	if c.socket.WaitUntilReceived() == nil {
 		downloads.Remove(key)
 	}
 }
 
+// divideUpdate returns no pieces if the client could see half of a change.
+func (c *connection) divideUpdate(current transfer) yjs.Pieces {
+	defer c.handler.admitInput(len(current.update))()
+	pieces := yjs.ParseValidUpdate(current.update).Divide(current.vector)
+	if c.isSingleProvider || pieces.IsAtomicForAnyReceiver() {
+		return pieces
+	}
+	return yjs.Pieces{}
+}
+
 // sendPieces makes each part as large as the link allows, because Yjs encodes everything that is pending
 // again for each of them. It does not wait for the receipt of the last part.
-func (c *connection) sendPieces(current transfer) {
+func (c *connection) sendPieces(messageType yjs.MessageType, pieces yjs.Pieces) {
 	gate := c.handler.config.Gate
 	worker, memory := gate.NewWorker(admission.Read), gate.NewReservation(admission.Read)
 	defer memory.Release()
-	release := c.handler.admitInput(len(current.update))
-	pieces := yjs.ParseValidUpdate(current.update).Divide(current.vector)
-	release()
 	if failure := memory.TryResize(pieces.MemoryBytes()); failure != nil {
 		c.closeWithError(failure)
 		return
@@ -90,7 +104,7 @@ func (c *connection) sendPieces(current transfer) {
 		worker.Yield()
 		var part []byte
 		if part, pieces = pieces.CutPart(partBytes); pieces.IsEmpty() {
-			c.sendMessage(current.messageType, part)
+			c.sendMessage(messageType, part)
 			return
 		}
 		sentAt := time.Now()

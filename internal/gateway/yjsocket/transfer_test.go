@@ -139,15 +139,55 @@ func TestInterruptedDownloadInPartsContinues(t *testing.T) {
 	knownbug.ExpectFailure(t, symptom)
 }
 
-func TestDownloadInPartsStaysPendingWhenAnotherProviderAddsContent(t *testing.T) {
+func TestFailedDownloadIsRepeatedInPartsWithoutAnAwarenessState(t *testing.T) {
+	f := startFixture(t, gateway.Config{YjsLimits: yjsocket.Limits{DownloadTimeout: time.Nanosecond}})
+	f.postEdits(largeInsertion)
+	for _, expectedType := range []yjs.MessageType{yjs.MessageSyncStep2, yjs.MessageUpdate} {
+		reader := f.dialClient()
+		reader.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+		messageType, _ := reader.readUpdate()
+		require.Equal(t, expectedType, messageType)
+		require.NoError(t, reader.socket.CloseNow())
+	}
+}
+
+// additions each turn largeInsertion into a document that has no safe division for every receiver.
+var additions = map[string][]byte{"deletion": encodeDeletion(1, 0, 1), "second author": encodeInsertion(2, 0, "other")}
+
+func TestRepeatedDownloadIsWholeWhenAnotherProviderAddsContent(t *testing.T) {
+	for name, addition := range additions {
+		t.Run(name, func(t *testing.T) {
+			f := startAfterFailedDownload(t)
+			f.postEdits(addition)
+			_, _, first := f.startDownload(nil)
+			var received yjs.Document
+			received.Apply(yjs.ParseValidUpdate(encodeInsertion(1, 0, strings.Repeat("x", largeTextBytes-1))))
+			received.Apply(yjs.ParseValidUpdate(first))
+			require.EqualValues(t, largeTextBytes, received.StateVector()[1])
+			require.True(t, received.Subtract(yjs.ParseValidUpdate(addition)).IsEmpty(), "a part took effect without the rest")
+		})
+	}
+}
+
+func TestSingleProviderRepeatsEveryDownloadInParts(t *testing.T) {
+	for name, addition := range additions {
+		t.Run(name, func(t *testing.T) {
+			f := startAfterFailedDownload(t)
+			f.postEdits(addition)
+			f.query = "&single_provider=true"
+			_, messageType, first := f.startDownload(nil)
+			require.Equal(t, yjs.MessageUpdate, messageType)
+			require.Less(t, len(first), 100_000)
+		})
+	}
+}
+
+func TestSlowClientWithDefaultParametersGetsMessagesThatFitItsTimeout(t *testing.T) {
 	f := startAfterFailedDownload(t)
-	_, _, firstPart := f.startDownload(nil)
-	var received yjs.Document
-	received.Apply(yjs.ParseValidUpdate(encodeInsertion(1, 0, strings.Repeat("x", largeTextBytes-1))))
-	received.Apply(yjs.ParseValidUpdate(firstPart))
+	f.postEdits(additions["deletion"])
 	var symptom error
-	if len(firstPart) < len(largeInsertion) && received.StateVector()[1] == largeTextBytes {
-		symptom = fmt.Errorf("a part of %d bytes took effect before the last part", len(firstPart))
+	if _, _, first := f.startDownload(nil); len(first) >= largeTextBytes {
+		symptom = fmt.Errorf("the message of %d bytes that the client had failed to receive was sent again", len(first))
 	}
 	knownbug.ExpectFailure(t, symptom)
 }

@@ -24,23 +24,28 @@ function describeState(doc: Y.Doc): string {
   return Buffer.from(Y.encodeSnapshot(Y.snapshot(doc))).toString("hex");
 }
 
-/** Returns the changes of several authors, and every state that the document has had. */
-function generateHistory(random: prng.PRNG): { changes: Uint8Array[]; states: string[] } {
+/** Returns the changes of `authorCount` authors, and every state that the document has had. */
+function generateHistory(
+  random: prng.PRNG,
+  { authorCount = 4, hasDeletions = true } = {},
+): { changes: Uint8Array[]; states: string[] } {
   const doc = new Y.Doc();
   const history = { changes: [] as Uint8Array[], states: [describeState(doc)] };
   doc.on("update", (update: Uint8Array) => {
     history.changes.push(update);
     history.states.push(describeState(doc));
   });
-  const clientIds = Array.from({ length: 4 }, () => prng.uint32(random, 1, 2 ** 32 - 1));
+  const clientIds = Array.from({ length: authorCount }, () => prng.uint32(random, 1, 2 ** 32 - 1));
   const text = doc.getText();
   for (let index = 0; index < 12; index++) {
     doc.clientID = prng.oneOf(random, clientIds);
     const length = prng.oneOf(random, [10, 200_000, 1_500_000]);
     doc.transact(() => {
-      text.delete(prng.int32(random, 0, text.length >> 1), Math.min(text.length >> 1, 5));
+      const deletedLength = hasDeletions ? Math.min(text.length >> 1, 5) : 0;
+      text.delete(prng.int32(random, 0, text.length >> 1), deletedLength);
       text.insert(prng.int32(random, 0, text.length), "x".repeat(length));
-      if (prng.bool(random)) doc.getMap("files").set("image", new Uint8Array(length));
+      const key = hasDeletions ? "image" : `image-${index}`;
+      if (prng.bool(random)) doc.getMap("files").set(key, new Uint8Array(length));
     });
   }
   return history;
@@ -80,6 +85,54 @@ test.each([1, 2, 3, 4, 5, 6])(
 );
 
 test(
+  "another provider that adds content during a repeated download shows no half of a change",
+  { timeout: 300_000 },
+  async () => {
+    const shapes = [1, 4].flatMap((authorCount) =>
+      [false, true].map((hasDeletions) => ({ authorCount, hasDeletions })),
+    );
+    const storeHistory = async (seed: number) => {
+      const random = prng.create(seed);
+      const shape = shapes[seed % shapes.length]!;
+      const history = generateHistory(random, shape);
+      const documentId = `repeated-${seed}`;
+      const update = Y.mergeUpdates(history.changes);
+      expect(await sendRequest("PATCH", `/yjs/${documentId}`, update)).toBe(200);
+      return { ...history, seed, random, shape, documentId };
+    };
+    const histories: Awaited<ReturnType<typeof storeHistory>>[] = [];
+    for (let seed = 1; seed <= 12; seed++) histories.push(await storeHistory(seed));
+
+    await Promise.all(
+      histories.map(async ({ changes, states, seed, random, shape, documentId }) => {
+        const proxy = await startProxy();
+        proxy.bytesPerSecond = 1000;
+        const { doc, provider, closeEvents } = createEditor(proxy.url, documentId);
+        provider.on("connection-close", () => (proxy.bytesPerSecond = Infinity));
+        const observed: number[] = [];
+        let knownCount = 0;
+        const handleMessage = ({ data }: MessageEvent<ArrayBuffer>) => {
+          if (data.byteLength < 1000) return;
+          observed.push(states.indexOf(describeState(doc)));
+          knownCount = prng.int32(random, knownCount, changes.length - 1);
+          Y.applyUpdate(doc, Y.mergeUpdates(changes.slice(0, knownCount)));
+          observed.push(states.indexOf(describeState(doc)));
+        };
+        provider.on("status", ({ status }) => {
+          if (status === "connected") provider.ws!.addEventListener("message", handleMessage);
+        });
+        await expect.poll(() => provider.synced, { timeout: 240_000 }).toBe(true);
+        expect(closeEvents.length, `seed ${seed}`).toBeGreaterThan(0);
+        expect(observed, `seed ${seed}`).not.toContain(-1);
+        expect(states.indexOf(describeState(doc)), `seed ${seed}`).toBe(changes.length);
+        const hasSafeDivision = shape.authorCount === 1 && !shape.hasDeletions;
+        expect(observed.length > 2, `seed ${seed}`).toBe(hasSafeDivision);
+      }),
+    );
+  },
+);
+
+test(
   "a download that exceeds the client's timeout arrives in parts, and changes the document once",
   { timeout: 300_000 },
   async () => {
@@ -90,7 +143,8 @@ test(
     const proxy = await startProxy();
     proxy.bytesPerSecond = 36_000;
     const syncReader = async (Provider: typeof WebsocketProvider) => {
-      const reader = createEditor(proxy.url, "slow", { Provider, resyncInterval: 1000 });
+      const params = { single_provider: "true" };
+      const reader = createEditor(proxy.url, "slow", { Provider, params, resyncInterval: 1000 });
       let changeCount = 0;
       reader.text.observe(() => changeCount++);
       await expect.poll(() => reader.provider.synced, { timeout: 240_000 }).toBe(true);
