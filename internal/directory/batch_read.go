@@ -47,7 +47,7 @@ func (s *Shard) ReadBatch(items []*wire.KnownConfiguration, reply func(*wire.Res
 		listing := &wire.ShardListing{}
 		unchanged := &wire.KeyedRecord{}
 		for _, item := range items {
-			result, known := unchanged, &wire.Configuration{Generation: item.Generation, Index: item.Index}
+			result, known := unchanged, &wire.Configuration{Generation: item.Generation, Term: item.Term, Index: item.Index}
 			if record := s.FindRecord(item.Key); record != nil &&
 				(record.Configuration.Deleted || location.IsLaterConfiguration(record.Configuration, known)) {
 				result = &wire.KeyedRecord{Record: record}

@@ -62,7 +62,7 @@ func (h *homeReader) readRecord(key string, known *wire.Configuration, done func
 		h.unsent[shardKey], h.queue = batch, append(h.queue, batch)
 		h.timer.RunWithin(max(0, h.nextSendAt-h.clock.Now()))
 	}
-	batch.items = append(batch.items, &wire.KnownConfiguration{Key: key, Generation: known.Generation, Index: known.Index})
+	batch.items = append(batch.items, &wire.KnownConfiguration{Key: key, Generation: known.Generation, Term: known.Term, Index: known.Index})
 	batch.callbacks = append(batch.callbacks, done)
 	if len(batch.items) == maxHomeReadKeyCount {
 		h.sendBatch(batch)

@@ -27,12 +27,17 @@ func newInheritedShardEntry(key string, configuration *wire.Configuration) *wire
 	return entry
 }
 
+func decodeInheritedShardEntry(entry *wire.ClusterEntry) *wire.Configuration {
+	return &wire.Configuration{
+		Generation: entry.Version, Index: binary.BigEndian.Uint64(entry.Value), Term: binary.BigEndian.Uint64(entry.Value[8:]),
+	}
+}
+
 // isBelowInheritedShard reports whether the survey of a home shard has not reached the newest configuration that any
 // node took over. Finding it in a log suffices, because the only replica that has applied it may be lost.
 func (s *survey) isBelowInheritedShard(answers round) bool {
-	own := newInheritedShardEntry(s.key, s.newest.Configuration)
-	inherited := s.membership.GetEntry(own.Key)
-	if clusterstate.CompareEntries(own, inherited) >= 0 {
+	inherited := s.membership.GetEntry(newInheritedShardEntry(s.key, s.newest.Configuration).Key)
+	if inherited == nil || !location.IsLaterConfiguration(decodeInheritedShardEntry(inherited), s.newest.Configuration) {
 		return false
 	}
 	_, pending := s.engine.InspectLog(s.key, s.state)

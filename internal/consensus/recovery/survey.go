@@ -179,7 +179,7 @@ func (s *survey) sendQuery(asked *answer) {
 	newest := s.newest.Configuration
 	query := &wire.Query{
 		Key: s.key, GroupId: newest.GroupId, ReplicaId: asked.member.ReplicaId, Generation: newest.Generation,
-		ConfigurationIndex: newest.Index, Recovering: s.engine.IsRecovering(s.state),
+		ConfigurationTerm: newest.Term, ConfigurationIndex: newest.Index, Recovering: s.engine.IsRecovering(s.state),
 		AskerId: s.state.ReplicaId, LastTerm: s.last.Term, LastIndex: s.last.Index,
 	}
 	if s.isUrgent && query.Recovering {

@@ -102,7 +102,8 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	last, pending := e.readTail(query.Key, state)
 	report := &wire.Report{Term: state.Term, LastTerm: last.Term, LastIndex: last.Index, Pending: pending}
 	report.Intact = e.IsIntact(query.Key, state)
-	if location.IsLaterConfiguration(configuration, &wire.Configuration{Generation: query.Generation, Index: query.ConfigurationIndex}) {
+	known := &wire.Configuration{Generation: query.Generation, Term: query.ConfigurationTerm, Index: query.ConfigurationIndex}
+	if location.IsLaterConfiguration(configuration, known) {
 		report.Record = state.Record
 	}
 	if replica != nil && replica.IsLeader() && asker.IsAvailable() {

@@ -145,11 +145,12 @@ func AwaitsJointConfiguration(configuration *wire.Configuration) bool {
 }
 
 // IsLaterConfiguration reports whether the committed configuration supersedes the committed other.
+// The term precedes the index, because a revival by the first release kept the generation and may have lowered the index.
 func IsLaterConfiguration(configuration, other *wire.Configuration) bool {
 	if configuration.Generation != other.Generation {
 		return configuration.Generation > other.Generation
 	}
-	return configuration.Index > other.Index
+	return configuration.Term > other.Term || configuration.Term == other.Term && configuration.Index > other.Index
 }
 
 // IsMoving reports whether configuration is a step of an unfinished move.

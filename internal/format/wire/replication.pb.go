@@ -659,6 +659,7 @@ type Query struct {
 	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The asker's applied configuration. The report omits one that is not newer.
 	Generation         uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	ConfigurationTerm  uint64 `protobuf:"varint,10,opt,name=configuration_term,json=configurationTerm,proto3" json:"configuration_term,omitempty"`
 	ConfigurationIndex uint64 `protobuf:"varint,4,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	// The asker has restarted, so an owner starts a new term if the asker's log, which ends at
 	// (last_term, last_index), may lack an entry that it acknowledged.
@@ -726,6 +727,13 @@ func (x *Query) GetReplicaId() uint64 {
 func (x *Query) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Query) GetConfigurationTerm() uint64 {
+	if x != nil {
+		return x.ConfigurationTerm
 	}
 	return 0
 }
@@ -1291,7 +1299,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x05Start\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"#\n" +
 	"\aOutcome\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusal\"\xb7\x02\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\"\xe6\x02\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x1d\n" +
@@ -1299,7 +1307,9 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\t \x01(\x04R\n" +
-	"generation\x12/\n" +
+	"generation\x12-\n" +
+	"\x12configuration_term\x18\n" +
+	" \x01(\x04R\x11configurationTerm\x12/\n" +
 	"\x13configuration_index\x18\x04 \x01(\x04R\x12configurationIndex\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x05 \x01(\bR\n" +

@@ -193,6 +193,7 @@ func (m *Query) CloneVT() *Query {
 	r.GroupId = m.GroupId
 	r.ReplicaId = m.ReplicaId
 	r.Generation = m.Generation
+	r.ConfigurationTerm = m.ConfigurationTerm
 	r.ConfigurationIndex = m.ConfigurationIndex
 	r.Recovering = m.Recovering
 	r.LastTerm = m.LastTerm
@@ -859,6 +860,11 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.ConfigurationTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationTerm))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -1568,6 +1574,9 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.ConfigurationTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationTerm))
 	}
 	l = len(m.Obstacle)
 	if l > 0 {
@@ -2933,6 +2942,25 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationTerm", wireType)
+			}
+			m.ConfigurationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

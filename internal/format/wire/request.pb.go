@@ -1932,6 +1932,7 @@ type KnownConfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1977,6 +1978,13 @@ func (x *KnownConfiguration) GetKey() string {
 func (x *KnownConfiguration) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *KnownConfiguration) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -3497,12 +3505,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tShardRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"J\n" +
 	"\x0eShardBatchRead\x128\n" +
-	"\x05items\x18\x01 \x03(\v2\".bivane.wire.v1.KnownConfigurationR\x05items\"\\\n" +
+	"\x05items\x18\x01 \x03(\v2\".bivane.wire.v1.KnownConfigurationR\x05items\"p\n" +
 	"\x12KnownConfiguration\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
+	"generation\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"(\n" +
 	"\tShardList\x12\x1b\n" +
 	"\tafter_key\x18\x01 \x01(\tR\bafterKey\"Y\n" +
