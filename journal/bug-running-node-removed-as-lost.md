@@ -14,3 +14,6 @@ because that is also what the last survivor of a disaster sees.
 **Cost.** Status waits for one more failed call if a node is down. `remove --lost` sends one call for each site.
 
 **Tests.** `TestBrokenLinkInsideASiteMakesNoNodeUnreachableOrRemovable`, `TestSiteThatOnlyOtherSitesReachIsNotRemovedAsLost`.
+
+**Open.** A partition that separates the target from every site that the operator's node reaches still lets the removal pass. No message can tell it from
+a loss, and the command must work without a quorum. `TestCutOffSiteDoesNotRemoveARunningSiteAsLost` is expected to fail.

@@ -1,12 +1,14 @@
 package fabric_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
@@ -40,6 +42,19 @@ func TestSiteThatOnlyOtherSitesReachIsNotRemovedAsLost(t *testing.T) {
 	for _, target := range []*wire.Target{{Site: getSiteName(1)}, {Node: c.getSiteNodes(1)[0].Self.Name}} {
 		require.ErrorContains(t, c.removeTarget(target, operations.RemoveLost), "is running")
 	}
+}
+
+// The operator's site sees what the last survivor of a disaster sees.
+func TestCutOffSiteDoesNotRemoveARunningSiteAsLost(t *testing.T) {
+	c := newSizedCluster(t, 4, 3)
+	operatorSite := c.getOperatorNode().Self.Site
+	c.Block(func(from, to *world.Node) bool { return (from.Self.Site == operatorSite) != (to.Self.Site == operatorSite) })
+	c.RunFor(10 * time.Second)
+	var symptom error
+	if c.removeTarget(&wire.Target{Site: getSiteName(1)}, operations.RemoveLost) == nil {
+		symptom = errors.New("a running site was removed without force")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestLastNodeRemovesLostSitesAfterItsRestart(t *testing.T) {
