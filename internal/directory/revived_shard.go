@@ -40,3 +40,21 @@ func CheckCreationGeneration(group *wire.KeyedRecord, revival *wire.ClusterEntry
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's home shard was revived during its creation")
 }
+
+// removeSupersededReplicas compares stored, which has one home shard, with the registered records. A replica may have
+// recovered with the help of the shard's former voters, before its node learned of the revival.
+func (d *Directory) removeSupersededReplicas(stored []*wire.KeyedRecord, done func(*wire.Error)) {
+	var items []*wire.KnownConfiguration
+	for _, group := range stored {
+		known := group.Record.Configuration
+		items = append(items, &wire.KnownConfiguration{Key: group.Key, Generation: known.Generation, Term: known.Term, Index: known.Index})
+	}
+	d.readBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
+		for index, registered := range records {
+			if registered.Record != nil {
+				d.engine.HandleRemoval(items[index].Key, registered.Record)
+			}
+		}
+		done(failure)
+	})
+}

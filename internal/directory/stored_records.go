@@ -91,11 +91,18 @@ func (d *Directory) writeUpdates(updates []*wire.KeyedRecord, done func()) {
 }
 
 func (d *Directory) writeUntilCommitted(updates []*wire.KeyedRecord, done func()) {
-	d.writeHomeShard(updates[0].Key, &wire.ShardCommand{Updates: updates}, func(_ *wire.Record, failure *wire.Error) {
+	finish := func(failure *wire.Error) {
 		if failure == nil {
 			done()
 		} else {
 			d.env.Clock.AfterFunc(storedRetryDelay, func() { d.writeUntilCommitted(updates, done) })
+		}
+	}
+	d.writeHomeShard(updates[0].Key, &wire.ShardCommand{Updates: updates}, func(_ *wire.Record, failure *wire.Error) {
+		if failure == nil && d.HasRevivedHomeShard(updates[0].Key) {
+			d.removeSupersededReplicas(updates, finish)
+		} else {
+			finish(failure)
 		}
 	})
 }

@@ -42,9 +42,10 @@ type reregistration struct {
 }
 
 // FollowShardRevivals registers this node's documents again after each revival of their home shard, also one
-// that happened while the node was down.
+// that happened while the node was down. It also removes the shard replicas that a revival has superseded.
 func (e *Executor) FollowShardRevivals() {
 	e.reregistration.startedVersions = map[string]uint64{}
+	e.Links.SubscribeState(e.removeSupersededShards)
 	timer := e.Env.Clock.NewTimer(e.reregisterDocuments)
 	e.Membership.Subscribe(directory.RevivalKeyPrefix, func(*wire.ClusterEntry) { timer.RunWithin(reregistrationDelay) })
 	if revivals := e.Membership.ListEntries(directory.RevivalKeyPrefix); e.hasReregistered(e.Env.Self, digestRevivals(revivals)) {
@@ -60,6 +61,7 @@ func (e *Executor) FollowShardRevivals() {
 func (e *Executor) AnnounceShardRevival(shard *replication.Replica) {
 	if generation := shard.Configuration().Generation; generation > 0 {
 		e.Membership.MergeEntries(&wire.ClusterEntry{Key: directory.RevivalKeyPrefix + shard.Key(), Version: generation})
+		e.announceRevivedRecord(shard)
 	}
 }
 
@@ -102,9 +104,8 @@ func (e *Executor) reregisterDocuments() {
 	for _, entry := range e.Membership.ListEntries(directory.RevivalKeyPrefix) {
 		if entry.Version > state.startedVersions[entry.Key] {
 			state.startedVersions[entry.Key] = entry.Version
-			if isIncomplete(entry) {
-				hasShardKey[strings.TrimPrefix(entry.Key, directory.RevivalKeyPrefix)] = true
-			}
+			// A complete revival counts too, because this node may have run on another disk meanwhile.
+			hasShardKey[strings.TrimPrefix(entry.Key, directory.RevivalKeyPrefix)] = true
 		}
 	}
 	if len(hasShardKey) == 0 {
@@ -120,9 +121,6 @@ func (e *Executor) reregisterDocuments() {
 
 func (e *Executor) announceReregistration() {
 	state, revivals := &e.reregistration, e.Membership.ListEntries(directory.RevivalKeyPrefix)
-	if !slices.ContainsFunc(revivals, isIncomplete) {
-		return
-	}
 	finished := &wire.ClusterEntry{Key: reregisteredKeyPrefix + e.Env.Self.Name, Value: []byte(digestRevivals(revivals))}
 	for _, entry := range revivals {
 		if state.runningScanCount > 0 || entry.Version > state.startedVersions[entry.Key] {
