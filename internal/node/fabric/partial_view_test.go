@@ -48,7 +48,9 @@ func TestSiteThatOnlyOtherSitesReachIsNotRemovedAsLost(t *testing.T) {
 func TestCutOffSiteDoesNotRemoveARunningSiteAsLost(t *testing.T) {
 	c := newSizedCluster(t, 4, 3)
 	operatorSite := c.getOperatorNode().Self.Site
-	c.Block(func(from, to *world.Node) bool { return (from.Self.Site == operatorSite) != (to.Self.Site == operatorSite) })
+	c.Block(func(from, to *world.Node) bool {
+		return (from.Self.Site == operatorSite) != (to.Self.Site == operatorSite)
+	})
 	c.RunFor(10 * time.Second)
 	var symptom error
 	if c.removeTarget(&wire.Target{Site: getSiteName(1)}, operations.RemoveLost) == nil {

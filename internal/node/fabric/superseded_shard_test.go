@@ -58,7 +58,9 @@ func (c *cluster) drainSites(nodes []*world.Node) {
 
 // startVotersInPartition starts the voters on their original disks, where they reach only each other.
 func (s *supersededShard) startVotersInPartition() (heal func()) {
-	partition := s.Block(func(from, to *world.Node) bool { return slices.Contains(s.voters, from) != slices.Contains(s.voters, to) })
+	partition := s.Block(func(from, to *world.Node) bool {
+		return slices.Contains(s.voters, from) != slices.Contains(s.voters, to)
+	})
 	for index, node := range s.voters {
 		node.Disk.RollBack(s.images[index])
 		node.Start()
