@@ -29,7 +29,7 @@ func (d *Document) Compact() ([]byte, error) {
 			compacted.integrated = state.integrated
 		}
 	}
-	result.compacted = encoded
+	result.compacted, result.areValuesChecked = encoded, d.areValuesChecked
 	*d = result
 	return encoded, nil
 }
@@ -46,7 +46,7 @@ func (d *Document) EncodeDifference(vector StateVector) []byte {
 			sectionCount++
 		}
 	}
-	if !d.KeepsDeleted {
+	if !d.KeepsDeleted && sectionCount > 0 {
 		d.deleteOverwrittenValues()
 	}
 	orphans := newOrphanFinder(d)

@@ -31,6 +31,8 @@ type Document struct {
 	// baselineBytes is memoryBytes after the last compaction.
 	baselineBytes int
 	hasDiscarded  bool
+	// areValuesChecked is set from deleteOverwrittenValues until the next insertion.
+	areValuesChecked bool
 }
 
 type clientState struct {
@@ -129,6 +131,7 @@ func (d *Document) Apply(update *Update) *Update {
 	d.compacted = nil
 	d.memoryBytes += len(update.encoded)
 	for _, insertion := range added.insertions {
+		d.areValuesChecked = false
 		state := d.ensureClient(insertion.client)
 		if last := len(state.blocks) - 1; last >= 0 && state.blocks[last].start > insertion.blocks[0].start {
 			state.isUnsorted = true
