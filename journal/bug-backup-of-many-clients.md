@@ -10,6 +10,9 @@ A second flaw was silent. A snapshot could start the rebuild of forgotten window
 
 **Fix.** While a backup pages through the windows, the owner records in memory which clients change, and lists those after the stored ones. The last page thus leaves every window current, and has the content. A new owner has no record, so the copy restarts as before. It also restarts after a rebuild.
 
+A second model tester found that a change of owner within that list left a client out of a verified backup. The command had taken the list's position
+for the seq up to which every window was current. An owner without the record now resets it (`TestBackupMissesNoWindowWhenTheOwnerChangesAmongTheChangedOnes`).
+
 | option | why not |
 |---|---|
 | Scan the store again for windows with recent edits | Each scan takes time in proportion to all clients, so frequent snapshots still win. |

@@ -73,6 +73,9 @@ func (s *Split) addClientWindows(request *wire.Backup, response *wire.Response) 
 	if t.changes != nil && t.changes.startSeq <= next.ChangedAfterSeq {
 		t.changes.readAt = s.clock.Now()
 		t.addChangedWindows(page, next)
+	} else if !isFirst {
+		// A list that another owner has begun proves nothing: it lacks the clients that changed again after its position.
+		next.ChangedAfterSeq = 0
 	}
 	response.Clients, response.MoreClients, response.NextBackup = page.histories, page.isFull(), next
 	response.ExpiredSeq, response.ExpiredRequestSeq = t.getExpiredSeq(), s.state.ClientRetention.GetExpiredRequests().GetSeq()

@@ -59,6 +59,29 @@ func TestBackupOfManyClientsEndsHoweverOftenSnapshotsAreWritten(t *testing.T) {
 	}
 }
 
+func TestBackupMissesNoWindowWhenTheOwnerChangesAmongTheChangedOnes(t *testing.T) {
+	t.Parallel()
+	for _, movePageCount := range []int{2, 3, 4} {
+		c := startCluster(t)
+		c.appendEdits(0, 1, "first")
+		c.appendAsLongClientIDs("m", pagedClientCount)
+		pageCount := 0
+		c.copyDuringActivity(func() {
+			switch pageCount++; pageCount {
+			case 1:
+				// The changed windows are listed by their last edits, so this client follows a full response.
+				require.Nil(t, c.submitAppend(0, newPlainAppend("a", 1)).Error)
+				c.compactAllEdits()
+				c.appendAsLongClientIDs("b", pagedClientCount)
+				require.Nil(t, c.submitAppend(0, newPlainAppend("a", 2)).Error)
+			case movePageCount:
+				c.moveDocument(5)
+			}
+		})
+		c.requireCopiedWindow("a", 2)
+	}
+}
+
 func TestBackupHasTheWindowsThatAreRebuiltWhileItRuns(t *testing.T) {
 	c := newSizedCluster(t, 3, 3)
 	windows := &wire.DocumentPart{ExpiredSeq: 2, Snapshot: &wire.Snapshot{Seq: 1}, Edits: []*wire.Edit{{Seq: 2, ClientId: "forgotten", ClientSeq: 1}}}
