@@ -11,6 +11,9 @@ operator's site and the target's, and a queried node with an empty disk omitted 
 every reachable site queries the target's unreachable nodes, and one answer refuses it. A node that reaches no site at all still removes,
 because that is also what the last survivor of a disaster sees.
 
+A second model tester removed a node that had missed an upgrade, and refused every dial because of its wire version. A refusal is an answer too, so
+status now gives its reason, and the removal needs `--force` until a dial fails or 10 s pass without one (`TestNodeThatRefusesEveryConnectionIsNotRemovedAsLost`).
+
 **Cost.** Status waits for one more failed call if a node is down. `remove --lost` sends one call for each site.
 
 **Tests.** `TestBrokenLinkInsideASiteMakesNoNodeUnreachableOrRemovable`, `TestSiteThatOnlyOtherSitesReachIsNotRemovedAsLost`.

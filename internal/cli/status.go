@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -84,7 +85,7 @@ func printNodes(table io.Writer, nodes []*wire.NodeStatus, includesHealthy bool)
 	for _, node := range nodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t", node.Name, node.Site, node.State)
 		if node.State == operations.StateUnreachable {
-			fmt.Fprintln(table, "-\t-\t-\t-")
+			fmt.Fprintf(table, "-\t-\t-\t%s\n", cmp.Or(node.Refusal, "-"))
 		} else {
 			fmt.Fprintf(table, "%t\t%d\t%v\t%s\n", node.SafeToStop, node.Replicas,
 				time.Duration(node.UptimeSeconds)*time.Second, node.Version)

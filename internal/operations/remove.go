@@ -67,7 +67,7 @@ func (m *Manager) declareLostUnlessReached(selected selection, status *wire.Site
 	})
 	var refusal error
 	host.RunForEach(selected.reachedSites, func(site *overlay.Site, finish func()) {
-		relayQuery(m.Overlay.CounterpartPeer(site), unreachable, &wire.StatusQuery{}, func(relayed *wire.SiteStatus) {
+		m.relayQuery(m.Overlay.CounterpartPeer(site), unreachable, &wire.StatusQuery{}, func(relayed *wire.SiteStatus) {
 			refusal = cmp.Or(refusal, checkAllRemovable(selected.target, relayed, RemoveLost))
 			finish()
 		})
@@ -99,6 +99,8 @@ func (m *Manager) CheckOwnAdmission() error {
 
 func checkRemovable(node *wire.NodeStatus, mode RemovalMode) error {
 	switch isReachable := node.State != StateUnreachable; {
+	case node.Refusal != "":
+		return fmt.Errorf("node %q is running, but has no connection: %s; correct that, stop the node, or add --force", node.Name, node.Refusal)
 	case isReachable && node.Draining && node.Replicas == 0, !isReachable && mode == RemoveLost:
 		return nil
 	case mode == RemoveLost:

@@ -24,7 +24,7 @@ const (
 func (m *Manager) querySite(site *overlay.Site, query *wire.StatusQuery, done func(*wire.SiteStatus)) {
 	peer := m.Overlay.CounterpartPeer(site)
 	if peer == nil {
-		done(describeUnreachableNodes(site.Nodes()...))
+		done(m.describeUnreachableNodes(site.Nodes()...))
 		return
 	}
 	callPeer(peer, &wire.OperatorRequest{Status: query}, siteQueryTimeout, func(reply *wire.Message, _ error) {
@@ -34,7 +34,7 @@ func (m *Manager) querySite(site *overlay.Site, query *wire.StatusQuery, done fu
 		case peer.IsSuspected():
 			m.querySite(site, query, done)
 		default:
-			done(describeUnreachableNodes(site.Nodes()...))
+			done(m.describeUnreachableNodes(site.Nodes()...))
 		}
 	})
 }
@@ -52,7 +52,7 @@ func (m *Manager) completeSiteStatus(
 	if sites := m.Overlay.NearestSites(); asked.IsSelf() && slices.ContainsFunc(sites, (*overlay.Site).IsLive) {
 		relay = m.Overlay.CounterpartPeer(sites[slices.IndexFunc(sites, (*overlay.Site).IsLive)])
 	}
-	relayQuery(relay, missing, query, func(relayed *wire.SiteStatus) {
+	m.relayQuery(relay, missing, query, func(relayed *wire.SiteStatus) {
 		status.Nodes = slices.DeleteFunc(status.Nodes, func(node *wire.NodeStatus) bool {
 			return slices.ContainsFunc(missing, func(other *overlay.Node) bool { return other.Node.Name == node.Name })
 		})
@@ -62,9 +62,9 @@ func (m *Manager) completeSiteStatus(
 }
 
 // relayQuery has relay, which may be nil, query nodes. The result lists those that it has not reached.
-func relayQuery(relay *link.Peer, nodes []*overlay.Node, query *wire.StatusQuery, done func(*wire.SiteStatus)) {
+func (m *Manager) relayQuery(relay *link.Peer, nodes []*overlay.Node, query *wire.StatusQuery, done func(*wire.SiteStatus)) {
 	if relay == nil || len(nodes) == 0 {
-		done(describeUnreachableNodes(nodes...))
+		done(m.describeUnreachableNodes(nodes...))
 		return
 	}
 	relayed := newNodeQuery(query)
@@ -72,7 +72,7 @@ func relayQuery(relay *link.Peer, nodes []*overlay.Node, query *wire.StatusQuery
 	callPeer(relay, &wire.OperatorRequest{Status: relayed}, repeatedQueryTimeout+commandTimeout, func(reply *wire.Message, _ error) {
 		status := reply.GetSiteStatus()
 		if status == nil {
-			done(describeUnreachableNodes(nodes...))
+			done(m.describeUnreachableNodes(nodes...))
 			return
 		}
 		for _, node := range nodes {
@@ -91,7 +91,7 @@ func (m *Manager) queryNodes(nodes []*overlay.Node, query *wire.StatusQuery, tim
 		callPeer(m.Links.GetPeer(node.Node), request, timeout, func(reply *wire.Message, _ error) {
 			status := reply.GetSiteStatus()
 			if status == nil {
-				status = describeUnreachableNodes(node)
+				status = m.describeUnreachableNodes(node)
 			}
 			mergeSiteStatus(merged, status)
 			finish()

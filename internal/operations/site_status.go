@@ -79,10 +79,14 @@ func describeNode(node *overlay.Node, state string) *wire.NodeStatus {
 	}
 }
 
-func describeUnreachableNodes(nodes ...*overlay.Node) *wire.SiteStatus {
+func (m *Manager) describeUnreachableNodes(nodes ...*overlay.Node) *wire.SiteStatus {
 	status := &wire.SiteStatus{}
 	for _, node := range nodes {
-		status.Nodes = append(status.Nodes, describeNode(node, StateUnreachable))
+		described := describeNode(node, StateUnreachable)
+		if refusal := m.Links.GetPeer(node.Node).GetRefusal(); refusal != nil {
+			described.Refusal = refusal.Error()
+		}
+		status.Nodes = append(status.Nodes, described)
 	}
 	return status
 }

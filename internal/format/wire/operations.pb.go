@@ -1074,8 +1074,10 @@ type NodeStatus struct {
 	QuarantinedReplicas uint32 `protobuf:"varint,31,opt,name=quarantined_replicas,json=quarantinedReplicas,proto3" json:"quarantined_replicas,omitempty"`
 	// If not empty, how the kernel makes the node's connections slow.
 	NetworkWarning string `protobuf:"bytes,40,opt,name=network_warning,json=networkWarning,proto3" json:"network_warning,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not empty, the node is unreachable although it runs, because its connections are refused for this reason.
+	Refusal       string `protobuf:"bytes,41,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1265,6 +1267,13 @@ func (x *NodeStatus) GetQuarantinedReplicas() uint32 {
 func (x *NodeStatus) GetNetworkWarning() string {
 	if x != nil {
 		return x.NetworkWarning
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
 	}
 	return ""
 }
@@ -1618,7 +1627,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xc5\x06\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xdf\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1645,7 +1654,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x10queued_transfers\x18\x14 \x01(\rR\x0fqueuedTransfers\x12%\n" +
 	"\x0edamaged_ranges\x18\x1e \x01(\rR\rdamagedRanges\x121\n" +
 	"\x14quarantined_replicas\x18\x1f \x01(\rR\x13quarantinedReplicas\x12'\n" +
-	"\x0fnetwork_warning\x18( \x01(\tR\x0enetworkWarning\"\x9b\x01\n" +
+	"\x0fnetwork_warning\x18( \x01(\tR\x0enetworkWarning\x12\x18\n" +
+	"\arefusal\x18) \x01(\tR\arefusal\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

@@ -55,6 +55,7 @@ func (m *Manager) removeConnection(c *connection, cause error) {
 	m.unregisterConnection(c, cause)
 	switch {
 	case wasControl:
+		p.refusal = nil
 		p.connections.handleControlLoss(c, wasEstablished, cause)
 	case c.hasUnacknowledgedMessages():
 		p.calls.resetCalls(c)

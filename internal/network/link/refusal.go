@@ -80,6 +80,18 @@ func (m *Manager) removeRefusedConnection(c *connection, reason error) {
 		c.peer.prober.markSuspected(reason)
 	}
 	m.removeConnection(c, reason)
+	// Only the certificate says which node has answered.
+	if p := m.peersByName[c.handshake.Node]; p != nil && c.kind != kindInquiry && !errors.Is(reason, errInquiry) {
+		p.refusal, p.refusedAt = reason, m.env.Clock.Now()
+	}
+}
+
+// GetRefusal returns why a suspected peer that still answers dials has no connection, or nil.
+func (p *Peer) GetRefusal() error {
+	if !p.IsSuspected() || p.manager.env.Clock.Now()-p.refusedAt > exclusionLifetime {
+		return nil
+	}
+	return p.refusal
 }
 
 // RecentRefusal returns the reason for which a peer has refused this node within maxAge, or "".

@@ -59,6 +59,21 @@ func TestCutOffSiteDoesNotRemoveARunningSiteAsLost(t *testing.T) {
 	knownbug.ExpectFailure(t, symptom)
 }
 
+func TestNodeThatRefusesEveryConnectionIsNotRemovedAsLost(t *testing.T) {
+	c := newSizedCluster(t, 4, 3)
+	node := c.getSiteNodes(1)[0]
+	node.Do(func() {
+		getFabric(node).Links().SetAdmission(func(*wire.Node) error { return errors.New("another wire version") })
+	})
+	c.RunFor(time.Minute)
+	target := &wire.Target{Node: node.Self.Name}
+	require.ErrorContains(t, c.removeTarget(target, operations.RemoveLost), "another wire version")
+
+	node.Crash()
+	c.RunFor(11 * time.Second)
+	require.NoError(t, c.removeTarget(target, operations.RemoveLost))
+}
+
 func TestLastNodeRemovesLostSitesAfterItsRestart(t *testing.T) {
 	c := newSizedCluster(t, 4, 3)
 	c.RunFor(time.Minute)
