@@ -128,9 +128,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A resumed node applied a large edit that its client had abandoned](bug-abandoned-large-body.md)
 - [A Yjs upload was stored long after its token had expired](bug-announced-upload-outlives-token.md)
 - [A second provider of a Y.Doc had no visible cursor](bug-awareness-clock-restarts.md)
+- [A stored Yjs update with reused IDs was deleted or garbled in the background](bug-background-yjs-id-conflict.md)
 - [A backup could join pages of two histories](bug-backup-joins-two-histories.md)
+- [A backup skipped a document with many clients](bug-backup-of-many-clients.md)
 - [A backup of another release's cluster omitted the client windows](bug-backup-omits-client-windows.md)
 - [A backup or restore retried an overloaded document for ever](bug-backup-retries-overload-for-ever.md)
+- [A busy page skipped its stored edits](bug-busy-page-skips-stored-edits.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bug-ca-file-variable.md)
 - [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
 - [Another subject could take a client ID](bug-client-id-ownership-expired.md)
@@ -139,18 +142,22 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The console stayed green while its node was paused](bug-console-of-paused-node.md)
 - [Deleted Yjs text stayed readable](bug-deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bug-deletion-and-creation-answers.md)
+- [A deletion from between disconnect and connect was not stored until the sync](bug-deletion-while-disconnected-not-stored.md)
 - [The demo showed a stopped cluster as live](bug-demo-of-stopped-cluster.md)
-- [Following the runbook after a revival left home shards without a quorum](bug-disks-return-after-revival.md)
+- [The runbook for original disks lost quorums, and then edits](bug-disks-return-after-revival.md)
 - [A divided Yjs update showed half of a change](bug-divided-yjs-update.md)
 - [Three `bivane doc` commands did something other than what they reported](bug-doc-command-reports.md)
 - [Limits that were documented after a failing run (open)](bug-documented-limits.md)
+- [The wait for a drain never ended while replicas could not move](bug-drain-waits-for-ever.md)
 - [An edit from a pagehide listener that was older than the client was lost](bug-early-pagehide-listener.md)
 - [An edit submitted while the page unloaded was lost](bug-edit-at-unload.md)
 - [An edit without a subject was applied twice](bug-edit-without-subject-applied-twice.md)
 - [A forgotten client's edit was applied twice](bug-expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bug-failed-token-shows-previous-draft.md)
+- [A modified map value from a cache was reported as an ID conflict](bug-false-yjs-id-conflict.md)
 - [A fault with pauses above 40 s moved its documents each time](bug-fault-with-long-pauses.md)
 - [An edit that the first release stored was applied again under the next user](bug-first-release-edit-applied-twice.md)
+- [A revival by the first release did not supersede a longer log](bug-first-release-revival-lowers-index.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
 - [A node with a full disk stayed down after space was freed](bug-full-disk-stays-full.md)
 - [A full document refused a deletion by PATCH](bug-full-document-refuses-patch-deletion.md)
@@ -160,6 +167,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The Go library reported an applied edit as refused](bug-go-refusal-of-applied-edit.md)
 - [An HTTP request in a callback of the Go library never left a silent node](bug-go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bug-handshake-slots.md)
+- [A held y-websocket change was discarded during an outage](bug-held-yjs-update-lost-in-outage.md)
 - [An idle HTTP client was told to start again](bug-idle-http-client-gets-gap.md)
 - [A report drew an infinite latency as 10 or 100 ms](bug-infinite-latency-in-chart.md)
 - [No `init` succeeded after the arbiter had lost its disk](bug-init-after-arbiter-disk-loss.md)
@@ -180,6 +188,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
+- [A replacement was accepted behind a pending Yjs update](bug-pending-yjs-element-counts-as-dependency.md)
 - [Presence above 16 MiB was dropped without a refusal](bug-presence-overflow.md)
 - [In a full document, the provider's deletion overtook a waiting paste](bug-provider-deletion-overtakes.md)
 - [A y-websocket client that reconnected lost the cursors of idle providers](bug-reconnect-hides-provider-cursors.md)
@@ -190,22 +199,28 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`remove --wait` never ended at a node of the removed site](bug-remove-wait-never-ends.md)
 - [A removed authority kept its connections](bug-removed-authority.md)
 - [The documented renewal of a certificate broke HTTPS](bug-renewal-loses-hosts.md)
+- [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
 - [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
 - [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
 - [A restore never ended if its node owned a large document of the file](bug-restore-waits-for-own-memory.md)
 - [A checkpoint that was resumed twice acknowledged edits that were never stored](bug-resumed-checkpoint.md)
+- [Disks that returned after a revival gave a document two owners](bug-returned-disks-give-two-owners.md)
 - [Text in a reloaded subdocument was called saved and never stored](bug-reused-yjs-ids.md)
+- [`bivane revive` omitted documents and reported success](bug-revive-omits-documents.md)
 - [A revived home shard never learned of the creations and moves that it had missed](bug-revived-shard-misses-documents.md)
 - [The overlay formed two rings that never merged](bug-rings-that-never-merge.md)
 - [One broken link let `remove --lost` remove a running node](bug-running-node-removed-as-lost.md)
+- [isSaved was true while a refused edit waited in the store](bug-saved-with-waiting-stored-edit.md)
 - [A home shard's record count was too low after a crash](bug-shard-record-count.md)
 - [A short read waited for the transfers of other readers](bug-short-read-waits.md)
 - [A node that started on a slow disk accepted connections and was silent](bug-silent-starting-node.md)
 - [A subscriber heard nothing while a slow link delayed its edits](bug-silent-subscriber.md)
 - [A starting node with a slow clock accepted expired tokens](bug-slow-clock-at-start.md)
 - [Slow downloads make a node refuse another large document](bug-slow-downloads.md)
+- [A read that was slower than the snapshots never succeeded](bug-slow-read-never-succeeds.md)
 - [Writing every stored document after a restart takes more than 10 s (open)](bug-slow-recovery-of-stored-documents.md)
+- [A slow y-websocket client was not recognised when it returned](bug-slow-yjs-client-not-recognised.md)
 - [A Yjs snapshot ahead of the document erased an acknowledged edit](bug-snapshot-ahead-skips-check.md)
 - [One invalid edit kept a snapshot's content from connected clients](bug-snapshot-content-misses-clients.md)
 - [A token with only `snapshot` appended edits](bug-snapshot-token-appends.md)
@@ -215,8 +230,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A stored edit was sent as the next user's](bug-stored-edit-sent-as-next-user.md)
 - [Stored edits were never sent](bug-stored-edits-never-sent.md)
 - [Stored edits were overtaken or reordered](bug-stored-edits-reordered.md)
+- [A provider applies half of a change that the document already stores (open)](bug-stored-half-of-yjs-change.md)
 - [A reload with offline edits deleted saved content](bug-stored-yjs-updates-before-history.md)
+- [Stored typing was never sent between an undone paste and a paste that does not fit](bug-stored-yjs-updates-behind-undone-paste.md)
 - [Stored Yjs updates deleted saved text when their dependency was lost](bug-stored-yjs-updates-without-dependency.md)
+- [A subject's new edit was acknowledged as another writer's retry](bug-subject-edit-taken-for-shared-edit.md)
+- [A home shard's former voters served beside its revival](bug-superseded-home-shard-serves.md)
 - [A synced y-websocket client stayed behind](bug-synced-client-stays-behind.md)
 - [A terminal error of getToken was ignored at a refresh](bug-terminal-token-error-ignored.md)
 - [A trimmed window acknowledged other bytes](bug-trimmed-window-acks-other-bytes.md)
@@ -225,7 +244,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A change that Yjs cannot encode ended the process](bug-unencodable-yjs-change.md)
 - [An unused claim made a token invalid](bug-unused-claims.md)
 - [Checks of load and failovers had been weakened](bug-weakened-load-checks.md)
+- [Rebuilding client windows blocked new clients for seconds](bug-window-rebuild-blocks-new-clients.md)
 - [A wiped node that is its own only seed took itself for the cluster](bug-wiped-seed-ready-too-early.md)
 - [A y-websocket client reconnected for ever without a close code](bug-y-websocket-reconnects-without-close-code.md)
 - [A y-websocket change overtook earlier ones](bug-yjs-change-overtakes-earlier-ones.md)
+- [A tab's stored Yjs edit waited behind another tab's refused paste](bug-yjs-queue-waits-behind-other-tab.md)
+- [A Yjs queue of the first release deleted saved text after a restore](bug-yjs-queue-without-metadata.md)
 - [A read of a large Yjs document was silent for over 5 s](bug-yjs-read-waits-for-erasure.md)
