@@ -1,6 +1,6 @@
 # A revival by the first release did not supersede a longer log
 
-**Found by** a model acting as an independent tester, by reading the code. It was reproduced in the simulator, with a revival that keeps the generation.
+**Found by** a model acting as an independent tester, by reading the code. It was reproduced on real processes, where all 30 documents had two owners after the upgrade.
 
 **Symptom.** Voters that the survivor had never heard of returned and served as a second owner. A home shard never recovered if a superseded replica was still stored at the upgrade.
 
