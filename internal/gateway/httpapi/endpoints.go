@@ -164,9 +164,12 @@ func (c *call) writeSnapshot() *protocol.Error {
 	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), &c.target, snapshot, fence); failure != nil {
 		return failure
 	}
-	// The check and the write share one timeout, but a long check leaves the write a second.
-	c.receivedAt = time.Now()
-	c.deadline = time.After(routing.GetTimeout(len(data)) - min(time.Since(checkStartedAt), routing.GetTimeout(0)-time.Second) + replyMargin)
+	// The check and the write share one timeout. A document whose check alone exceeds it must still get its snapshot, in one more second.
+	checkDuration := time.Since(checkStartedAt)
+	if checkDuration > routing.GetTimeout(0) {
+		checkDuration = routing.GetTimeout(0) - time.Second
+	}
+	c.receivedAt, c.deadline = time.Now(), time.After(routing.GetTimeout(len(data))-checkDuration+replyMargin)
 	_, failure = c.submitRequest(convert.ApplyFence(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, fence))
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: snapshot.Seq})
