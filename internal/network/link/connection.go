@@ -79,6 +79,7 @@ type connection struct {
 	unacknowledged                                []sentFrame
 	unacknowledgedBytes                           int
 	baseline                                      rttBaseline
+	idleJitter                                    rttJitter
 	packetLoss                                    packetLoss
 	// TCP had lost lostCount packets at the frame countedNumber.
 	lostCount     int

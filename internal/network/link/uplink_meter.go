@@ -18,6 +18,9 @@ const (
 	baselinePeriod = 2 * time.Second
 	// jitterDivisor gives the part of an RTT that is no sign of a queue.
 	jitterDivisor = 8
+	// Nor is jitterFactor times the jitter of an idle uplink, in which each sample has the weight 1/jitterSampleCount.
+	jitterFactor      = 3
+	jitterSampleCount = 8
 )
 
 // uplinkMeter measures the queue of the uplink while large messages are in transit, by the RTTs to the nearest
@@ -46,7 +49,7 @@ type reference struct {
 func (r *reference) getQueueingDelay(sample, lateness time.Duration) time.Duration {
 	c := r.connection
 	baseline := c.baseline.getValue()
-	return sample - baseline - baseline/jitterDivisor - (lateness - r.lateness) - c.peer.monitor.EstimateReadDelay()
+	return sample - baseline - max(baseline/jitterDivisor, jitterFactor*c.idleJitter.value) - (lateness - r.lateness) - c.peer.monitor.EstimateReadDelay()
 }
 
 // countUnansweredProbe takes the age of a probe as a sample, because a full queue loses packets.
@@ -67,6 +70,15 @@ func (b *rttBaseline) recordSample(now, sample time.Duration) {
 		*b = rttBaseline{sample, cmp.Or(b.current, sample), now + baselinePeriod}
 	}
 	b.current = min(b.current, sample)
+}
+
+// rttJitter is the mean difference between consecutive RTTs, as in RFC 3550.
+type rttJitter struct{ value, lastSample time.Duration }
+
+func (j *rttJitter) recordSample(sample time.Duration) {
+	// One stall must not hide the queues that follow it.
+	difference := min((sample - cmp.Or(j.lastSample, sample)).Abs(), minDrainDuration)
+	j.value, j.lastSample = j.value+(difference-j.value)/jitterSampleCount, sample
 }
 
 func (u *uplinkMeter) scheduleStep() {
@@ -150,6 +162,10 @@ func findReference(references []*reference, c *connection) *reference {
 func (u *uplinkMeter) recordSample(c *connection, sentAt, sample time.Duration) {
 	m := u.uplink.manager
 	isMeasuring := u.timer.IsPending() && u.uplink.countBytesInTransit() >= minMeasuredBytes
+	// Near its minimum rate, the node is no likely cause of a delay either.
+	if !isMeasuring || u.rate.bytesPerSecond < 2*minUplinkRate {
+		c.idleJitter.recordSample(sample)
+	}
 	switch now := m.env.Clock.Now(); {
 	case !isMeasuring || sample-cmp.Or(c.baseline.getValue(), sample) <= u.rate.getDrainDuration():
 		c.baseline.recordSample(now, sample)

@@ -115,6 +115,22 @@ func TestLongerPathDoesNotThrottleTheUplinkForLong(t *testing.T) {
 	}
 }
 
+func TestJitterDoesNotThrottleTheUplink(t *testing.T) {
+	const bytesPerSecond = 50e6 / 8
+	for _, maxJitter := range []time.Duration{20 * time.Millisecond, 30 * time.Millisecond, 60 * time.Millisecond} {
+		for _, idleDuration := range []time.Duration{0, 30 * time.Second} {
+			w := newLinkWorld(t)
+			w.nodes[0].Uplink, w.maxJitter = &world.Uplink{BytesPerSecond: bytesPerSecond}, maxJitter
+			w.RunFor(idleDuration)
+			deliveredBytes := startTransfer(w.nodes[0], w.nodes[4], admission.Read, chunkBytes)
+			w.RunFor(20 * time.Second)
+			*deliveredBytes = 0
+			w.RunFor(20 * time.Second)
+			require.Greater(t, float64(*deliveredBytes)/20, 0.5*bytesPerSecond, "maxJitter=%v idleDuration=%v", maxJitter, idleDuration)
+		}
+	}
+}
+
 func TestRaftMessageDoesNotFollowThePagesOfItsKey(t *testing.T) {
 	w := newLinkWorld(t)
 	page := wire.NewResponseMessage(&wire.Response{Page: &wire.Page{Snapshot: &wire.Snapshot{Data: make([]byte, 1<<20)}}})

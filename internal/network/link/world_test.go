@@ -26,6 +26,8 @@ type linkWorld struct {
 	t        *testing.T
 	nodes    []*linkNode
 	extraRTT time.Duration
+	// maxJitter is the most that each frame adds to the RTT at random.
+	maxJitter time.Duration
 }
 
 // linkNode answers each call after messageCost of CPU time.
@@ -40,10 +42,14 @@ type linkNode struct {
 func newLinkWorld(t *testing.T) *linkWorld {
 	w := &linkWorld{t: t}
 	w.World = world.New(world.Config{Seed: 1, Jitter: 0.05, RTT: func(from, to *world.Node) time.Duration {
-		if max(from.Index, to.Index) < nearNodeCount {
-			return nearRTT + w.extraRTT
+		extraRTT := w.extraRTT
+		if w.maxJitter > 0 {
+			extraRTT += time.Duration(w.Random.Int64N(int64(w.maxJitter)))
 		}
-		return farRTT + w.extraRTT
+		if max(from.Index, to.Index) < nearNodeCount {
+			return nearRTT + extraRTT
+		}
+		return farRTT + extraRTT
 	}})
 	t.Cleanup(w.Close)
 	for index := range 2 * nearNodeCount {
