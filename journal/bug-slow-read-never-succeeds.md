@@ -8,8 +8,8 @@
 
 **Fix.** A node remembers the snapshot during whose transfer it refused a read. If a read reaches its deadline within two minutes of that and the snapshot has changed, it waits while chunks arrive, and is refused 4.7 s after the last.
 
-Giving the retry the older snapshot would break I3: nothing shows that the request is a retry, and its sender may have seen later edits. Sending it as a first page with `more` only moves the problem to the second page.
+Giving the retry the older snapshot would break I3: nothing shows that the request is a retry, and its sender may have seen later edits. Sending it as a first page with `more` only moves the problem to the second page. The older snapshot cannot be completed by edits either, because the newer one has replaced them. An early status 200 would turn a later failure into a truncated body.
 
 **Cost.** Such a read misses the 5 s of I10, as every slow read did in the previous release. A refusal in time could not lead to a success.
 
-**Test.** `TestRetryOfASlowReadSucceedsAfterANewSnapshot` and `TestRetryOfASlowReadIsRefusedOnceNoChunkArrives`.
+**Test.** `TestRetryOfASlowReadSucceedsAfterANewSnapshot` and `TestRetryOfASlowReadIsRefusedOnceNoChunkArrives`. `TestSlowReadOfAReplacedSnapshotIsAnsweredWithinTheRequestTimeout` is expected to fail.

@@ -179,3 +179,15 @@ func TestLargeWriteIsAnsweredWithinTheRequestTimeout(t *testing.T) {
 	require.True(t, response.Error.IsRetryable())
 	knownbug.ExpectFailure(t, symptom)
 }
+
+func TestSlowReadOfAReplacedSnapshotIsAnsweredWithinTheRequestTimeout(t *testing.T) {
+	s := newScriptWithSlowTransfer(t)
+	getResponse := s.startReadOfReplacedSnapshot()
+	hasAnswer := func() bool { return getResponse() != nil }
+	var symptom error
+	if !s.RunUntil(service.RequestTimeout, hasAnswer) {
+		symptom = fmt.Errorf("the read has no answer after %v", service.RequestTimeout)
+	}
+	require.True(t, s.RunUntil(time.Minute, hasAnswer))
+	knownbug.ExpectFailure(t, symptom)
+}

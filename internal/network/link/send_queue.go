@@ -93,6 +93,11 @@ func (q *SendQueue) IsFull(sizeBytes int) bool {
 	return q.queuedBytes >= fullQueueBytes || q.peer.manager.env.Admission.GetFreeBytes(q.class) < sizeBytes
 }
 
+// IsOverfull reports whether a message of sizeBytes would wait behind far more than senders that obey IsFull can queue.
+func (q *SendQueue) IsOverfull(sizeBytes int) bool {
+	return q.queuedBytes >= 2*fullQueueBytes && !q.isSmall(sizeBytes)
+}
+
 // AwaitCapacity calls resume once the queue is not full for sizeBytes. Callers resume in order, and bound their number.
 func (q *SendQueue) AwaitCapacity(sizeBytes int, resume func()) {
 	q.waiters = append(q.waiters, capacityWaiter{sizeBytes, resume})

@@ -38,7 +38,9 @@ type arrivedChunk struct {
 
 // HandleChunk takes a wire.ContentChunk.
 func (c *Cache) HandleChunk(from *link.Peer, message *wire.Message) {
-	c.getChannel(from).receivedAt = c.env.Clock.Now()
+	if hasContent(message.GetContentChunk().Page) {
+		c.getChannel(from).receivedAt = c.env.Clock.Now()
+	}
 	t := c.transfers[message.GetContentChunk().TransferId]
 	if t == nil {
 		from.Reply(message, wire.NewOutcome(errTransferEnded))
@@ -104,7 +106,8 @@ func (t *transfer) consumeChunk(chunk *wire.ContentChunk) error {
 	return nil
 }
 
-// checkProgress counts the chunks of all the sender's streams once this one has started, because they take turns.
+// checkProgress counts the chunks of all the sender's streams once this one has had a chunk, because they take turns.
+// A stream that has to wait for others starts with an empty chunk.
 func (t *transfer) checkProgress() {
 	c, r := t.document.cache, &t.receiver
 	silence := c.env.Clock.Now() - max(r.startedAt, c.getChannel(r.sender).receivedAt)

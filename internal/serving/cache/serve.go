@@ -34,7 +34,7 @@ func (c *Cache) ServeGateway(gateway *link.Peer, key string, request *wire.Reque
 // ServeSite answers a read at the owner. confirm gets the linearizable state of the document.
 func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, confirm func(*wire.Read, func(*wire.Response)), reply func(*wire.Response)) {
 	respond := func(response *wire.Response) {
-		if response.Error != nil || c.addSmallPage(key, getServedSpan(request.GetRead(), response), response.Page) {
+		if response.Error != nil || c.addSmallPage(site, key, getServedSpan(request.GetRead(), response), response.Page) {
 			reply(response)
 			return
 		}
@@ -69,7 +69,7 @@ func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, co
 }
 
 // addSmallPage reads a few edits straight from the replica into confirmed, and reports whether that has all of needed.
-func (c *Cache) addSmallPage(key string, needed span, confirmed *wire.Page) bool {
+func (c *Cache) addSmallPage(site *link.Peer, key string, needed span, confirmed *wire.Page) bool {
 	if confirmed == nil || needed.SnapshotIndex != 0 || needed.endSeq > needed.Seq+minRetainedBytes/overheadBytes {
 		return false
 	}
@@ -77,7 +77,7 @@ func (c *Cache) addSmallPage(key string, needed span, confirmed *wire.Page) bool
 		return true
 	}
 	page, fragment := c.sources.ReadReplica(key, needed.Position, needed.endSeq)
-	if !needed.isSmallPage(page, fragment) {
+	if !needed.isSmallPage(page, fragment) || site.GetQueue(admission.Read).IsOverfull(page.SizeVT()) {
 		return false
 	}
 	confirmed.Edits = page.Edits
@@ -109,6 +109,11 @@ func (d *document) loadFromReplica(needed span, sizeBytes int, done func(*wire.E
 
 // addContent puts the cached start of s into response, and starts s for the remainder.
 func (d *document) addContent(response *wire.Response, s *stream, maxBytes int) {
+	// The tiers of one node share this cache, and need no stream.
+	canStream := s.recipient != nil && !s.recipient.IsSelf()
+	if canStream && s.mustOmitInlineContent(maxBytes) {
+		maxBytes = 0
+	}
 	page, fragment := s.takeChunk(maxBytes)
 	if s.transferID == 0 && !s.remaining.isEmpty() {
 		// The recipient has a transfer of this content already, or will start one.
@@ -118,8 +123,19 @@ func (d *document) addContent(response *wire.Response, s *stream, maxBytes int) 
 		response.Page = page
 	}
 	response.Page.Snapshot, response.Page.Edits = page.Snapshot, page.Edits
-	// The tiers of one node share this cache, and need no stream.
-	if !s.remaining.isEmpty() && s.recipient != nil && !s.recipient.IsSelf() {
+	if !s.remaining.isEmpty() && canStream {
 		response.StreamId = s.start()
 	}
+}
+
+// mustOmitInlineContent reports whether the response should leave all content to s. It then overtakes the link's
+// backlog, behind which it could miss its deadline. Content that fits maxBytes skips the queue of streams, unless
+// such responses have piled up.
+func (s *stream) mustOmitInlineContent(maxBytes int) bool {
+	if !s.document.cache.getChannel(s.recipient).hasBacklog() {
+		return false
+	}
+	page, fragment := s.document.readChunk(s.remaining, maxBytes)
+	isComplete := hasContent(page) && span{s.remaining.skipContent(page, fragment), s.remaining.endSeq}.isEmpty()
+	return !isComplete || s.recipient.GetQueue(admission.Read).IsOverfull(page.SizeVT())
 }

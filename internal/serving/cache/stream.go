@@ -33,6 +33,8 @@ type stream struct {
 	remaining span
 	sentBytes int
 	nextIndex uint32
+	// isActive is set from the stream's first turn with a chunk.
+	isActive bool
 	// pins keeps a snapshot that is partly sent, even if a newer one replaces it.
 	pins       pins
 	failure    *wire.Error
@@ -49,7 +51,7 @@ type channel struct {
 	limitBytes         int
 	sender             task
 	isAwaitingCapacity bool
-	// receivedAt is the time of the last chunk from peer.
+	// receivedAt is the time of the last chunk with content from peer.
 	receivedAt time.Duration
 }
 
@@ -60,6 +62,11 @@ func (c *Cache) getChannel(peer *link.Peer) *channel {
 		found.sender, c.channels[peer] = task{controller: c.env.Admission, step: found.sendChunk}, found
 	}
 	return found
+}
+
+// hasBacklog reports whether new content would wait behind other content.
+func (c *channel) hasBacklog() bool {
+	return len(c.streams) > 0 || c.unansweredBytes > 0 || c.peer.GetQueue(admission.Read).IsFull(chunkBytes)
 }
 
 func (c *channel) scheduleSend() {
@@ -102,6 +109,11 @@ func (d *document) newStream(recipient *link.Peer, read *wire.Read, response *wi
 
 func (s *stream) start() (streamID uint64) {
 	s.id = s.document.acquire().cache.allocateID()
+	if c := s.document.cache.getChannel(s.recipient); c.hasBacklog() {
+		// An empty chunk overtakes the content of other streams. It tells the recipient that the stream is queued,
+		// and its refusal removes the stream before that uses the link.
+		s.callRecipient(c, &wire.ContentChunk{})
+	}
 	s.enqueue(nil)
 	return s.id
 }
@@ -115,7 +127,7 @@ func (s *stream) enqueue(failure *wire.Error) {
 	s.pins.replaceAll(s.document.findSegment(s.remaining.Position))
 	c := s.document.cache.getChannel(s.recipient)
 	index := len(c.streams)
-	if s.nextIndex > 0 {
+	if s.isActive {
 		index = min(index, activeStreamCount-1)
 	}
 	c.streams = slices.Insert(c.streams, index, s)
@@ -127,12 +139,23 @@ func (s *stream) sendChunk(c *channel) {
 		s.document.awaitContent(s.remaining, s.tier, s.enqueue)
 		return
 	}
-	chunk := &wire.ContentChunk{Index: s.nextIndex}
+	chunk := &wire.ContentChunk{}
 	chunk.Page, chunk.Fragment = s.takeChunk(chunkBytes)
 	chunk.IsLast = s.failure != nil || s.remaining.isEmpty() || s.sentBytes >= readAheadBytes && s.remaining.Offset == 0
 	if s.failure != errMissing {
 		chunk.Error = s.failure
 	}
+	s.isActive = true
+	s.callRecipient(c, chunk)
+	if chunk.IsLast {
+		s.finish()
+	}
+	s.enqueue(nil)
+}
+
+// callRecipient sends chunk with the next index, and ends the stream unless the recipient accepts it.
+func (s *stream) callRecipient(c *channel, chunk *wire.ContentChunk) {
+	chunk.Index = s.nextIndex
 	s.nextIndex++
 	clock := s.document.cache.env.Clock
 	sizeBytes, sentAt := chunk.SizeVT(), clock.Now()
@@ -149,10 +172,6 @@ func (s *stream) sendChunk(c *channel) {
 		}
 		c.scheduleSend()
 	})
-	if chunk.IsLast {
-		s.finish()
-	}
-	s.enqueue(nil)
 }
 
 // newMessage sets no key, which would keep the document's edits behind the chunk.
