@@ -3,6 +3,7 @@ package yjsocket_test
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,11 @@ import (
 
 // concurrentValues set one map key. The value of the higher client wins.
 var concurrentValues = [][]byte{encodeMapValue(1, "secret"), encodeMapValue(2, "public")}
+
+// In deletedParentEdits, client 1 creates a Y.Text and deletes it, and client 2 types into it concurrently.
+var deletedParentEdits = [][]byte{
+	yjstest.Encode(1, 1, 1, 0, byte(0x07), 1, "list", 2, 1, 1, 1, 0, 1), yjstest.Encode(1, 1, 2, 0, byte(0x04), 0, 1, 0, "secret", 0),
+}
 
 func encodeMapValue(client int, value string) []byte {
 	return yjstest.Encode(1, 1, client, 0, byte(0x23), 1, "map", "key", value, 0)
@@ -75,11 +81,7 @@ func TestImportedSnapshotLosesItsDeletedText(t *testing.T) {
 }
 
 func TestReaderGetsNoContentThatIsDeletedWithoutADeletion(t *testing.T) {
-	// Client 1 creates a Y.Text and deletes it, and client 2 types into it concurrently.
-	deletedType := yjstest.Encode(1, 1, 1, 0, byte(0x07), 1, "list", 2, 1, 1, 1, 0, 1)
-	for name, edits := range map[string][][]byte{
-		"losing map value": concurrentValues, "deleted parent": {deletedType, yjstest.Encode(1, 1, 2, 0, byte(0x04), 0, 1, 0, "secret", 0)},
-	} {
+	for name, edits := range map[string][][]byte{"losing map value": concurrentValues, "deleted parent": deletedParentEdits} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, gateway.Config{})
 			f.postEdits(edits[0])
@@ -89,6 +91,52 @@ func TestReaderGetsNoContentThatIsDeletedWithoutADeletion(t *testing.T) {
 			f.postEdits(edits[1])
 			f.service.AddFlags(documentID, wire.FlagYjs)
 			f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusOK)
+			require.NotContains(t, f.readStoredText(), "secret")
+		})
+	}
+}
+
+func TestSnapshotNeedsNoDeletionThatYjsDerives(t *testing.T) {
+	for name, edits := range map[string][][]byte{"losing map value": concurrentValues, "deleted parent": deletedParentEdits} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, gateway.Config{})
+			f.postEdits(edits...)
+			f.postEdits(encodeInsertion(3, 0, "ab"), encodeDeletion(3, 0, 1))
+			f.sendRequest(http.MethodPost, "/yjs/notes", nil, http.StatusOK)
+			lacksDeletion := mergeUpdates(edits[0], edits[1], encodeInsertion(3, 0, "ab"))
+			require.Contains(t, f.sendRequest(http.MethodPut, "/v1/docs/notes/snapshot?seq=4", lacksDeletion, http.StatusConflict), "snapshot_incomplete")
+			f.sendRequest(http.MethodPut, "/v1/docs/notes/snapshot?seq=4", mergeUpdates(lacksDeletion, encodeDeletion(3, 0, 1)), http.StatusOK)
+			require.NotContains(t, f.readStoredText(), "secret")
+		})
+	}
+}
+
+func TestPatchStartsAnErasureOnlyIfAMapValueMayHaveLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		stored, concurrent []byte
+		isErased           bool
+	}{
+		"new key":          {stored: encodeInsertion(3, 0, "text")},
+		"stored value":     {stored: concurrentValues[0], isErased: true},
+		"concurrent value": {stored: encodeInsertion(3, 0, "text"), concurrent: concurrentValues[0], isErased: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, gateway.Config{})
+			f.postEdits(test.stored)
+			f.service.AddFlags(documentID, wire.FlagYjs)
+			var readCount atomic.Int32
+			f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+				response := execute()
+				if request.GetRead() == nil || readCount.Add(1) > 1 || test.concurrent == nil {
+					done(response)
+					return
+				}
+				edit := &wire.Append{ClientId: "other", FirstClientSeq: 1, Edits: [][]byte{test.concurrent}}
+				go f.service.Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: edit}}, func(*wire.Response) { done(response) })
+			})
+			f.sendRequest(http.MethodPatch, "/yjs/notes", concurrentValues[1], http.StatusOK)
+			f.waitForRelease()
+			require.Equal(t, test.isErased, readCount.Load() > 1)
 			require.NotContains(t, f.readStoredText(), "secret")
 		})
 	}

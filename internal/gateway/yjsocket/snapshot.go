@@ -50,7 +50,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 			return memory.TryResize(max(0, candidate.MemoryBytes()-len(snapshot.Data)))
 		},
 		visit: func(entry *wire.Edit, stored, _ *yjs.Update) {
-			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !candidate.Subtract(stored).IsEmpty() {
+			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !containsUpdate(&candidate, stored) {
 				missingSeq = entry.Seq
 			}
 			hasYjsEdit = hasYjsEdit || entry.ClientId != "" && stored != nil && stored.HasInsertions()
@@ -96,10 +96,21 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 	return nil
 }
 
+// containsUpdate counts the deletions that Yjs derives from candidate, which a compaction or a PATCH has stored
+// although no client's update has them. It may compact candidate, which caches its result.
+func containsUpdate(candidate *yjs.Document, update *yjs.Update) bool {
+	missing := candidate.Subtract(update)
+	if missing.HasDeletions() && !missing.HasInsertions() {
+		_, _ = candidate.Compact() // After an error, the deletions that it has not derived count as missing.
+		missing = candidate.Subtract(missing)
+	}
+	return missing.IsEmpty()
+}
+
 func (h *Handler) appendAddedContent(
 	ctx context.Context, target httpapi.Target, loaded *storedHistory, snapshot *wire.Snapshot, update *yjs.Update, fence *protocol.Fence,
 ) *protocol.Error {
-	request, failure := loaded.planUpdate(update)
+	request, _, failure := loaded.planUpdate(update)
 	if request == nil {
 		return failure
 	}

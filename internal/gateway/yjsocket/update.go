@@ -35,7 +35,7 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	if failure := memory.TryResize(max(0, update.MemoryBytes()-len(data))); failure != nil {
 		return 0, failure
 	}
-	if !target.IsDryRun && (update.HasDeletions() || update.HasMapWrites()) {
+	if !target.IsDryRun && update.HasDeletions() {
 		h.compactor.addWriter(target.DocumentID)
 		defer h.compactor.removeWriter(target.DocumentID)
 	}
@@ -43,7 +43,7 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	if failure != nil || target.IsDryRun {
 		return 0, failure
 	}
-	request, failure := loaded.planUpdate(update)
+	request, hasDeletions, failure := loaded.planUpdate(update)
 	if failure != nil {
 		return 0, failure
 	}
@@ -51,7 +51,14 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 		return loaded.seq, h.commitFlags(ctx, target.DocumentID, loaded, target.KeepsDeleted)
 	}
 	storedBytes, hasCompactedSize := loaded.storedBytes+len(request.Edits[0]), request.CompactedSize != nil
-	switch seq, failure = h.submitAppend(ctx, target, loaded, request); {
+	hasMapWrites := update.HasMapWrites()
+	seq, failure = h.submitAppend(ctx, target, loaded, request)
+	// The plan has every deletion that follows from the update, unless another edit precedes the append.
+	if hasDeletions || hasMapWrites && seq != loaded.seq+1 {
+		h.compactor.addWriter(target.DocumentID)
+		defer h.compactor.removeWriter(target.DocumentID)
+	}
+	switch {
 	case failure.GetCode() == protocol.CodeDocumentTooLarge && hasCompactedSize:
 		h.compactor.compactFullDocument(target.DocumentID)
 		return 0, protocol.NewError(protocol.CodeUnavailable, "the document has grown since seq %d, at which the update would fit", loaded.seq)
@@ -112,19 +119,26 @@ func (h *Handler) submitAppend(ctx context.Context, target httpapi.Target, loade
 	return response.Acks[0].FirstSeq, nil
 }
 
-// planUpdate is planAppend, but returns no append if the document has all of update.
-func (h *history) planUpdate(update *yjs.Update) (*wire.Append, *protocol.Error) {
+// planUpdate is planAppend, but returns no append if the document has all of update. hasDeletions includes
+// the deletions that Yjs derives, such as that of a concurrent map value.
+func (h *history) planUpdate(update *yjs.Update) (request *wire.Append, hasDeletions bool, failure *protocol.Error) {
 	if h.document.Subtract(update).IsEmpty() {
-		return nil, nil
+		return nil, false, nil
 	}
-	return h.planAppend(update)
+	added, sizeBytes := h.document.PlanMerge([]*yjs.Update{update})
+	request, failure = h.createAppend(added, sizeBytes)
+	return request, added.HasDeletions(), failure
 }
 
 // planAppend returns an append, without a client, of one edit with everything that updates add. The
 // owner accepts it if the document fits its limit once compacted, so a change that deletes as much as it
 // inserts stays atomic in a full document.
 func (h *history) planAppend(updates ...*yjs.Update) (*wire.Append, *protocol.Error) {
-	added, sizeBytes := h.document.PlanMerge(updates)
+	return h.createAppend(h.document.PlanMerge(updates))
+}
+
+// createAppend takes the results of PlanMerge.
+func (h *history) createAppend(added *yjs.Update, sizeBytes int) (*wire.Append, *protocol.Error) {
 	isFitting := sizeBytes <= service.MaxDocumentBytes
 	// The owner has a reserve for an edit that only deletes.
 	if !isFitting && added.HasInsertions() {
