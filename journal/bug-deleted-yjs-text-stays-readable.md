@@ -23,7 +23,7 @@ A snapshot that was stored before this change keeps such content until the next 
 
 ## Cost
 
-Each encoding of a document makes one more pass over its structs. A node reads a Yjs document without an editor once more for each version that it serves with edits.
+The first encoding after an insertion [searches the document's structs](bug-map-search-stalls-room-and-node.md). A node reads a Yjs document without an editor once more for each version that it serves with edits.
 
 ## Tests
 

@@ -140,7 +140,11 @@ func (d *Document) Apply(update *Update) *Update {
 		for _, next := range insertion.blocks {
 			inserted = inserted.appendRange(next.clockRange)
 		}
-		state.blocks = append(state.blocks, insertion.blocks...)
+		if len(state.blocks) == 0 {
+			state.blocks = slices.Clip(insertion.blocks) // The next append copies them, before any sort.
+		} else {
+			state.blocks = append(state.blocks, insertion.blocks...)
+		}
 		state.inserted = state.inserted.addSet(inserted)
 		d.memoryBytes += len(insertion.blocks)*blockMemoryBytes + (len(inserted)-1)*rangeMemoryBytes
 	}

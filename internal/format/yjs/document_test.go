@@ -94,3 +94,15 @@ func BenchmarkLoadKeystrokes(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(updates)), "ns/update")
 }
+
+func TestDocumentDoesNotModifyAnUpdateWhoseBlocksItShares(t *testing.T) {
+	// The skip struct leaves spare capacity after the two blocks.
+	update := parseUpdate(t, encode(1, 3, 1, 1, 4, 1, "text", "b", 10, 1, 4, 1, "text", "d", 0))
+	var first, second yjs.Document
+	first.Apply(update)
+	expected := first.EncodeDifference(nil)
+	second.Apply(update)
+	second.Apply(parseUpdate(t, encodeInsertion(1, 0, "a")))
+	second.EncodeDifference(nil)
+	require.Equal(t, expected, first.EncodeDifference(nil))
+}

@@ -47,3 +47,8 @@ func TestOverwrittenValuesAreSearchedOnlyForNewInsertions(t *testing.T) {
 	encodeDifference(mapEntryCount)()
 	require.Equal(t, rangeSet{{7, 8}}, document.getClient(1).deleted)
 }
+
+func TestFirstUpdateOfAClientIsNotCopied(t *testing.T) {
+	update, document := ParseValidUpdate(loadLargeMap().EncodeDifference(nil)), Document{}
+	require.Less(t, measureAllocatedBytes(func() { document.Apply(update) }), 4*mapEntryCount)
+}

@@ -43,6 +43,7 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	if failure != nil || target.IsDryRun {
 		return 0, failure
 	}
+	hasMapWrites := update.HasMapWrites() // The plan is the last use of update, whose memory is free then.
 	request, hasDeletions, failure := loaded.planUpdate(update)
 	if failure != nil {
 		return 0, failure
@@ -51,7 +52,6 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 		return loaded.seq, h.commitFlags(ctx, target.DocumentID, loaded, target.KeepsDeleted)
 	}
 	storedBytes, hasCompactedSize := loaded.storedBytes+len(request.Edits[0]), request.CompactedSize != nil
-	hasMapWrites := update.HasMapWrites()
 	seq, failure = h.submitAppend(ctx, target, loaded, request)
 	// The plan has every deletion that follows from the update, unless another edit precedes the append.
 	if hasDeletions || hasMapWrites && seq != loaded.seq+1 {
@@ -79,7 +79,8 @@ func (h *Handler) loadForUpdate(
 	empty := history{document: yjs.Document{KeepsDeleted: target.KeepsDeleted}}
 	refusal := empty.checkDependencies(target, update)
 	if refusal == nil && update.MemoryBytes() > service.MaxDocumentBytes {
-		_, refusal = empty.planAppend(update)
+		empty.document.Apply(update)
+		refusal = checkSize(update, len(empty.document.EncodeDifference(nil)))
 	}
 	loaded, failure := h.loadHistory(ctx, historyRead{
 		documentID: target.DocumentID, historyID: target.HistoryID, memory: memory, keepsDeleted: target.KeepsDeleted,
@@ -139,15 +140,21 @@ func (h *history) planAppend(updates ...*yjs.Update) (*wire.Append, *protocol.Er
 
 // createAppend takes the results of PlanMerge.
 func (h *history) createAppend(added *yjs.Update, sizeBytes int) (*wire.Append, *protocol.Error) {
-	isFitting := sizeBytes <= service.MaxDocumentBytes
-	// The owner has a reserve for an edit that only deletes.
-	if !isFitting && added.HasInsertions() {
-		return nil, protocol.NewError(protocol.CodeDocumentTooLarge,
-			"the document would have %d bytes, and the limit is %d (128 MiB)", sizeBytes, service.MaxDocumentBytes)
+	if failure := checkSize(added, sizeBytes); failure != nil {
+		return nil, failure
 	}
 	request := &wire.Append{Edits: [][]byte{added.Encode()}, Flags: getAppendFlags(h.document.KeepsDeleted)}
-	if isFitting && h.isCompactable() {
+	if sizeBytes <= service.MaxDocumentBytes && h.isCompactable() {
 		request.CompactedSize = &wire.CompactedSize{Seq: h.seq, SizeBytes: uint64(sizeBytes)}
 	}
 	return request, nil
+}
+
+// checkSize takes the size of the compacted document with added. The owner has a reserve for an edit that only deletes.
+func checkSize(added *yjs.Update, sizeBytes int) *protocol.Error {
+	if sizeBytes > service.MaxDocumentBytes && added.HasInsertions() {
+		return protocol.NewError(protocol.CodeDocumentTooLarge,
+			"the document would have %d bytes, and the limit is %d (128 MiB)", sizeBytes, service.MaxDocumentBytes)
+	}
+	return nil
 }
