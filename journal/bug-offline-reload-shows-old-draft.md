@@ -19,7 +19,7 @@ A deletion of content that the stored queues themselves insert no longer waits, 
 wait, a queue is held back entirely when they delete any of the content that it would show.
 
 A cache that was written before the offline edits had the same effect: it showed saved content that a waiting update deletes. A queue now stores a hash
-of its author's last state vector, and all queues apply at once if the cache and their insertions together have that hash. The state vector itself was
+of its author's last state vector, and applies at once if the cache and its insertions together have that hash. The state vector itself was
 rejected, because it grows with every client that has ever written, and each stored batch carries the metadata.
 
 ## Cost

@@ -59,6 +59,8 @@ export interface QueueMetadata {
   adoptedClientIds?: string[];
   /** Identifies the insertions that the YjsProvider's Y.Doc had at its last edit. */
   stateDigest?: string;
+  /** That Y.Doc's `clientID`. The queue's other content is a copy, as of a cache. */
+  yjsClientId?: number;
   /** The first URL that the client was configured with. */
   url?: string;
   /** The next few of those URLs. */

@@ -88,7 +88,8 @@ export class Persistence {
     this.writer.setMetadata("ownsClientSeqs", true);
   }
 
-  recordStateDigest(stateDigest: string): void {
+  recordStateDigest(stateDigest: string, yjsClientId: number): void {
+    this.writer.setMetadata("yjsClientId", yjsClientId);
     this.writer.setMetadata("stateDigest", stateDigest);
   }
 

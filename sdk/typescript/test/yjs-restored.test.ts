@@ -230,6 +230,53 @@ test.each([
   expect(cached.getArray("list").toJSON()).toEqual([expected]);
 });
 
+/** Returns the stored queue of a provider of `doc` in which `edit` has run offline. */
+async function captureQueue(doc: Y.Doc, edit: () => unknown, isOpened: boolean) {
+  const store = new FixedStore(getDocumentId(), []);
+  const written = new Deferred<{ edits: PendingEdit[]; metadata: QueueMetadata }>();
+  store.createQueue = () => ({
+    addEdits: (edits, metadata) => Promise.resolve(written.resolve({ edits, metadata })),
+    deleteEdits: async () => {},
+    release() {},
+  });
+  const { client, provider } = reloadEditor(store, isOpened ? undefined : [], doc);
+  if (isOpened) await provider.waitSynced();
+  client.setSites([]);
+  edit();
+  const { edits, metadata } = await written.promise;
+  provider.destroy();
+  return { clientId: String(doc.clientID), edits, metadata, queue: store.createQueue() };
+}
+
+test.each([
+  ["later", true],
+  ["earlier", true],
+  ["earlier", false],
+])("a(n) %s queue's copy of a cache (loaded: %s) releases no deletion", async (order, isLoaded) => {
+  const author = new Y.Doc();
+  const history = ["old", "new"].map((name) =>
+    captureTransaction(author, () => author.getArray("list").push([name])),
+  );
+  await appendUpdates(history);
+  const [deleter, typist, doc] = [new Y.Doc(), new Y.Doc(), new Y.Doc()];
+  for (const cached of isLoaded ? [typist, doc] : [typist]) Y.applyUpdate(cached, history[0]!);
+  const queues = [
+    await captureQueue(deleter, () => deleter.getArray("list").delete(0), true),
+    await captureQueue(typist, () => typist.getText().insert(0, "typed"), false),
+  ];
+  if (order === "earlier") queues.reverse();
+  const store = new FixedStore(getDocumentId(), []);
+  store.claimQueues = () => Promise.resolve(queues.splice(0));
+
+  const { client, provider, text } = reloadEditor(store, [], doc);
+  await expect.poll(() => provider.state.pendingCount).toBe(2);
+  const offlineState = [doc.getArray("list").toJSON(), text.toJSON()];
+  expect(offlineState).toEqual(isLoaded ? [["old"], "typed"] : [[], ""]);
+  client.setSites(selectSite(getCluster()));
+  await provider.waitSaved();
+  expect([doc.getArray("list").toJSON(), await readStoredText()]).toEqual([["new"], "typed"]);
+});
+
 test("an offline page shows all updates of a session that was never opened", async () => {
   const author = new Y.Doc();
   const updates = [

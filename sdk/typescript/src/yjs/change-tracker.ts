@@ -122,7 +122,7 @@ export class ChangeTracker {
     const handleSaved = () => this.persistence?.recordAck(clientSeq);
     this.unqueued = new Changes();
     this.addUpdate({ data, changes, isNew, handleSaved });
-    this.persistence?.recordStateDigest(computeStateDigest(this.doc));
+    this.persistence?.recordStateDigest(computeStateDigest(this.doc), this.doc.clientID);
     this.persistence?.recordEdit({ clientSeq, data });
   }
 

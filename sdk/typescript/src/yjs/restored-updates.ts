@@ -26,6 +26,8 @@ interface RestoredQueue {
   wasOpened: boolean;
   /** See QueueMetadata.stateDigest. */
   stateDigest?: string;
+  /** What the authors of this queue and of the earlier ones have inserted, and not saved. */
+  drafts: IdSet;
   /** Why the synced Y.Doc cannot take the first of `updates`. */
   refusal?: BivaneError;
   saved: Deferred;
@@ -38,8 +40,8 @@ interface RestoredQueue {
  */
 export class RestoredUpdates {
   private queues: RestoredQueue[] = [];
-  /** What all queues insert, including the updates that have left them. */
-  private readonly insertions = new IdSet();
+  /** The drafts of all queues, including the updates that have left them. */
+  private readonly drafts = new IdSet();
 
   constructor(
     private readonly doc: Y.Doc,
@@ -65,12 +67,17 @@ export class RestoredUpdates {
     const wasOpened = !metadata || metadata.historyId !== undefined;
     const saved = new Deferred();
     const held = updates.map((update) => ({ ...update, dependencies: getDependencies(update) }));
-    for (const { changes } of updates) this.insertions.addAll(changes.insertions);
+    for (const [client, start, end] of mergeInsertions(updates)) {
+      if (client === (metadata?.yjsClientId ?? client)) this.drafts.addRange(client, start, end);
+    }
+    const drafts = new IdSet();
+    drafts.addAll(this.drafts);
     this.queues.push({
       clientId,
       updates: held,
       wasOpened,
       stateDigest: metadata?.stateDigest,
+      drafts,
       saved,
     });
     return saved.promise;
@@ -81,12 +88,12 @@ export class RestoredUpdates {
    * the Y.Doc has all of the document.
    */
   releaseUpdates(isSynced: boolean, applyUpdate: (update: Update) => void): void {
-    const hasSeenContent = isSynced || this.hasAuthorState();
-    const queues = isSynced ? this.queues : this.omitOutdatedQueues(hasSeenContent);
+    const matching = isSynced ? this.queues : this.selectMatchingQueues();
+    const queues = isSynced ? this.queues : this.omitOutdatedQueues(matching);
     // Each queue is first compared with the content of the earlier ones. The last group is for queues
     // that need each other, as when a later session has stored again what a restore had lost.
     for (const group of [...queues.map((queue) => [queue]), queues]) {
-      const prefixes = this.selectPrefixes(group, hasSeenContent);
+      const prefixes = this.selectPrefixes(group, matching);
       for (const prefix of prefixes) prefix.forEach(applyUpdate);
       group.forEach((queue, index) => this.queueUpdates(queue, prefixes[index]!));
     }
@@ -94,25 +101,30 @@ export class RestoredUpdates {
     if (isSynced) this.queues.forEach((queue) => this.reportQueue(queue));
   }
 
-  /** Reports whether the Y.Doc and the queues together have just the insertions that an author saw last. */
-  private hasAuthorState(): boolean {
-    const digest = computeStateDigest(this.doc, this.insertions);
-    return this.queues.some(({ stateDigest }) => stateDigest === digest);
+  /** Returns each queue with which the Y.Doc has just the insertions that this queue's author saw last. */
+  private selectMatchingQueues(): RestoredQueue[] {
+    const matching: RestoredQueue[] = [];
+    for (const queue of this.queues) {
+      const insertions = mergeInsertions([...matching, queue].flatMap(({ updates }) => updates));
+      if (queue.stateDigest === computeStateDigest(this.doc, insertions)) matching.push(queue);
+    }
+    return matching;
   }
 
   /**
    * Returns the queues without those whose applicable prefix inserts content that a waiting update
    * deletes. What the user types into such content would be deleted with it at the sync.
    */
-  private omitOutdatedQueues(hasSeenContent: boolean): RestoredQueue[] {
+  private omitOutdatedQueues(matching: RestoredQueue[]): RestoredQueue[] {
+    const shown = getDocumentChanges(this.doc).insertions;
     for (let { queues } = this; ;) {
-      const prefixes = this.selectPrefixes(queues, hasSeenContent);
+      const prefixes = this.selectPrefixes(queues, matching);
       const applicable = new Set(prefixes.flat());
       const [applied, waiting] = [new IdSet(), new IdSet()];
       for (const update of this.queues.flatMap(({ updates }) => updates)) {
         (applicable.has(update) ? applied : waiting).addAll(update.changes.deletions);
       }
-      const outdated = waiting.subtract(applied);
+      const outdated = waiting.subtract(applied).subtract(shown);
       const current = queues.filter((_, index) =>
         prefixes[index]!.every(({ changes }) => changes.insertions.intersect(outdated).isEmpty),
       );
@@ -122,31 +134,31 @@ export class RestoredUpdates {
   }
 
   /**
-   * Returns the longest prefixes of `queues` that together have all their dependencies. `hasSeenContent`
-   * says that the Y.Doc has the saved content that their authors saw.
+   * Returns the longest prefixes of `queues` that together have all their dependencies. The Y.Doc
+   * has the saved content that the authors of the `matching` queues saw.
    */
-  private selectPrefixes(queues: RestoredQueue[], hasSeenContent: boolean): RestoredUpdate[][] {
+  private selectPrefixes(queues: RestoredQueue[], matching: RestoredQueue[]): RestoredUpdate[][] {
     const { doc } = this;
     let deleted: IdSet | undefined;
     // An update does not name the content that its author saw beside what it deletes. Without that
-    // content, the deletion may leave a parent empty. The queues hold all of an unsaved parent.
-    const deletesSavedContent = ({ changes: { deletions } }: Update) => {
+    // content, the deletion may leave a parent empty. The drafts hold all of an unsaved parent.
+    const deletesSavedContent = ({ changes: { deletions } }: Update, drafts: IdSet) => {
       deleted ??= getDocumentChanges(doc).deletions;
-      return !deletions.subtract(this.insertions).subtract(deleted).isEmpty;
+      return !deletions.subtract(drafts).subtract(deleted).isEmpty;
     };
-    let prefixes = queues.map(({ updates, wasOpened }) =>
-      takeWhile(
-        updates,
+    let prefixes = queues.map((queue) => {
+      const hasSeenContent = !queue.wasOpened || matching.includes(queue);
+      return takeWhile(
+        queue.updates,
         (update) =>
-          (hasSeenContent || !wasOpened || !deletesSavedContent(update)) &&
+          (hasSeenContent || !deletesSavedContent(update, queue.drafts)) &&
           !this.detector.findConflict(update),
-      ),
-    );
+      );
+    });
     for (let count = Infinity; count > prefixes.flat().length;) {
       const candidates = prefixes.flat();
       count = candidates.length;
-      const inserted = new IdSet();
-      for (const { changes } of candidates) inserted.addAll(changes.insertions);
+      const inserted = mergeInsertions(candidates);
       prefixes = prefixes.map((prefix) =>
         takeWhile(prefix, ({ dependencies }) =>
           hasIntegrated(doc, dependencies.subtract(inserted)),
@@ -174,6 +186,12 @@ export class RestoredUpdates {
     queue.refusal = new BivaneError(cause.code, message);
     this.reportWarning(queue.refusal);
   }
+}
+
+function mergeInsertions(updates: Update[]): IdSet {
+  const ids = new IdSet();
+  for (const { changes } of updates) ids.addAll(changes.insertions);
+  return ids;
 }
 
 /** Returns the elements of `values` before the first that fails `predicate`. */
