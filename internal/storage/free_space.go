@@ -61,6 +61,8 @@ type compactionLimitFS struct {
 	draining  <-chan struct{}
 	// abortedAt is the time of the last abort, or nil.
 	abortedAt atomic.Pointer[time.Time]
+	// isReclaiming lowers the limit to flushMarginBytes, because only compactions can then free space.
+	isReclaiming atomic.Bool
 }
 
 // isShortOfSpace reports whether the running compactions may only be repeating an aborted one.
@@ -70,7 +72,11 @@ func (f *compactionLimitFS) isShortOfSpace() bool {
 }
 
 func (f *compactionLimitFS) checkSpace() error {
-	err := checkFreeSpace(f.FS, f.directory, minFreeBytes+spaceCheckBytes)
+	reservedBytes := uint64(minFreeBytes)
+	if f.isReclaiming.Load() {
+		reservedBytes = flushMarginBytes
+	}
+	err := checkFreeSpace(f.FS, f.directory, reservedBytes+spaceCheckBytes)
 	if errors.Is(err, ErrDiskFull) {
 		f.abortedAt.Store(new(time.Now()))
 		return errCompactionAborted

@@ -176,3 +176,28 @@ func TestCompactionsThatDoNotFitStopNeitherFlushesNorTheStore(t *testing.T) {
 	require.Equal(t, tableCount*(keysPerTable-4), store.countKeysWithPrefix("k"))
 	store.close()
 }
+
+func TestDeletedRangesAreReclaimedOnANearlyFullDisk(t *testing.T) {
+	// Each table keeps some keys, so none can be dropped without a compaction.
+	const groupCount = 600
+	fs := newQuotaFS(t)
+	store := fs.openStore(t, mebibyte/2)
+	for index := range groupCount {
+		store.fill(fmt.Sprint("k", index, "deleted"), 1, mebibyte/10)
+		store.fill(fmt.Sprint("k", index, "kept"), 1, 100)
+	}
+	store.commitUntil(t, func() bool {
+		return fs.sumFileBytes(".wal") < mebibyte && store.Metrics().Compact.NumInProgress == 0
+	})
+	fs.setFreeBytes(12 * mebibyte)
+	for index := range groupCount {
+		store.DeleteRange(fmt.Append(nil, "k", index, "d"), fmt.Append(nil, "k", index, "e"))
+	}
+	store.fill("z", 1, mebibyte) // This flushes the deletions.
+	store.commitUntil(t, func() bool {
+		fs.setFreeBytes(12 * mebibyte) // The deletion of obsolete tables must not make room.
+		return fs.sumFileBytes(".sst") < 5*mebibyte
+	})
+	require.Equal(t, groupCount, store.countKeysWithPrefix("k"))
+	store.close()
+}

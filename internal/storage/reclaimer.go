@@ -41,7 +41,8 @@ func makePurgeKey() []byte {
 
 // reclaimer compacts deleted data away. Pebble does so only under the pressure of new writes.
 type reclaimer struct {
-	quarantine *quarantine
+	quarantine  *quarantine
+	compactions *compactionLimitFS
 	// garbageBytes estimates what the range deletions since the last pass have covered. Pebble's own
 	// estimate survives a restart, but omits level 0.
 	garbageBytes atomic.Uint64
@@ -73,6 +74,8 @@ func (r *reclaimer) reclaimSpace(ctx context.Context) error {
 	if garbageBytes < max(minGarbageBytes, uint64(metrics.Total().TablesSize)/garbageDivisor) {
 		return nil
 	}
+	r.compactions.isReclaiming.Store(true)
+	defer r.compactions.isReclaiming.Store(false)
 	levels, _ := db.SSTables() // Only its options can make it fail.
 	ends := [][]byte{{0}}
 	for tables := range slices.Chunk(levels[len(levels)-1], reclaimSliceTables) {

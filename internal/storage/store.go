@@ -142,7 +142,7 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 		return err
 	}
 	s.quarantine = newQuarantine(s.db, tables, s.checksums, logger)
-	s.flusher = &flusher{tables, s.quarantine, &reclaimer{quarantine: s.quarantine}}
+	s.flusher = &flusher{tables, s.quarantine, &reclaimer{quarantine: s.quarantine, compactions: s.compactions}}
 	if err := s.recoverSegments(found.unflushed); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
