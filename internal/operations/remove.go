@@ -38,6 +38,9 @@ func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)
 	m.resolveTarget(target, func(selected selection) {
 		// A node that has restarted as the last of its cluster cannot join, and still knows the sites.
 		if viewError != nil && (mode != RemoveLost || !selected.isCutOff) {
+			if mode == RemoveLost && len(selected.reachedSites) == 1 {
+				viewError = fmt.Errorf("%w; if no other site is left and the name is right, use --lost --force", viewError)
+			}
 			done(viewError)
 			return
 		}

@@ -86,6 +86,20 @@ func TestLastNodeRemovesLostSitesAfterItsRestart(t *testing.T) {
 	require.NoError(t, c.removeTarget(&wire.Target{Site: getSiteName(2)}, operations.RemoveLost))
 }
 
+func TestLastNodeNamesForceForASiteThatItDoesNotKnow(t *testing.T) {
+	c := newSizedCluster(t, 4, 3)
+	c.RunFor(time.Minute)
+	for _, node := range c.Nodes() {
+		node.Crash()
+	}
+	c.Nodes()[0].Start()
+	c.RunFor(10 * time.Second)
+	for siteIndex := 1; siteIndex < 4; siteIndex++ {
+		require.NoError(t, c.removeTarget(&wire.Target{Site: getSiteName(siteIndex)}, operations.RemoveLost))
+	}
+	require.ErrorContains(t, c.removeTarget(&wire.Target{Site: "unknown"}, operations.RemoveLost), "--lost --force")
+}
+
 // startClusterWithOneSeed returns four sites whose only seed is the node that takes the operator's commands.
 func startClusterWithOneSeed(t *testing.T) *cluster {
 	t.Parallel()
