@@ -1,8 +1,7 @@
 /** A y-websocket client sees each change whole, whatever its link and its earlier content. */
 import * as prng from "lib0/prng";
-import { expect, test, vi } from "vitest";
+import { beforeEach, describe, expect, test, vi } from "vitest";
 import WebSocket from "ws";
-import type { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import type { Editor } from "../editor.ts";
 import {
@@ -10,6 +9,7 @@ import {
   createEditor,
   expectStored,
   getUrl,
+  OLD_PROVIDERS,
   openEditor,
   sendRequest,
   startProxy,
@@ -132,29 +132,62 @@ test(
   },
 );
 
+async function storeLargeText(documentId: string): Promise<string> {
+  const author = await openEditor(getUrl(), documentId);
+  for (let index = 0; index < 1000; index++) author.text.insert(0, `${index}😀`.repeat(200));
+  author.text.delete(0, 1000);
+  await expectStored(author, documentId);
+  return author.text.toJSON();
+}
+
+async function expectOneChange(reader: Editor, text: string): Promise<void> {
+  let changeCount = 0;
+  reader.text.observe(() => changeCount++);
+  await expect.poll(() => reader.provider.synced, { timeout: 240_000 }).toBe(true);
+  expect(reader.text.toJSON() === text).toBe(true);
+  expect(changeCount).toBe(1);
+  expect(reader.receivedBytes).toBeLessThan(1.1 * Buffer.byteLength(text));
+}
+
+describe("a slow download changes the document once, on its first connection", () => {
+  const bytesPerSecond = 125_000;
+  let readers: Editor[];
+  beforeEach(async () => {
+    const text = await storeLargeText("slow");
+    const proxy = Object.assign(await startProxy(), { bytesPerSecond });
+    readers = ALL_PROVIDERS.map((Provider) =>
+      createEditor(proxy.url, "slow", { Provider, resyncInterval: 1000 }),
+    );
+    await Promise.all(readers.map((reader) => expectOneChange(reader, text)));
+    expect(proxy.connectionTimes).toHaveLength(4);
+  });
+  test.fails("its messages suit the link", () => {
+    for (const reader of readers)
+      expect(reader.largestMessageBytes).toBeLessThan(6 * bytesPerSecond);
+  });
+});
+
 test(
   "a download that exceeds the client's timeout arrives in parts, and changes the document once",
   { timeout: 300_000 },
   async () => {
-    const author = await openEditor(getUrl(), "slow");
-    for (let index = 0; index < 1000; index++) author.text.insert(0, `${index}😀`.repeat(200));
-    author.text.delete(0, 1000);
-    await expectStored(author, "slow");
-    const proxy = await startProxy();
-    proxy.bytesPerSecond = 36_000;
-    const syncReader = async (Provider: typeof WebsocketProvider) => {
-      const params = { single_provider: "true" };
-      const reader = createEditor(proxy.url, "slow", { Provider, params, resyncInterval: 1000 });
-      let changeCount = 0;
-      reader.text.observe(() => changeCount++);
-      await expect.poll(() => reader.provider.synced, { timeout: 240_000 }).toBe(true);
-      expect(reader.text.toJSON() === author.text.toJSON()).toBe(true);
-      expect(changeCount).toBe(1);
-      expect(reader.receivedBytes).toBeLessThan(1.1 * Buffer.byteLength(author.text.toJSON()));
-      return reader;
-    };
-    const newest = (await Promise.all(ALL_PROVIDERS.map(syncReader))).at(-1)!;
-    expect(newest.largestMessageBytes).toBeLessThan(6 * proxy.bytesPerSecond);
-    expect(newest.closeEvents).toHaveLength(1);
+    const bytesPerSecond = 36_000;
+    const text = await storeLargeText("slower");
+    const oldProxy = Object.assign(await startProxy(), { bytesPerSecond });
+    const newProxy = Object.assign(await startProxy(), { bytesPerSecond });
+    const options = { params: { single_provider: "true" }, resyncInterval: 1000 };
+    const newest = createEditor(newProxy.url, "slower", options);
+    const old = OLD_PROVIDERS.map((Provider) =>
+      createEditor(oldProxy.url, "slower", { ...options, Provider }),
+    );
+    // In Node, an old release would still receive the message from the socket that it has closed.
+    newest.provider.once("connection-close", () => oldProxy.resetConnections());
+    const readers = [...old, newest];
+    await Promise.all(readers.map((reader) => expectOneChange(reader, text)));
+    for (const reader of readers) {
+      expect(reader.largestMessageBytes).toBeLessThan(6 * bytesPerSecond);
+      expect(reader.closeEvents).toHaveLength(1);
+    }
+    expect([...oldProxy.connectionTimes, ...newProxy.connectionTimes]).toHaveLength(8);
   },
 );
