@@ -110,6 +110,9 @@ func containsUpdate(candidate *yjs.Document, update *yjs.Update) bool {
 func (h *Handler) appendAddedContent(
 	ctx context.Context, target httpapi.Target, loaded *storedHistory, snapshot *wire.Snapshot, update *yjs.Update, fence *protocol.Fence,
 ) *protocol.Error {
+	if failure := loaded.checkDependencies(target, update); failure != nil {
+		return failure
+	}
 	request, _, failure := loaded.planUpdate(update)
 	if request == nil {
 		return failure
