@@ -28,6 +28,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.NoError(t, err, report.String())
 	for _, rule := range []string{
 		"P1 final_read", "P2 linearizable_read", "P5 writable", "P5 subscription_continues", "API snapshot_never_reverts", "Yjs converges",
+		"API already_applied", "P1 saved_edit_is_stored", "Yjs atomic",
 	} {
 		require.Contains(t, report.String(), rule)
 	}

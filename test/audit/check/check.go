@@ -92,7 +92,10 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 		d.applyRevival()
 		d.buildLog()
 		d.checkLog()
+		d.checkSavedEdits()
 		d.checkRefusals()
+		d.checkGuards()
+		d.checkMoves()
 		d.checkReads()
 		d.checkSnapshots()
 		d.checkSnapshotOrder()
@@ -130,5 +133,7 @@ func (d *document) selectSuccesses(kinds ...history.Kind) (events []*history.Eve
 	return events
 }
 
-// mayHaveEffect reports whether the request succeeded or has an unknown outcome.
-func mayHaveEffect(event *history.Event) bool { return event.Error == nil || event.Error.Retryable }
+// mayHaveEffect reports whether the request succeeded or has an unknown outcome, and was allowed to succeed.
+func mayHaveEffect(event *history.Event) bool {
+	return (event.Error == nil || event.Error.Retryable) && !event.HasOtherHistory && !event.IsFenced
+}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -29,6 +30,10 @@ func newPage(edits ...h.Edit) h.Response {
 
 func newRefusal(code string, seq, nextClientSeq uint64) h.Response {
 	return h.Response{Error: &h.Error{Code: code, Status: expectedStatuses[code], Seq: seq, NextClientSeq: nextClientSeq}}
+}
+
+func newLocation(epoch uint64, owner string) h.Response {
+	return h.Response{Epoch: epoch, Owner: owner, Replicas: []h.Replica{{Site: "a"}, {Site: "b"}, {Site: "c"}}}
 }
 
 func newInsertion(author, clock uint64) []h.Span {
@@ -83,7 +88,8 @@ func buildValidRecord() record {
 	add("beyond", h.Snapshot, h.Request{SnapshotSeq: 3}, newRefusal("snapshot_beyond_end", 2, 0))
 	add("replaced", h.Snapshot, h.Request{SnapshotSeq: 1, Digest: "r"}, h.Response{Seq: 1})
 	add("snapshot", h.Snapshot, h.Request{SnapshotSeq: 1, Digest: "s"}, h.Response{Seq: 1})
-	add("locate", h.Locate, h.Request{}, h.Response{Epoch: 2, Owner: "a", Replicas: []h.Replica{{Site: "a"}, {Site: "b"}, {Site: "c"}}})
+	add("fenced", h.Snapshot, h.Request{SnapshotSeq: 1, Digest: "f", IsFenced: true}, h.Response{Error: &h.Error{Code: h.NoResponse, Retryable: true}})
+	add("locate", h.Locate, h.Request{}, newLocation(2, "a"))
 	add("final", h.Read, h.Request{IsFinal: true}, newPage(second)).Snapshot = &h.Edit{Seq: 1, Digest: "s"}
 
 	for _, subscriber := range []string{"left", "right"} {
@@ -93,7 +99,19 @@ func buildValidRecord() record {
 	addMessage("presence", h.Presence, h.Native, "left", h.Response{}, nil)
 	r["right"].Digest, r["presence"].ClientID, r["presence"].Digest = "p", "right", "p"
 
+	document = "moved"
+	add("creator", h.Append, h.Request{Digest: "x"}, newAck(1)).Protocol = h.GoLibrary
+	add("saved", h.Saved, h.Request{Digest: "x"}, h.Response{})
+	add("other history", h.Move, h.Request{TargetSite: "c", HasOtherHistory: true}, newRefusal("history_changed", 0, 0))
+	add("unmoved", h.Locate, h.Request{}, newLocation(2, "a"))
+	add("first move", h.Move, h.Request{TargetSite: "b"}, newLocation(3, "b"))
+	add("refused move", h.Move, h.Request{TargetSite: "c"}, newRefusal("move_refused", 0, 0))
+	add("second move", h.Move, h.Request{TargetSite: "a"}, newLocation(4, "a")).Reason = "an operator moved it"
+	add("moved final", h.Read, h.Request{IsFinal: true}, newPage(first)).Epoch = 4
+	add("moved", h.Locate, h.Request{}, newLocation(5, "a")).Reason = "an operator moved it"
+
 	document = "erased"
+	add("erased creation", h.Append, r["first"].Request, newAck(1))
 	add("delete", h.Delete, h.Request{}, h.Response{})
 	add("deleted", h.Read, h.Request{IsFinal: true}, newRefusal("deleted", 0, 0))
 
@@ -107,81 +125,97 @@ func buildValidRecord() record {
 	add("revived final", h.Read, h.Request{IsFinal: true}, newPage(first))
 
 	document = "text.yjs"
+	deletion := h.Span{Author: 7, Length: 1, IsDeletion: true}
 	addMessage("send", h.YjsSend, h.Yjs, "author", h.Response{}, newInsertion(7, 0))
 	addMessage("update", h.YjsDelivery, h.Yjs, "peer", h.Response{}, newInsertion(7, 0))
 	addMessage("yjs drain", h.Drain, h.Yjs, "peer", h.Response{}, nil)
 	addMessage("sync", h.YjsSync, h.Yjs, "late", h.Response{}, newInsertion(7, 0))
+	addMessage("replace", h.YjsSend, h.Yjs, "author", h.Response{}, append(newInsertion(7, 1), deletion))
+	addMessage("replacement", h.YjsDelivery, h.Yjs, "late", h.Response{}, r["replace"].Spans)
 	add("yjs page", h.Read, h.Request{IsFinal: true}, newPage(h.Edit{Seq: 1, ClientID: "gateway", ClientSeq: 1, Digest: "u"}))
-	addMessage("yjs final", h.YjsSync, h.HTTP, "final", h.Response{}, newInsertion(7, 0))
+	addMessage("yjs final", h.YjsSync, h.HTTP, "final", h.Response{}, slices.Concat(newInsertion(7, 0), r["replace"].Spans))
 	r["yjs final"].IsFinal = true
 	return r
 }
 
 // plantedViolations is keyed by the rule that must report the change, and a description.
 var plantedViolations = map[string]func(record){
-	"P1 final_read: lost tail":            func(r record) { r["final"].Seq, r["final"].Edits = 1, nil },
-	"P1 final_read: unreadable":           func(r record) { delete(r, "final") },
-	"P1 stored_at_majority: one domain":   func(r record) { r["first"].StoredAt = []string{"a", "a2"} },
-	"P2 one_order: replaced edit":         func(r record) { r["delivery"].Edits[0].Digest = "z" },
-	"P2 applied_once: second seq":         func(r record) { r["retry"].Seq = 3 },
-	"P2 client_order: skipped client_seq": func(r record) { r["second"].ClientSeq = 3 },
-	"P2 edit_was_sent: unknown edit":      func(r record) { delete(r, "second") },
-	"P2 append_real_time: earlier seq":    func(r record) { r["open"].Seq = 1 },
-	"P2 linearizable_read: stale":         func(r record) { r["read"].Seq, r["read"].Edits = 1, r["read"].Edits[:1] },
-	"P2 linearizable_read: known_seq":     func(r record) { r["continued"].Response = r["early read"].Response },
-	"P2 gapless_page: skipped seq":        func(r record) { r["delivery"].Edits = r["delivery"].Edits[1:] },
-	"P2 gapless_page: repeated seq":       func(r record) { r["delivery"].After = 1 },
-	"P3 one_owner: two owners":            func(r record) { r["second"].Owner = "b" },
-	"P3 epoch_fence: read at old owner":   func(r record) { r["read"].Epoch = 1 },
-	"P3 epoch_fence: ack from old owner":  func(r record) { r["second"].Epoch = 1 },
-	"P3 epoch_order: falling epoch":       func(r record) { r["second"].Epoch = 1 },
-	"P4 bounded_hops: four forwards":      func(r record) { r["first"].Hops = 4 },
-	"P5 writable: late ack":               func(r record) { r["second"].End += 10 * time.Second },
-	"P5 writable: no ack":                 func(r record) { r["second"].Error = &h.Error{Code: h.NoResponse, Retryable: true} },
-	"P5 subscription_continues: stalled":  func(r record) { delete(r, "delivery") },
-	"P5 subscription_continues: late":     func(r record) { r["delivery"].End += time.Minute; r["drain"].End += time.Minute },
-	"I2 replicas: shared domain":          func(r record) { r["locate"].Replicas[1].Site = "a2" },
-	"I6 created_once: two creators":       func(r record) { r["create again"].Created, r["create again"].Start = true, 1 },
-	"I6 not_found: lost document":         func(r record) { r["final"].Response = newRefusal("not_found", 0, 0) },
-	"I6 delete_was_sent: spurious":        func(r record) { r["final"].Response = newRefusal("deleted", 0, 0) },
-	"I6 stays_deleted: readable again":    func(r record) { r["deleted"].Response = newAck(0) },
-	"API expected_seq: ignored":           func(r record) { r["second"].ExpectedSeq = new(uint64(0)) },
-	"API refusal_has_no_effect: applied":  func(r record) { r["second"].Response = newRefusal("client_seq_gap", 0, 1) },
-	"API expected_seq_mismatch: equal":    func(r record) { r["mismatch"].ExpectedSeq = new(uint64(2)) },
-	"API expected_seq_mismatch: retry":    func(r record) { r["mismatch"].Request = r["second"].Request },
-	"API client_seq_gap: lost window":     func(r record) { r["gap"].Error.NextClientSeq = 1 },
-	"API client_seq_reused: same bytes":   func(r record) { r["reused"].Digest = "x" },
-	"API already_applied: within window":  func(r record) { r["retry"].Response = newRefusal("already_applied", 0, 3) },
-	"API snapshot_beyond_end: at the end": func(r record) { r["beyond"].SnapshotSeq = 2 },
-	"API snapshot_was_sent: corrupt":      func(r record) { r["final"].Snapshot.Digest = "z" },
-	"API snapshot_was_sent: refused":      func(r record) { r["snapshot"].Response = r["beyond"].Response },
-	"API snapshot_never_reverts: late":    func(r record) { r["final"].Snapshot.Digest = "r" },
-	"API snapshot_is_kept: lost":          func(r record) { r["final"].Response = r["read"].Response },
-	"API presence: missing":               func(r record) { delete(r, "presence") },
-	"API presence: ended session":         func(r record) { r["right"].Digest, r["presence"].ClientID = "", "viewer" },
-	"API limit: exceeded":                 func(r record) { r["read"].Limit = new(uint32(1)) },
-	"API more: inexact":                   func(r record) { r["read"].More = true },
-	"API no_hang: slow":                   func(r record) { r["read"].End += 5 * time.Second },
-	"API documented_error: status":        func(r record) { r["gap"].Error.Status = 400 },
-	"API documented_error: no retry hint": func(r record) { r["read"].Error = &h.Error{Code: "unavailable", Status: 503, Retryable: true} },
-	"API known_seq: older page":           func(r record) { r["continued"].KnownSeq = 3 },
-	"Backup restored: failed":             func(r record) { r["restore"].Error = &h.Error{Code: h.NoResponse, Retryable: true} },
-	"Backup restored: unreadable":         func(r record) { delete(r, "final copy") },
-	"Backup complete: lost tail":          func(r record) { r["final copy"].Response = r["early read"].Response },
-	"Backup complete: not found":          func(r record) { r["final copy"].Response = newRefusal("not_found", 0, 0) },
-	"Backup complete: spurious deletion":  func(r record) { r["final copy"].Response = r["deleted"].Response },
-	"Backup complete: lost deletion":      func(r record) { r["deleted copy"].Response = newAck(0) },
-	"Backup atomic: partial copy":         func(r record) { r["copy"].Response = r["early read"].Response },
-	"Backup content: replaced edit":       func(r record) { r["final copy"].Edits[0].Digest = "z" },
-	"Backup applied_once: lost window":    func(r record) { r["copy retry"].Seq = 3 },
-	"Revival bounded_loss: old edit":      func(r record) { r["revival"].Start, r["revival"].End = 2*time.Second, 3*time.Second },
-	"P1 final_read: kept seq is lost":     func(r record) { r["revival"].Seq = 2 },
-	"Yjs gapless: skipped clock":          func(r record) { r["update"].Spans = newInsertion(7, 1) },
-	"Yjs content: changed text":           func(r record) { r["update"].Spans[0].Digest = "z" },
-	"Yjs content: collected live text":    func(r record) { r["sync"].Spans[0].Digest = "" },
-	"Yjs synced: stale":                   func(r record) { r["sync"].Spans = nil },
-	"Yjs converges: stalled":              func(r record) { r["yjs drain"].Subscriber = "stalled" },
-	"Yjs update_is_stored: dropped":       func(r record) { r["send"].Spans[0].Length = 2 },
+	"P1 final_read: lost tail":             func(r record) { r["final"].Seq, r["final"].Edits = 1, nil },
+	"P1 final_read: unreadable":            func(r record) { delete(r, "final") },
+	"P1 stored_at_majority: one domain":    func(r record) { r["first"].StoredAt = []string{"a", "a2"} },
+	"P1 saved_edit_is_stored: unsent":      func(r record) { r["saved"].Digest = "z" },
+	"P1 saved_edit_is_stored: other seq":   func(r record) { r["saved"].Seq = 2 },
+	"P2 one_order: replaced edit":          func(r record) { r["delivery"].Edits[0].Digest = "z" },
+	"P2 applied_once: second seq":          func(r record) { r["retry"].Seq = 3 },
+	"P2 client_order: skipped client_seq":  func(r record) { r["second"].ClientSeq = 3 },
+	"P2 edit_was_sent: unknown edit":       func(r record) { delete(r, "second") },
+	"P2 append_real_time: earlier seq":     func(r record) { r["open"].Seq = 1 },
+	"P2 linearizable_read: stale":          func(r record) { r["read"].Seq, r["read"].Edits = 1, r["read"].Edits[:1] },
+	"P2 linearizable_read: known_seq":      func(r record) { r["continued"].Response = r["early read"].Response },
+	"P2 gapless_page: skipped seq":         func(r record) { r["delivery"].Edits = r["delivery"].Edits[1:] },
+	"P2 gapless_page: repeated seq":        func(r record) { r["delivery"].After = 1 },
+	"P3 one_owner: two owners":             func(r record) { r["second"].Owner = "b" },
+	"P3 epoch_fence: read at old owner":    func(r record) { r["read"].Epoch = 1 },
+	"P3 epoch_fence: ack from old owner":   func(r record) { r["second"].Epoch = 1 },
+	"P3 epoch_order: falling epoch":        func(r record) { r["second"].Epoch = 1 },
+	"P4 bounded_hops: four forwards":       func(r record) { r["first"].Hops = 4 },
+	"P5 writable: late ack":                func(r record) { r["second"].End += 10 * time.Second },
+	"P5 writable: no ack":                  func(r record) { r["second"].Error = &h.Error{Code: h.NoResponse, Retryable: true} },
+	"P5 subscription_continues: stalled":   func(r record) { delete(r, "delivery") },
+	"P5 subscription_continues: late":      func(r record) { r["delivery"].End += time.Minute; r["drain"].End += time.Minute },
+	"I2 replicas: shared domain":           func(r record) { r["locate"].Replicas[1].Site = "a2" },
+	"I6 created_once: two creators":        func(r record) { r["create again"].Created, r["create again"].Start = true, 1 },
+	"I6 not_found: lost document":          func(r record) { r["final"].Response = newRefusal("not_found", 0, 0) },
+	"I6 delete_was_sent: spurious":         func(r record) { r["final"].Response = newRefusal("deleted", 0, 0) },
+	"I6 stays_deleted: readable again":     func(r record) { r["deleted"].Response = newAck(0) },
+	"I6 creation_was_sent: refused append": func(r record) { r["erased creation"].Response = newRefusal("client_seq_gap", 0, 1) },
+	"I11 move_is_final: refused":           func(r record) { r["moved"].Owner = "c" },
+	"I11 move_is_final: superseded":        func(r record) { r["moved"].Owner = "b" },
+	"API history_changed: ignored":         func(r record) { r["other history"].Response = newLocation(2, "a") },
+	"API history_changed: spurious":        func(r record) { r["other history"].HasOtherHistory = false },
+	"API fence_count: other history":       func(r record) { r["unmoved"].FenceCount = 1 },
+	"API fenced: accepted":                 func(r record) { r["fenced"].Error = nil },
+	"API snapshot_was_sent: fenced":        func(r record) { r["final"].Snapshot.Digest = "f" },
+	"API expected_seq: ignored":            func(r record) { r["second"].ExpectedSeq = new(uint64(0)) },
+	"API refusal_has_no_effect: applied":   func(r record) { r["second"].Response = newRefusal("client_seq_gap", 0, 1) },
+	"API expected_seq_mismatch: equal":     func(r record) { r["mismatch"].ExpectedSeq = new(uint64(2)) },
+	"API expected_seq_mismatch: retry":     func(r record) { r["mismatch"].Request = r["second"].Request },
+	"API client_seq_gap: lost window":      func(r record) { r["gap"].Error.NextClientSeq = 1 },
+	"API client_seq_reused: same bytes":    func(r record) { r["reused"].Digest = "x" },
+	"API already_applied: within window":   func(r record) { r["retry"].Response = newRefusal("already_applied", 0, 3) },
+	"API snapshot_beyond_end: at the end":  func(r record) { r["beyond"].SnapshotSeq = 2 },
+	"API snapshot_was_sent: corrupt":       func(r record) { r["final"].Snapshot.Digest = "z" },
+	"API snapshot_was_sent: refused":       func(r record) { r["snapshot"].Response = r["beyond"].Response },
+	"API snapshot_never_reverts: late":     func(r record) { r["final"].Snapshot.Digest = "r" },
+	"API snapshot_is_kept: lost":           func(r record) { r["final"].Response = r["read"].Response },
+	"API presence: missing":                func(r record) { delete(r, "presence") },
+	"API presence: ended session":          func(r record) { r["right"].Digest, r["presence"].ClientID = "", "viewer" },
+	"API limit: exceeded":                  func(r record) { r["read"].Limit = new(uint32(1)) },
+	"API more: inexact":                    func(r record) { r["read"].More = true },
+	"API no_hang: slow":                    func(r record) { r["read"].End += 5 * time.Second },
+	"API documented_error: status":         func(r record) { r["gap"].Error.Status = 400 },
+	"API documented_error: no retry hint":  func(r record) { r["read"].Error = &h.Error{Code: "unavailable", Status: 503, Retryable: true} },
+	"API known_seq: older page":            func(r record) { r["continued"].KnownSeq = 3 },
+	"Backup restored: failed":              func(r record) { r["restore"].Error = &h.Error{Code: h.NoResponse, Retryable: true} },
+	"Backup restored: unreadable":          func(r record) { delete(r, "final copy") },
+	"Backup complete: lost tail":           func(r record) { r["final copy"].Response = r["early read"].Response },
+	"Backup complete: not found":           func(r record) { r["final copy"].Response = newRefusal("not_found", 0, 0) },
+	"Backup complete: spurious deletion":   func(r record) { r["final copy"].Response = r["deleted"].Response },
+	"Backup complete: lost deletion":       func(r record) { r["deleted copy"].Response = newAck(0) },
+	"Backup atomic: partial copy":          func(r record) { r["copy"].Response = r["early read"].Response },
+	"Backup content: replaced edit":        func(r record) { r["final copy"].Edits[0].Digest = "z" },
+	"Backup applied_once: lost window":     func(r record) { r["copy retry"].Seq = 3 },
+	"Revival bounded_loss: old edit":       func(r record) { r["revival"].Start, r["revival"].End = 2*time.Second, 3*time.Second },
+	"P1 final_read: kept seq is lost":      func(r record) { r["revival"].Seq = 2 },
+	"Yjs gapless: skipped clock":           func(r record) { r["update"].Spans = newInsertion(7, 1) },
+	"Yjs content: changed text":            func(r record) { r["update"].Spans[0].Digest = "z" },
+	"Yjs content: collected live text":     func(r record) { r["replacement"].Spans[0].Digest = "" },
+	"Yjs atomic: only the deletion":        func(r record) { r["replacement"].Spans = r["replace"].Spans[1:] },
+	"Yjs atomic: only the insertion":       func(r record) { r["replacement"].Spans = r["replace"].Spans[:1] },
+	"Yjs insertions_first: offline edit":   func(r record) { r["replace"].Connection, r["replacement"].Subscriber = 1, "new" },
+	"Yjs synced: stale":                    func(r record) { r["sync"].Spans = nil },
+	"Yjs converges: stalled":               func(r record) { r["yjs drain"].Subscriber = "stalled" },
+	"Yjs update_is_stored: dropped":        func(r record) { r["yjs final"].Spans = newInsertion(7, 0) },
 }
 
 func TestValidRecordHasNoViolation(t *testing.T) {
@@ -220,27 +254,17 @@ func TestSnapshotWithoutAFinalAnswerMayApplyLater(t *testing.T) {
 	require.Empty(t, r.verifyEvents().Violations)
 }
 
-func TestOnlyThePartsOfOneYjsUpdateMayArriveLastFirst(t *testing.T) {
-	hasGap := func(sentLengths []uint64, secondClock uint64) bool {
-		var events []*h.Event
-		addEvent := func(kind h.Kind, subscriber string, clock, length uint64) {
-			span := h.Span{Author: 7, Clock: clock, Length: length}
-			span.Digest = h.ComputeDigest(span.GenerateText())
-			event := &h.Event{Kind: kind, Protocol: h.Yjs, End: time.Duration(len(events))}
-			event.Document, event.Subscriber, event.Spans = "text.yjs", subscriber, []h.Span{span}
-			events = append(events, event)
+func TestOnlyAPastClientWithKnownSeqHasATrimmedWindow(t *testing.T) {
+	isJustified := func(knownSeq, retriedClientSeq, lastSeq uint64) bool {
+		r := record{"read": {Kind: h.Read, Response: h.Response{Seq: lastSeq}}}
+		for seq := uint64(1); seq <= 5; seq++ {
+			r[fmt.Sprint(seq)] = &h.Event{Kind: h.Append, Request: h.Request{ClientID: "w", ClientSeq: seq, KnownSeq: knownSeq}, Response: newAck(seq)}
 		}
-		var clock uint64
-		for _, length := range sentLengths {
-			addEvent(h.YjsSend, "author", clock, length)
-			clock += length
-		}
-		addEvent(h.YjsDelivery, "peer", 2, 2)
-		addEvent(h.YjsDelivery, "peer", secondClock, 2)
-		violations := VerifyRecord(events, Timeouts{}).Violations
-		return slices.ContainsFunc(violations, func(violation Violation) bool { return violation.Rule == "Yjs gapless" })
+		r["retry"] = &h.Event{Kind: h.Append, Request: r[fmt.Sprint(retriedClientSeq)].Request, Response: newRefusal("already_applied", 0, 6)}
+		return !slices.ContainsFunc(r.verifyEvents().Violations, func(violation Violation) bool { return violation.Rule == "API already_applied" })
 	}
-	require.False(t, hasGap([]uint64{4}, 0))
-	require.True(t, hasGap([]uint64{2, 2}, 0), "two updates are swapped")
-	require.True(t, hasGap([]uint64{6}, 4), "the first part is missing")
+	require.True(t, isJustified(1, 1, 40_000))
+	require.False(t, isJustified(0, 1, 40_000), "the client sent no known_seq")
+	require.False(t, isJustified(1, 2, 40_000), "the edit is one of the last 4")
+	require.False(t, isJustified(1, 1, 30_000), "too few edits have followed")
 }

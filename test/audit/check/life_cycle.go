@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/test/audit/history"
@@ -27,6 +28,7 @@ func (d *document) buildLifeCycle() {
 
 // checkLifeCycle requires one linearizable sequence of missing, existing and deleted.
 func (d *document) checkLifeCycle() {
+	d.checkCreationWasSent()
 	creationCount := 0
 	for _, event := range d.events {
 		switch {
@@ -44,4 +46,16 @@ func (d *document) checkLifeCycle() {
 			d.expectTrue(event.GetCode() == "deleted", "I6 stays_deleted", event, "the document was deleted at %v", d.deletedAt)
 		}
 	}
+}
+
+// checkCreationWasSent requires that refused HTTP appends create nothing. A native append opens an editor's session,
+// which creates the document. So does a y-websocket connection, which is recorded only if it succeeds.
+func (d *document) checkCreationWasSent() {
+	if d.existedAt == never || history.IsYjsDocument(d.id) {
+		return
+	}
+	d.expectTrue(slices.ContainsFunc(d.events, func(e *history.Event) bool {
+		mayCreate := e.Kind == history.Create || e.Kind == history.Append && (e.Protocol != history.HTTP || mayHaveEffect(e))
+		return mayCreate && e.Start < d.existedAt
+	}), "I6 creation_was_sent", d.events[0], "the document existed at %v, and every append sent by then got a terminal error", d.existedAt)
 }

@@ -80,6 +80,14 @@ func (d *document) checkLog() {
 	}
 }
 
+// checkSavedEdits requires that each ack of a resuming session names a stored edit.
+func (d *document) checkSavedEdits() {
+	for _, event := range d.selectSuccesses(history.Saved) {
+		seq := d.appliedSeqs[getEditKey(event)]
+		d.expectTrue(seq > 0 && (event.Seq == 0 || event.Seq == seq), "P1 saved_edit_is_stored", event, "the edit has seq %d in the log", seq)
+	}
+}
+
 func (d *document) checkCause(seq uint64, entry logEntry) {
 	candidates := slices.Clone(d.attempts[entry.editKey])
 	for _, filter := range []struct {

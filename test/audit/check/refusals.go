@@ -1,6 +1,16 @@
 package check
 
-const clientWindow = 256
+import (
+	"slices"
+
+	"github.com/bivane/fabric/test/audit/history"
+)
+
+const (
+	clientWindow = 256
+	// A client that sends known_seq keeps trimmedClientWindow receipts after trimEditCount edits of others.
+	trimmedClientWindow, trimEditCount = 4, 32_768
+)
 
 // checkRefusals requires that the stated cause of each 409 was true during the request.
 func (d *document) checkRefusals() {
@@ -25,7 +35,11 @@ func (d *document) checkRefusals() {
 		case "client_seq_reused":
 			isJustified = ownSeq == 0 && findSeq(event.ClientSeq) != 0
 		case "already_applied":
-			isJustified = findSeq(event.ClientSeq+clientWindow) != 0 && event.Error.NextClientSeq > event.ClientSeq+clientWindow
+			window := uint64(clientWindow)
+			if seq := findSeq(event.ClientSeq); d.seqs.getLast() >= seq+trimEditCount && slices.ContainsFunc(d.attempts[d.log[seq].editKey], hasKnownSeq) {
+				window = trimmedClientWindow
+			}
+			isJustified = findSeq(event.ClientSeq+window) != 0 && event.Error.NextClientSeq > event.ClientSeq+window
 		case "snapshot_beyond_end":
 			isJustified = event.SnapshotSeq > event.Error.Seq && event.Error.Seq >= seqBefore
 		default:
@@ -33,5 +47,22 @@ func (d *document) checkRefusals() {
 		}
 		d.expectTrue(isJustified, "API "+event.GetCode(), event,
 			"the refusal contradicts the log: seq %d was observed before the request, and the edit's own seq is %d", seqBefore, ownSeq)
+	}
+}
+
+// hasKnownSeq reports whether the append came with a known_seq, which the libraries add by themselves.
+func hasKnownSeq(attempt *history.Event) bool {
+	return attempt.KnownSeq > 0 || attempt.Protocol == history.GoLibrary || attempt.Protocol == history.TypeScriptLibrary
+}
+
+// checkGuards checks the answers to requests with a history_id or a fence_count. The other rules check that they have no effect.
+func (d *document) checkGuards() {
+	for _, event := range d.events {
+		if isChanged := event.GetCode() == "history_changed"; isChanged || event.HasOtherHistory && event.IsDefinite() {
+			d.expectTrue(isChanged && event.HasOtherHistory, "API history_changed", event, "has_other_history is %t", event.HasOtherHistory)
+		}
+		if event.IsFenced {
+			d.expectTrue(event.Error != nil, "API fenced", event, "the request succeeded with another fence_count")
+		}
 	}
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/bivane/fabric/test/audit/history"
@@ -25,16 +26,23 @@ type yjsPosition struct {
 	clock uint64
 }
 
+// yjsChange is one Span of an update as its author sent it.
+type yjsChange struct {
+	history.Span
+	whole                 history.YjsState
+	earlierInsertionCount uint64
+}
+
 type yjsDocument struct {
 	*document
 	sent history.YjsState
 	// stored has each update from when it was acknowledged or a client other than its author received it.
 	stored yjsTimeline
-	// firstPositions has where each connection's updates began. They may overtake those of an earlier
+	// firstPositions has where each connection's updates began. Its deletions may overtake those of an earlier
 	// connection, which the client resends only in sync step 2.
 	firstPositions map[yjsPosition]bool
-	// sentSpans has each update as it was first sent, without its digest.
-	sentSpans   map[history.Span]bool
+	// changes is ordered by clock.
+	changes     map[history.YjsKey][]yjsChange
 	subscribers map[string]yjsTimeline
 }
 
@@ -44,7 +52,7 @@ func (d *document) checkYjs() {
 	}
 	y := &yjsDocument{
 		document: d, sent: history.YjsState{}, firstPositions: map[yjsPosition]bool{},
-		sentSpans: map[history.Span]bool{}, subscribers: map[string]yjsTimeline{},
+		changes: map[history.YjsKey][]yjsChange{}, subscribers: map[string]yjsTimeline{},
 	}
 	y.indexEvents()
 	for _, timeline := range y.subscribers {
@@ -61,13 +69,14 @@ func (y *yjsDocument) indexEvents() {
 	for _, event := range y.events {
 		switch event.Kind {
 		case history.Append:
-			y.addSentSpans(event.Spans...)
+			y.addChange(event.Spans)
 		case history.YjsSend:
-			span := event.Spans[0]
-			y.addSentSpans(span)
-			authors[event.Subscriber] = span.Author
-			y.firstPositions[yjsPosition{span.GetKey(), span.Clock}] = !hasStarted[stream{span.GetKey(), event.Connection}]
-			hasStarted[stream{span.GetKey(), event.Connection}] = true
+			y.addChange(event.Spans)
+			for _, span := range event.Spans {
+				authors[event.Subscriber] = span.Author
+				y.firstPositions[yjsPosition{span.GetKey(), span.Clock}] = !hasStarted[stream{span.GetKey(), event.Connection}]
+				hasStarted[stream{span.GetKey(), event.Connection}] = true
+			}
 		}
 		if event.Error != nil || event.Protocol == history.Native && event.Kind != history.Append {
 			continue
@@ -80,17 +89,22 @@ func (y *yjsDocument) indexEvents() {
 	}
 }
 
-func (y *yjsDocument) addSentSpans(spans ...history.Span) {
-	y.sent.ApplySpans(spans...)
-	for _, span := range spans {
-		span.Digest = ""
-		y.sentSpans[span] = true
+// addChange ignores a repeated attempt.
+func (y *yjsDocument) addChange(spans []history.Span) {
+	whole := history.YjsState{}
+	if whole.ApplySpans(spans...); y.sent.Contains(whole) {
+		return
 	}
+	for _, span := range spans {
+		change := yjsChange{span, whole, y.sent.FindFirstMissingClock(history.YjsKey{Author: span.Author}, 0)}
+		y.changes[span.GetKey()] = append(y.changes[span.GetKey()], change)
+	}
+	y.sent.ApplySpans(spans...)
 }
 
 func (y *yjsDocument) checkSubscriber(timeline yjsTimeline) {
 	state := history.YjsState{}
-	for index, event := range timeline {
+	for _, event := range timeline {
 		state.ApplySpans(event.Spans...)
 		switch event.Kind {
 		case history.Drain:
@@ -98,9 +112,9 @@ func (y *yjsDocument) checkSubscriber(timeline yjsTimeline) {
 				return timeline.getStateBefore(receivedAt).Contains(y.stored.getStateBefore(storedAt))
 			})
 		case history.YjsDelivery:
-			y.checkContent(event, state, timeline[index+1:])
+			y.checkContent(event, state)
 		case history.YjsSync:
-			y.checkContent(event, state, timeline[index+1:])
+			y.checkContent(event, state)
 			expected := y.stored.getStateBefore(event.Start)
 			y.expectTrue(state.Contains(expected), "Yjs synced", event,
 				"the state is %v, but %v was stored before the connection", state, expected)
@@ -112,7 +126,8 @@ func (y *yjsDocument) checkSubscriber(timeline yjsTimeline) {
 	}
 }
 
-func (y *yjsDocument) checkContent(event *history.Event, state history.YjsState, later yjsTimeline) {
+func (y *yjsDocument) checkContent(event *history.Event, state history.YjsState) {
+	y.checkChanges(event, state)
 	for _, span := range event.Spans {
 		hasText := span.Digest != ""
 		isSent := y.sent.FindFirstMissingClock(history.YjsKey{Author: span.Author, IsDeletion: !hasText}, span.Clock) >= span.Clock+span.Length
@@ -120,21 +135,21 @@ func (y *yjsDocument) checkContent(event *history.Event, state history.YjsState,
 			"Yjs content", event, "no client wrote %+v", span)
 		isFirst := span.Clock == 0 || y.firstPositions[yjsPosition{span.GetKey(), span.Clock}]
 		isInOrder := isFirst || state.FindFirstMissingClock(span.GetKey(), span.Clock-1) >= span.Clock
-		y.expectTrue(isInOrder || y.isPartOfLargeUpdate(span, event.Connection, later), "Yjs gapless", event,
-			"%+v overtook an earlier update of its connection", span)
+		y.expectTrue(isInOrder, "Yjs gapless", event, "%+v overtook an earlier update of its connection", span)
 	}
 }
 
-// isPartOfLargeUpdate reports whether a gateway has cut span from a sync step 2. It sends those parts last
-// first, so that Yjs applies them together. The preceding part must follow, unless the connection ends at once.
-func (y *yjsDocument) isPartOfLargeUpdate(span history.Span, connection uint64, later yjsTimeline) bool {
-	if span.Digest = ""; span.IsDeletion || y.sentSpans[span] || len(later) == 0 {
-		return false
+// checkChanges requires that the receiver of event has each change that event touches as a whole, and
+// every earlier insertion of its author.
+func (y *yjsDocument) checkChanges(event *history.Event, state history.YjsState) {
+	for _, span := range event.Spans {
+		changes := y.changes[span.GetKey()]
+		index := sort.Search(len(changes), func(index int) bool { return changes[index].Clock+changes[index].Length > span.Clock })
+		for ; index < len(changes) && changes[index].Clock < span.Clock+span.Length; index++ {
+			change := changes[index]
+			y.expectTrue(state.Contains(change.whole), "Yjs atomic", event, "the receiver has only a part of the change %v", change.whole)
+			y.expectTrue(state.FindFirstMissingClock(history.YjsKey{Author: span.Author}, 0) >= change.earlierInsertionCount, "Yjs insertions_first",
+				event, "the change %v overtook one of its author's %d earlier characters", change.whole, change.earlierInsertionCount)
+		}
 	}
-	precedesSpan := func(other history.Span) bool {
-		return other.GetKey() == span.GetKey() && other.Clock+other.Length == span.Clock
-	}
-	return later[0].Connection != connection || slices.ContainsFunc(later, func(event *history.Event) bool {
-		return event.Connection == connection && slices.ContainsFunc(event.Spans, precedesSpan)
-	})
 }

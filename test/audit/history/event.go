@@ -34,6 +34,8 @@ const (
 	Presence Kind = "presence"
 	// Attachment lasts from an Open to the end of that session. Its Digest is of the session's presence.
 	Attachment Kind = "attachment"
+	// Saved is a library's ack of the edit with Digest, which was recorded as an Append without a response. Its Seq may be 0.
+	Saved Kind = "saved"
 	// Closed is an error that ended an open session.
 	Closed Kind = "closed"
 	// Drain starts when a subscriber stops editing, and ends when it has caught up or timed out.
@@ -107,6 +109,11 @@ type Request struct {
 	Limit       *uint32 `json:"limit,omitzero"`
 	KnownSeq    uint64  `json:"known_seq,omitzero"`
 	TargetSite  string  `json:"target_site,omitzero"`
+	// HasOtherHistory names a history_id that the document does not have.
+	HasOtherHistory bool `json:"has_other_history,omitzero"`
+	// IsFenced names a fence_count that the document never has. IsRetry asks to raise it from 0.
+	IsFenced bool `json:"is_fenced,omitzero"`
+	IsRetry  bool `json:"is_retry,omitzero"`
 	// CopyPrefix, if set, selects the copy of Document that was restored with this --add-prefix.
 	CopyPrefix string `json:"copy_prefix,omitzero"`
 	// IsFinal marks a read that began after every writer had ended.
@@ -115,19 +122,21 @@ type Request struct {
 
 // Response is what a client received. Its JSON names are those of the HTTP API.
 type Response struct {
-	Error     *Error    `json:"error,omitzero"`
-	Created   bool      `json:"created,omitzero"`
-	Seq       uint64    `json:"seq,omitzero"`
-	Epoch     uint64    `json:"epoch,omitzero"`
-	Owner     string    `json:"owner,omitzero"`
-	StoredAt  []string  `json:"stored_at,omitzero"`
-	Hops      uint32    `json:"hops,omitzero"`
-	Redirects uint32    `json:"redirects,omitzero"`
-	Snapshot  *Edit     `json:"snapshot,omitzero"`
-	Edits     []Edit    `json:"edits,omitzero"`
-	More      bool      `json:"more,omitzero"`
-	Replicas  []Replica `json:"replicas,omitzero"`
-	Path      []string  `json:"path,omitzero"`
+	Error      *Error    `json:"error,omitzero"`
+	Created    bool      `json:"created,omitzero"`
+	Seq        uint64    `json:"seq,omitzero"`
+	Epoch      uint64    `json:"epoch,omitzero"`
+	Owner      string    `json:"owner,omitzero"`
+	StoredAt   []string  `json:"stored_at,omitzero"`
+	Hops       uint32    `json:"hops,omitzero"`
+	Redirects  uint32    `json:"redirects,omitzero"`
+	Snapshot   *Edit     `json:"snapshot,omitzero"`
+	Edits      []Edit    `json:"edits,omitzero"`
+	More       bool      `json:"more,omitzero"`
+	Replicas   []Replica `json:"replicas,omitzero"`
+	Path       []string  `json:"path,omitzero"`
+	Reason     string    `json:"reason,omitzero"`
+	FenceCount uint64    `json:"fence_count,omitzero"`
 }
 
 // Error is a refusal or a connection failure.

@@ -42,7 +42,7 @@ func (w *workload) runBackups(ctx context.Context) {
 // writeBackup selects documents that the file must hold, and reports whether there are any.
 func (j *backupJob) writeBackup() bool {
 	j.documents = slices.DeleteFunc(j.listDocuments(), func(document string) bool {
-		isBusy := slices.Contains(j.hotDocuments, document) || history.IsYjsDocument(document)
+		isBusy := slices.Contains(j.hotDocuments, document) || slices.Contains(j.yjsDocuments, document)
 		return j.getLastSeq(document) == 0 || !isBusy && !j.drawBoolean(0.05)
 	})
 	event := history.Event{Kind: history.Backup, Start: j.recorder.GetTime()}

@@ -2,11 +2,14 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/bivane/fabric/test/audit/history"
 )
+
+var errFollowsFailure = errors.New("an earlier edit of the same Append has failed")
 
 // operation is a request that may be attempted several times.
 type operation struct {
@@ -68,7 +71,7 @@ func (w *workload) callOnce(node Node, protocol string, request operation) histo
 	defer cancel()
 	event := w.beginEvent(node, protocol, request)
 	if protocol == history.Native {
-		event.Response = w.sendNativeRequest(ctx, node, request)
+		_, event.Response = w.sendNativeRequest(ctx, node, request)
 	} else {
 		event.Response = w.sendHTTPRequest(ctx, node, request)
 	}
@@ -76,8 +79,33 @@ func (w *workload) callOnce(node Node, protocol string, request operation) histo
 	return event.Response
 }
 
+// appendBatch sends consecutive edits in one native Append, first to node, until the result is definite.
+func (w *workload) appendBatch(node Node, edits []operation) {
+	for deadline := time.Now().Add(operationTimeout); time.Now().Before(deadline); time.Sleep(retryDelay) {
+		var events []history.Event
+		for _, edit := range edits {
+			events = append(events, w.beginEvent(node, history.Native, edit))
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+		acks, last := w.sendNativeRequest(ctx, node, edits...)
+		cancel()
+		responses := append(acks, last)
+		for index, event := range events {
+			if event.Response = newFailure(errFollowsFailure); index < len(responses) {
+				event.Response = responses[index]
+			}
+			w.recordEvent(event)
+		}
+		if last.IsDefinite() {
+			return
+		}
+		node = w.selectNode()
+	}
+}
+
 func (w *workload) selectProtocol(request operation) string {
-	if request.kind != history.Snapshot && w.drawBoolean(0.25) {
+	isHTTPOnly := request.kind == history.Snapshot || request.kind == history.Compact || request.HasOtherHistory
+	if !isHTTPOnly && w.drawBoolean(0.25) {
 		return history.Native
 	}
 	return history.HTTP

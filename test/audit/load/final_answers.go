@@ -1,6 +1,10 @@
 package load
 
-import "github.com/bivane/fabric/test/audit/history"
+import (
+	"time"
+
+	"github.com/bivane/fabric/test/audit/history"
+)
 
 // Each sequence in this file sends a request once. After its final answer, the sequence changes the
 // document so that a late attempt of that request would succeed and be visible.
@@ -35,4 +39,15 @@ func (w *workload) supersedeRequest() {
 	if response := w.callOnce(node, history.HTTP, first); response.IsDefinite() {
 		w.callUntilDefinite(second)
 	}
+}
+
+// supersedeMove moves a document twice, and locates it when a late attempt of either move would have ended.
+func (w *workload) supersedeMove() {
+	move := newOperation(history.Move, selectElement(w.random, w.quietDocuments))
+	for range 2 {
+		move.TargetSite = w.selectNode().Site
+		w.callOnce(w.selectNode(), w.selectProtocol(move), move)
+	}
+	time.Sleep(w.drawDuration(2 * time.Second))
+	w.callOnce(w.selectNode(), history.HTTP, newOperation(history.Locate, move.Document))
 }

@@ -38,6 +38,15 @@ func encodeQuery(request operation) string {
 	if request.KnownSeq > 0 {
 		query.Set("known_seq", fmt.Sprint(request.KnownSeq))
 	}
+	if request.HasOtherHistory {
+		query.Set("history_id", "1")
+	}
+	if request.IsFenced {
+		query.Set("fence_count", fmt.Sprint(uint64(1)<<40))
+	} else if request.IsRetry {
+		query.Set("fence_count", "0")
+		query.Set("is_retry", "true")
+	}
 	switch request.kind {
 	case history.Read:
 		query.Set("after", fmt.Sprint(request.After))

@@ -121,9 +121,12 @@ func (u *libraryUser) handleAck(clientSeq uint64, ack history.Response) {
 	u.recordEvent(event)
 }
 
-// handleError records a violation: no fault may reach the application as an error.
 func (u *libraryUser) handleError(err error) {
-	event := u.beginUserEvent(newOperation(history.Closed, u.document))
+	u.recordLibraryError(u.beginUserEvent(newOperation(history.Closed, u.document)), err)
+}
+
+// recordLibraryError records a violation: no fault may reach the application as an error.
+func (w *workload) recordLibraryError(event history.Event, err error) {
 	event.Error = &history.Error{Code: "library_error", Detail: err.Error()}
-	u.recordEvent(event)
+	w.recordEvent(event)
 }

@@ -12,12 +12,16 @@ type goLibrary struct {
 	session *client.Session
 }
 
-func openGoLibrary(user *libraryUser) (library, error) {
-	config := client.Config{URLs: user.seedURLs}
-	if user.TokenFile != "" {
-		config.Token = func(context.Context, string) (string, error) { return user.readToken(), nil }
+func (w *workload) newGoClient(seedURLs []string) (*client.Client, error) {
+	config := client.Config{URLs: seedURLs}
+	if w.TokenFile != "" {
+		config.Token = func(context.Context, string) (string, error) { return w.readToken(), nil }
 	}
-	fabric, err := client.New(config)
+	return client.New(config)
+}
+
+func openGoLibrary(user *libraryUser) (library, error) {
+	fabric, err := user.newGoClient(user.seedURLs)
 	if err != nil {
 		return nil, err
 	}

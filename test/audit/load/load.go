@@ -25,6 +25,8 @@ const (
 	// operationTimeout ends the retries of one operation, and the drain of one subscriber.
 	operationTimeout = 3 * time.Minute
 	retryDelay       = 100 * time.Millisecond
+	// concurrentVisitCount bounds forEachConcurrently.
+	concurrentVisitCount = 128
 )
 
 // Node is one client endpoint. Its JSON names are those of cluster.json.
@@ -86,7 +88,7 @@ func Run(config Config, schedule Schedule) ([]*history.Event, error) {
 		Config:     config,
 		recorder:   history.NewRecorder(),
 		random:     rand.New(&lockedSource{source: rand.NewPCG(config.Seed, 0)}),
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
+		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2 * concurrentVisitCount}},
 		prefix:     fmt.Sprintf("audit/%x/", rand.Uint32()),
 		lastSeqs:   map[string]uint64{},
 		newestAcks: map[string]history.Response{},
@@ -143,7 +145,9 @@ func (w *workload) startClients(ctx context.Context) {
 	w.startCopies(ctx, 6, w.runConditionalWriter)
 	w.startCopies(ctx, 3, w.runLifeCycles)
 	w.startCopies(ctx, 2, w.runSnapshotWriter)
+	w.startCopies(ctx, 2, w.runResumingWriter)
 	w.tasks.Go(func() { w.runStorms(ctx) })
+	w.tasks.Go(w.runPastClients)
 	if w.Nodes[0].AdminURL != "" {
 		w.tasks.Go(func() { w.runBackups(ctx) })
 	}
@@ -152,6 +156,10 @@ func (w *workload) startClients(ctx context.Context) {
 	w.startPeriodic(ctx, 50*time.Millisecond, w.appendOutOfOrder)
 	w.startPeriodic(ctx, 200*time.Millisecond, w.appendAnonymously)
 	w.startPeriodic(ctx, 200*time.Millisecond, w.locateOrMove)
+	w.startPeriodic(ctx, 200*time.Millisecond, w.supersedeMove)
+	w.startPeriodic(ctx, 200*time.Millisecond, w.appendToMissingDocument)
+	w.startPeriodic(ctx, 200*time.Millisecond, w.sendWithOtherHistory)
+	w.startPeriodic(ctx, 400*time.Millisecond, w.sendLateYjsSnapshot)
 	for _, document := range w.yjsDocuments {
 		for range 3 {
 			w.tasks.Go(func() { w.runYjsEditor(ctx, document) })
@@ -213,13 +221,13 @@ func (w *workload) generateName(role string) string {
 	return fmt.Sprintf("%s-%d", role, w.nextID.Add(1))
 }
 
-func forEachConcurrently(documents []string, visit func(document string)) {
+func forEachConcurrently(names []string, visit func(name string)) {
 	var group sync.WaitGroup
-	semaphore := make(chan struct{}, 128)
-	for _, document := range documents {
+	semaphore := make(chan struct{}, concurrentVisitCount)
+	for _, name := range names {
 		semaphore <- struct{}{}
 		group.Go(func() {
-			visit(document)
+			visit(name)
 			<-semaphore
 		})
 	}

@@ -31,48 +31,57 @@ func decodeFrame(data []byte) []*protocol.ServerMessage {
 	return frame.Messages
 }
 
-// sendNativeRequest makes one request on a connection of its own.
-func (w *workload) sendNativeRequest(ctx context.Context, node Node, request operation) history.Response {
+// sendNativeRequest makes one request, or one Append of consecutive edits, on a connection of its own. It returns
+// the acks of the first edits, and the response to the next request if there is one.
+func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ...operation) ([]history.Response, history.Response) {
 	connection, err := dialNative(node)
 	if err != nil {
-		return newFailure(err)
+		return nil, newFailure(err)
 	}
 	defer connection.close()
-	connection.sendFrame(w.encodeRequest(request)...)
+	connection.sendFrame(w.encodeRequest(requests)...)
 	for {
 		select {
 		case <-ctx.Done():
-			return newFailure(ctx.Err())
+			return nil, newFailure(ctx.Err())
 		case frame, isOpen := <-connection.messages:
 			if !isOpen {
-				return newFailure(connection.err)
+				return nil, newFailure(connection.err)
 			}
 			for _, message := range decodeFrame(frame) {
 				switch body := message.Body.(type) {
 				case *protocol.ServerMessage_GoAway:
-					return convertError(body.GoAway)
+					return nil, convertError(body.GoAway)
 				case *protocol.ServerMessage_Closed:
-					return convertSessionEnd(body.Closed)
+					return nil, convertSessionEnd(body.Closed)
 				case *protocol.ServerMessage_Response:
-					return convertResponse(body.Response)
+					return nil, convertResponse(body.Response)
 				case *protocol.ServerMessage_AppendResult:
-					if acks := new(ackDecoder).decodeAcks(body.AppendResult); len(acks) == 1 {
-						return acks[0]
+					acks := new(ackDecoder).decodeAcks(body.AppendResult)
+					if last := len(requests) - 1; len(acks) == len(requests) {
+						return acks[:last], acks[last]
 					}
-					return convertError(body.AppendResult.Error)
+					return acks[:min(len(acks), len(requests)-1)], convertError(body.AppendResult.Error)
 				}
 			}
 		}
 	}
 }
 
-func (w *workload) encodeRequest(request operation) []*protocol.ClientMessage {
+func (w *workload) encodeRequest(requests []operation) []*protocol.ClientMessage {
+	request := requests[0]
 	documentID := request.CopyPrefix + request.Document
 	body := &protocol.Request{DocumentId: documentID, Token: w.readToken()}
 	switch request.kind {
 	case history.Append:
 		open := &protocol.Open{DocumentId: documentID, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: w.readToken()}
-		edit := &protocol.Append{FirstClientSeq: request.ClientSeq, Edits: [][]byte{request.body}, ExpectedSeq: request.ExpectedSeq}
+		edit := &protocol.Append{FirstClientSeq: request.ClientSeq, ExpectedSeq: request.ExpectedSeq}
+		for _, part := range requests {
+			edit.Edits = append(edit.Edits, part.body)
+		}
+		if request.KnownSeq > 0 {
+			edit.KnownSeq = &request.KnownSeq
+		}
 		return []*protocol.ClientMessage{
 			{Id: 1, Body: &protocol.ClientMessage_Open{Open: open}},
 			{Id: 1, Body: &protocol.ClientMessage_Append{Append: edit}},
@@ -132,6 +141,7 @@ func convertResponse(reply *protocol.Response) history.Response {
 	response.Hops, response.Redirects = reply.Route.GetForwardCount(), reply.Route.GetRedirectCount()
 	if location := reply.Location; location != nil {
 		response.Epoch, response.Owner, response.Path = location.Epoch, location.Owner, location.Path
+		response.Reason, response.FenceCount = location.Reason, location.FenceCount
 		for _, replica := range location.Replicas {
 			response.Replicas = append(response.Replicas, history.Replica{Site: replica.Site})
 		}

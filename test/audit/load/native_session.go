@@ -139,7 +139,7 @@ func (s *session) handleAppendResult(result *protocol.AppendResult) {
 		} else {
 			event.Response = convertError(result.Error)
 			if index > len(acks) {
-				event.Error = &history.Error{Code: history.NoResponse, Detail: "follows a failed edit", Retryable: true}
+				event.Response = newFailure(errFollowsFailure)
 			}
 			s.hasFailed = true
 			s.retryAt = time.Now().Add(time.Duration(result.Error.GetRetryAfterMs()) * time.Millisecond)

@@ -32,6 +32,9 @@ func (w *workload) runYjsEditor(ctx context.Context, document string) {
 	}
 	for ; !e.isDrained(ctx); time.Sleep(retryDelay) {
 		node := w.selectNode()
+		for ctx.Err() == nil && w.drawBoolean(0.5) {
+			e.typeChange(Node{}) // An offline edit.
+		}
 		e.connectionCount++
 		if err := e.serveConnection(ctx, node); err != nil {
 			event := e.beginEditorEvent(node, history.Closed, nil)
@@ -48,6 +51,13 @@ func (e *yjsEditor) beginEditorEvent(node Node, kind history.Kind, spans []histo
 	event := e.beginEvent(node, history.Yjs, newOperation(kind, e.document))
 	event.Subscriber, event.Connection, event.Spans = fmt.Sprint("yjs-", e.author), e.connectionCount, spans
 	return event
+}
+
+// typeChange records a new change, and returns its message.
+func (e *yjsEditor) typeChange(node Node) []byte {
+	spans := e.generateYjsEdit(e.author, e.state)
+	e.recordEvent(e.beginEditorEvent(node, history.YjsSend, spans))
+	return encodeSyncMessage(syncUpdate, encodeUpdate(spans))
 }
 
 func (e *yjsEditor) isDrained(ctx context.Context) bool {
@@ -89,14 +99,15 @@ func (e *yjsEditor) serveConnection(ctx context.Context, node Node) error {
 	defer connection.close()
 	go connection.closeWhenSilent()
 	connection.sendMessage(encodeSyncMessage(syncStep1, encodeStateVector(e.state)))
+	if ctx.Err() == nil && e.drawBoolean(0.7) {
+		connection.sendMessage(e.typeChange(node)) // It precedes the offline edits, which sync step 2 carries.
+	}
 	ticks, disconnectAt := time.Tick(3*tickInterval), e.drawDisconnectTime()
 	for !e.isDrained(ctx) && (ctx.Err() != nil || time.Now().Before(disconnectAt)) {
 		select {
 		case <-ticks:
 			if ctx.Err() == nil {
-				spans := e.generateYjsEdit(e.author, e.state)
-				e.recordEvent(e.beginEditorEvent(node, history.YjsSend, spans))
-				connection.sendMessage(encodeSyncMessage(syncUpdate, encodeUpdate(spans)))
+				connection.sendMessage(e.typeChange(node))
 			}
 		case message, isOpen := <-connection.messages:
 			if !isOpen {
@@ -142,13 +153,18 @@ func (e *yjsEditor) handleMessage(connection *socket, event history.Event, messa
 	return nil
 }
 
-// generateYjsEdit extends state. Its large insertions and deletions make gateways compact the document.
+// generateYjsEdit extends state by an insertion, a deletion or both. Its large insertions and deletions make gateways compact the document.
 func (w *workload) generateYjsEdit(author uint64, state history.YjsState) []history.Span {
 	inserted := state.FindFirstMissingClock(history.YjsKey{Author: author}, 0)
 	deleted := state.FindFirstMissingClock(history.YjsKey{Author: author, IsDeletion: true}, 0)
 	spans := []history.Span{{Author: author, Clock: inserted, Length: selectElement(w.random, []uint64{1, 1, 5, 2000})}}
-	if deleted < inserted && w.drawBoolean(0.2) {
-		spans[0] = history.Span{Author: author, Clock: deleted, Length: 1 + w.random.Uint64N(inserted-deleted), IsDeletion: true}
+	if deleted < inserted && w.drawBoolean(0.3) {
+		spans = append(spans, history.Span{Author: author, Clock: deleted, Length: 1 + w.random.Uint64N(inserted-deleted), IsDeletion: true})
+		if w.drawBoolean(0.4) {
+			spans = spans[1:]
+		} else if w.drawBoolean(0.05) {
+			spans[0].Length = 200_000
+		}
 	}
 	state.ApplySpans(spans...)
 	return spans
