@@ -31,6 +31,7 @@ type options struct {
 	timeouts   check.Timeouts
 	output     io.Writer
 	mustRevive bool
+	hasTokens  bool
 }
 
 func main() {
@@ -91,6 +92,7 @@ func newLocalCommand(o *options) *cobra.Command {
 	command.Flags().DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of the faults of one round")
 	command.Flags().IntVar(&plan.RemovalCount, "removals", 0, "number of rounds that remove a site")
 	command.Flags().BoolVar(&plan.HasOverload, "overload", false, "give the nodes the smallest memory_mb, and throttle their CPU during the rounds")
+	command.Flags().BoolVar(&o.hasTokens, "tokens", false, "make the nodes require tokens, and write as several subjects")
 	command.Flags().BoolVar(&o.mustRevive, "revive", false, "after the rounds, destroy a majority of sites of some documents and revive them")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		plan.Seed = o.Seed
@@ -115,6 +117,11 @@ func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) err
 	}
 	defer cluster.Close()
 	var nodeFlags []string
+	if o.hasTokens {
+		if nodeFlags, err = o.createTokens(cluster); err != nil {
+			return err
+		}
+	}
 	if o.ReplicaCount != defaultReplicaCount {
 		nodeFlags = append(nodeFlags, "--replicas", strconv.Itoa(o.ReplicaCount))
 	}
@@ -131,6 +138,19 @@ func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) err
 		o.MajorityLoss = cluster
 	}
 	return o.auditCluster(cluster.GetClusterFile(), func(reportHeal func(bool)) error { return cluster.InjectFaults(plan, reportHeal) })
+}
+
+// createTokens returns the flags that make the nodes require the tokens.
+func (o *options) createTokens(cluster *faults.Cluster) ([]string, error) {
+	nodeFlags, err := cluster.CreateTokenKey()
+	signToken := func(subject string) string {
+		token, signingErr := cluster.SignToken(subject)
+		err = errors.Join(err, signingErr)
+		return token
+	}
+	token := signToken("auditor")
+	o.TokenFile, o.TokenWithoutSubject, o.TokenOfOtherSubject = filepath.Join(o.OutputDirectory, "audit.token"), signToken(""), signToken("other")
+	return nodeFlags, errors.Join(err, os.WriteFile(o.TokenFile, []byte(token), 0o600))
 }
 
 func (o *options) auditCluster(clusterFile string, schedule load.Schedule) (err error) {

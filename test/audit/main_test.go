@@ -23,12 +23,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	// Other tests share the CPU, so the promised durations are checked only by the command.
 	timeouts := check.Timeouts{Recovery: 2 * time.Minute, Response: 2 * time.Minute}
 	config := load.Config{Seed: 2, Scale: 0.2, ReplicaCount: defaultReplicaCount, Binary: binary, OutputDirectory: t.TempDir()}
-	o := &options{Config: config, timeouts: timeouts, output: report}
+	o := &options{Config: config, timeouts: timeouts, output: report, hasTokens: true}
 	err = o.auditLocalCluster([]string{"--sites", "6"}, faults.Plan{Seed: 2, RoundCount: 1, RoundDuration: 10 * time.Second})
 	require.NoError(t, err, report.String())
 	for _, rule := range []string{
 		"P1 final_read", "P2 linearizable_read", "P5 writable", "P5 subscription_continues", "API snapshot_never_reverts", "Yjs converges",
-		"API already_applied", "P1 saved_edit_is_stored", "Yjs atomic",
+		"P1 saved_edit_is_stored", "Yjs atomic", "API client_id_taken",
 	} {
 		require.Contains(t, report.String(), rule)
 	}

@@ -17,6 +17,7 @@ var expectedStatuses = map[string]int{
 	"not_initialized": 503, "upload_timeout": 503, "overloaded": 429,
 	"not_found": 404, "deleted": 410, "client_seq_gap": 409, "client_seq_reused": 409, "already_applied": 409,
 	"expected_seq_mismatch": 409, "snapshot_beyond_end": 409, "move_refused": 409, "history_changed": 409,
+	"client_id_taken": 403,
 }
 
 // checkRecovery requires a prompt result for each edit that was pending at a heal or probes it.

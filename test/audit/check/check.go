@@ -95,6 +95,7 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 		d.checkSavedEdits()
 		d.checkRefusals()
 		d.checkGuards()
+		d.checkAuthorship()
 		d.checkMoves()
 		d.checkReads()
 		d.checkSnapshots()

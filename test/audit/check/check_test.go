@@ -110,6 +110,11 @@ func buildValidRecord() record {
 	add("moved final", h.Read, h.Request{IsFinal: true}, newPage(first)).Epoch = 4
 	add("moved", h.Locate, h.Request{}, newLocation(5, "a")).Reason = "an operator moved it"
 
+	document = "shared"
+	add("owned", h.Append, h.Request{ClientID: "w", ClientSeq: 1, Digest: "x", Subject: "alice"}, newAck(1))
+	add("taken", h.Append, h.Request{ClientID: "w", ClientSeq: 2, Digest: "y", Subject: "bob"}, newRefusal("client_id_taken", 0, 0))
+	add("shared final", h.Read, h.Request{IsFinal: true}, newPage(first)).Edits[0].Subject = "alice"
+
 	document = "erased"
 	add("erased creation", h.Append, r["first"].Request, newAck(1))
 	add("delete", h.Delete, h.Request{}, h.Response{})
@@ -176,6 +181,9 @@ var plantedViolations = map[string]func(record){
 	"API fence_count: other history":       func(r record) { r["unmoved"].FenceCount = 1 },
 	"API fenced: accepted":                 func(r record) { r["fenced"].Error = nil },
 	"API snapshot_was_sent: fenced":        func(r record) { r["final"].Snapshot.Digest = "f" },
+	"API subject: dropped":                 func(r record) { r["shared final"].Edits[0].Subject = "" },
+	"API client_id_taken: accepted":        func(r record) { r["taken"].Response = newAck(2) },
+	"API client_id_taken: own ID":          func(r record) { r["taken"].Subject = "alice" },
 	"API expected_seq: ignored":            func(r record) { r["second"].ExpectedSeq = new(uint64(0)) },
 	"API refusal_has_no_effect: applied":   func(r record) { r["second"].Response = newRefusal("client_seq_gap", 0, 1) },
 	"API expected_seq_mismatch: equal":     func(r record) { r["mismatch"].ExpectedSeq = new(uint64(2)) },

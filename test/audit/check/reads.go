@@ -42,6 +42,7 @@ func (d *document) checkPage(event *history.Event) {
 	}
 	d.expectTrue(isGapless && previous <= max(event.Seq, event.After), "P2 gapless_page", event,
 		"the page is not a run from seq %d", event.After+1)
+	d.checkSubjects(event)
 	if event.Kind != history.Read {
 		return
 	}

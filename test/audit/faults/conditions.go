@@ -76,6 +76,9 @@ func (n *Node) callAdmin(method, path, requestBody string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if n.adminToken != "" {
+		request.Header.Set("Authorization", "Bearer "+n.adminToken)
+	}
 	reply, err := adminClient.Do(request)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,8 @@ type Node struct {
 	DataDirectory string   `json:"data_dir"`
 	Argv          []string `json:"argv"`
 
+	// adminToken is empty if the nodes require no tokens.
+	adminToken string
 	// faultMutex is held during a fault of the process or the disk.
 	faultMutex     sync.Mutex
 	process        *os.Process

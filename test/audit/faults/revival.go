@@ -76,7 +76,9 @@ func (c *Cluster) ReviveDocuments() (map[string]uint64, error) {
 func (c *Cluster) runCommand(timeout time.Duration, node *Node, arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, c.dev.Path, append(arguments, "--admin-url", node.AdminURL)...).Output()
+	command := exec.CommandContext(ctx, c.dev.Path, append(arguments, "--admin-url", node.AdminURL)...)
+	command.Env = append(os.Environ(), "BIVANE_TOKEN="+node.adminToken)
+	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("bivane %v: %w: %.2000s", arguments, err, output)
 	}

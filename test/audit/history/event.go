@@ -109,6 +109,8 @@ type Request struct {
 	Limit       *uint32 `json:"limit,omitzero"`
 	KnownSeq    uint64  `json:"known_seq,omitzero"`
 	TargetSite  string  `json:"target_site,omitzero"`
+	// Subject is the "sub" of an append's token.
+	Subject string `json:"subject,omitzero"`
 	// HasOtherHistory names a history_id that the document does not have.
 	HasOtherHistory bool `json:"has_other_history,omitzero"`
 	// IsFenced names a fence_count that the document never has. IsRetry asks to raise it from 0.
@@ -156,6 +158,7 @@ type Edit struct {
 	Seq       uint64 `json:"seq"`
 	ClientID  string `json:"client_id,omitzero"`
 	ClientSeq uint64 `json:"client_seq,omitzero"`
+	Subject   string `json:"subject,omitzero"`
 	Data      []byte `json:"data,omitzero"`
 	Digest    string `json:"digest"`
 }

@@ -17,6 +17,9 @@ type operation struct {
 	history.Request
 	body  []byte
 	spans []history.Span
+	// token replaces that of Config.TokenFile. A native append with an openingToken opens with that, and refreshes it.
+	token, openingToken string
+	isHTTPOnly          bool
 }
 
 func newOperation(kind history.Kind, document string) operation {
@@ -62,6 +65,12 @@ func (w *workload) beginEvent(node Node, protocol string, request operation) his
 	if request.kind == history.Append || request.kind == history.Snapshot {
 		event.Digest = history.ComputeDigest(request.body)
 	}
+	if request.kind == history.Append {
+		event.Subject = w.subject
+		if request.token != "" {
+			event.Subject = decodeSubject(request.token)
+		}
+	}
 	return event
 }
 
@@ -104,7 +113,7 @@ func (w *workload) appendBatch(node Node, edits []operation) {
 }
 
 func (w *workload) selectProtocol(request operation) string {
-	isHTTPOnly := request.kind == history.Snapshot || request.kind == history.Compact || request.HasOtherHistory
+	isHTTPOnly := request.isHTTPOnly || request.kind == history.Snapshot || request.kind == history.Compact || request.HasOtherHistory
 	if !isHTTPOnly && w.drawBoolean(0.25) {
 		return history.Native
 	}

@@ -61,7 +61,7 @@ func encodeQuery(request operation) string {
 func (w *workload) sendHTTPRequest(ctx context.Context, node Node, request operation) history.Response {
 	endpoint := endpoints[request.kind]
 	path := fmt.Sprintf(endpoint.pathFormat, url.PathEscape(request.CopyPrefix+request.Document))
-	reply, body, err := w.fetchURL(ctx, endpoint.method, node.ClientURL+path+"?"+encodeQuery(request), request.body)
+	reply, body, err := w.fetchURL(ctx, endpoint.method, node.ClientURL+path+"?"+encodeQuery(request), w.selectToken(request), request.body)
 	if err != nil {
 		return newFailure(err)
 	}
@@ -83,12 +83,12 @@ func (w *workload) sendHTTPRequest(ctx context.Context, node Node, request opera
 	return response
 }
 
-func (w *workload) fetchURL(ctx context.Context, method, address string, body []byte) (*http.Response, []byte, error) {
+func (w *workload) fetchURL(ctx context.Context, method, address, token string, body []byte) (*http.Response, []byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err
 	}
-	if token := w.readToken(); token != "" {
+	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	reply, err := w.httpClient.Do(request)

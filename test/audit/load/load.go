@@ -9,9 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +47,8 @@ type Config struct {
 	OutputDirectory string
 	// TokenFile holds an admin token. It may be replaced during the run, and is empty for nodes without authentication.
 	TokenFile string
+	// These tokens are optional, and require a subject in TokenFile. With them, several subjects use one client_id.
+	TokenWithoutSubject, TokenOfOtherSubject string
 	// TypeScriptCommand runs a driver in test/audit/typescript. Without it that library is not audited.
 	TypeScriptCommand []string
 	// MajorityLoss, if set, is injected after the schedule.
@@ -70,8 +70,10 @@ type workload struct {
 	random     *rand.Rand
 	httpClient *http.Client
 	prefix     string
-	nextID     atomic.Uint64
-	tasks      sync.WaitGroup
+	// subject is that of TokenFile.
+	subject string
+	nextID  atomic.Uint64
+	tasks   sync.WaitGroup
 
 	hotDocuments, stormDocuments, closedDocuments, quietDocuments, contendedDocuments, yjsDocuments []string
 
@@ -93,6 +95,7 @@ func Run(config Config, schedule Schedule) ([]*history.Event, error) {
 		lastSeqs:   map[string]uint64{},
 		newestAcks: map[string]history.Response{},
 	}
+	w.subject = decodeSubject(w.readToken())
 	defer w.httpClient.CloseIdleConnections()
 	if refusal := w.callUntilDefinite(newOperation(history.Create, w.prefix+"first")).Error; refusal != nil {
 		return w.recorder.GetEvents(), fmt.Errorf("the cluster did not create a document: %s: %s", refusal.Code, refusal.Detail)
@@ -160,6 +163,10 @@ func (w *workload) startClients(ctx context.Context) {
 	w.startPeriodic(ctx, 200*time.Millisecond, w.appendToMissingDocument)
 	w.startPeriodic(ctx, 200*time.Millisecond, w.sendWithOtherHistory)
 	w.startPeriodic(ctx, 400*time.Millisecond, w.sendLateYjsSnapshot)
+	if w.TokenOfOtherSubject != "" {
+		w.startPeriodic(ctx, 200*time.Millisecond, w.shareClientID)
+		w.startPeriodic(ctx, 200*time.Millisecond, w.appendAfterRefresh)
+	}
 	for _, document := range w.yjsDocuments {
 		for range 3 {
 			w.tasks.Go(func() { w.runYjsEditor(ctx, document) })
@@ -208,11 +215,6 @@ func (w *workload) listDocuments() []string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return slices.Collect(maps.Keys(w.lastSeqs))
-}
-
-func (w *workload) readToken() string {
-	token, _ := os.ReadFile(w.TokenFile) // A node that needs the token answers token_missing.
-	return strings.TrimSpace(string(token))
 }
 
 func (w *workload) scaleCount(count int) int { return max(1, int(float64(count)*w.Scale)) }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -53,6 +54,9 @@ func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ..
 				case *protocol.ServerMessage_GoAway:
 					return nil, convertError(body.GoAway)
 				case *protocol.ServerMessage_Closed:
+					if requests[0].openingToken != "" && body.Closed.Code == "permission_denied" {
+						return nil, newFailure(errors.New("the refresh has ended the session"))
+					}
 					return nil, convertSessionEnd(body.Closed)
 				case *protocol.ServerMessage_Response:
 					return nil, convertResponse(body.Response)
@@ -71,10 +75,11 @@ func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ..
 func (w *workload) encodeRequest(requests []operation) []*protocol.ClientMessage {
 	request := requests[0]
 	documentID := request.CopyPrefix + request.Document
-	body := &protocol.Request{DocumentId: documentID, Token: w.readToken()}
+	token := w.selectToken(request)
+	body := &protocol.Request{DocumentId: documentID, Token: token}
 	switch request.kind {
 	case history.Append:
-		open := &protocol.Open{DocumentId: documentID, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: w.readToken()}
+		open := &protocol.Open{DocumentId: documentID, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: token}
 		edit := &protocol.Append{FirstClientSeq: request.ClientSeq, ExpectedSeq: request.ExpectedSeq}
 		for _, part := range requests {
 			edit.Edits = append(edit.Edits, part.body)
@@ -82,10 +87,13 @@ func (w *workload) encodeRequest(requests []operation) []*protocol.ClientMessage
 		if request.KnownSeq > 0 {
 			edit.KnownSeq = &request.KnownSeq
 		}
-		return []*protocol.ClientMessage{
-			{Id: 1, Body: &protocol.ClientMessage_Open{Open: open}},
-			{Id: 1, Body: &protocol.ClientMessage_Append{Append: edit}},
+		messages := []*protocol.ClientMessage{{Id: 1, Body: &protocol.ClientMessage_Open{Open: open}}}
+		if request.openingToken != "" {
+			open.Token = request.openingToken
+			refresh := &protocol.ClientMessage_RefreshToken{RefreshToken: &protocol.RefreshToken{Token: token}}
+			messages = append(messages, &protocol.ClientMessage{Id: 1, Body: refresh})
 		}
+		return append(messages, &protocol.ClientMessage{Id: 1, Body: &protocol.ClientMessage_Append{Append: edit}})
 	case history.Read:
 		body.Operation = &protocol.Request_Read{Read: &protocol.Read{After: request.After, Limit: request.Limit, KnownSeq: request.KnownSeq}}
 	case history.Create:
@@ -126,7 +134,7 @@ func convertPage(page *protocol.Page) history.Response {
 	}
 	for _, edit := range page.GetEdits() {
 		response.Edits = append(response.Edits, history.Edit{
-			Seq: edit.Seq, ClientID: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data,
+			Seq: edit.Seq, ClientID: edit.ClientId, ClientSeq: edit.ClientSeq, Subject: edit.Subject, Data: edit.Data,
 		})
 	}
 	return response

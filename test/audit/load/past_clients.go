@@ -22,10 +22,14 @@ const (
 func (w *workload) runPastClients() {
 	document := w.prefix + w.generateName("crowded")
 	firstSeq := w.callUntilDefinite(newAppend(document, w.generateName("creator"), 1)).Seq
+	continuations := []func([]operation){w.repeatPastEdits, w.changePastEdits, w.appendNextEdit}
+	if w.TokenOfOtherSubject != "" {
+		continuations = append(continuations, w.appendAsOtherSubject)
+	}
 	var returns []func()
 	for _, knownSeq := range []uint64{0, firstSeq} {
 		for _, editCount := range []uint64{1, pastEditCount} {
-			for _, continueClient := range []func([]operation){w.repeatPastEdits, w.changePastEdits, w.appendNextEdit} {
+			for _, continueClient := range continuations {
 				edits := w.newClientEdits(document, editCount, knownSeq)
 				w.appendBatch(w.selectNode(), edits)
 				returns = append(returns, func() { continueClient(edits) })

@@ -16,7 +16,7 @@ func (w *workload) monitorNode(ctx context.Context, node Node) {
 	for w.sleepAround(ctx, monitorInterval/2) {
 		start := w.recorder.GetTime()
 		probeContext, cancel := context.WithTimeout(context.Background(), monitorInterval)
-		if _, _, err := w.fetchURL(probeContext, http.MethodGet, node.ClientURL+"/v1/sites", nil); err != nil {
+		if _, _, err := w.fetchURL(probeContext, http.MethodGet, node.ClientURL+"/v1/sites", "", nil); err != nil {
 			w.recorder.RecordEvent(history.Event{Kind: history.Silence, Site: node.Site, Node: node.ClientURL, Start: start})
 		}
 		cancel()

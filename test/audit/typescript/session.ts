@@ -38,6 +38,7 @@ export function openSession(options: Options, host: Host) {
         seq: edit.seq,
         client_id: edit.clientId,
         client_seq: edit.clientSeq,
+        subject: edit.subject,
         data: toBase64(edit.data),
       })),
     }),
