@@ -138,8 +138,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
 - [Another subject could take a client ID](bug-client-id-ownership-expired.md)
 - [Sessions and requests outlived client.close()](bug-close-waits-for-token.md)
+- [Concurrent cold reads filled a link and never finished](bug-cold-read-collapse.md)
+- [A Yjs snapshot with every update was refused](bug-complete-yjs-snapshot-refused.md)
 - [No open finishes on very slow uplinks](bug-congestion-collapse.md)
 - [The console stayed green while its node was paused](bug-console-of-paused-node.md)
+- [A second offline reload with an outdated cache deleted a saved paragraph](bug-copied-cache-releases-deletion.md)
 - [Deleted Yjs text stayed readable](bug-deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bug-deletion-and-creation-answers.md)
 - [A deletion from between disconnect and connect was not stored until the sync](bug-deletion-while-disconnected-not-stored.md)
@@ -173,14 +176,18 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [No `init` succeeded after the arbiter had lost its disk](bug-init-after-arbiter-disk-loss.md)
 - [`init` could place the home shards on a part of the ring](bug-init-on-partial-ring.md)
 - [A y-websocket download that outlasted its token never ended](bug-interrupted-yjs-download.md)
+- [Jitter drove a node's uplink to its lowest rate](bug-jitter-throttles-uplink.md)
 - [A node was safe to stop while another voter still needed a state transfer](bug-lagging-voter.md)
 - [One edit with a client_seq above 2^53 blocked every TypeScript reader](bug-large-client-seq-blocks-typescript.md)
 - [One large client_seq made a document unreadable in TypeScript](bug-large-client-seq.md)
 - [A large first Open or Request got no answer](bug-large-open-gets-no-answer.md)
 - [A restore of large documents stalled in an idle cluster](bug-large-restore-stalls.md)
+- [A restarted last survivor refused `remove --lost` with advice that could not work](bug-last-survivor-wrong-advice.md)
 - [A burst of cold reads got its first bytes after 8 to 14 s](bug-late-cold-reads.md)
 - [Deleting a lost document left its bytes on former holders](bug-lost-document-not-erased.md)
+- [The search for overwritten map values stalled a room and exhausted a node's memory](bug-map-search-stalls-room-and-node.md)
 - [The answers to a move were not final](bug-move-answers.md)
+- [A nearly full node never reclaimed deleted data](bug-nearly-full-disk-never-reclaims.md)
 - [One node without token keys turned authorization off](bug-node-without-token-keys.md)
 - [An edit from a page that never connected was reported as expired](bug-offline-edit-reported-expired.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bug-offline-reload-shows-old-draft.md)
@@ -223,6 +230,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A slow y-websocket client was not recognised when it returned](bug-slow-yjs-client-not-recognised.md)
 - [A Yjs snapshot ahead of the document erased an acknowledged edit](bug-snapshot-ahead-skips-check.md)
 - [One invalid edit kept a snapshot's content from connected clients](bug-snapshot-content-misses-clients.md)
+- [A small snapshot was refused only after 5.7 s](bug-snapshot-refused-late.md)
 - [A token with only `snapshot` appended edits](bug-snapshot-token-appends.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bug-status-after-rollbacks.md)
 - [Two voters that stopped together passed the ownership back and forth](bug-stopping-voters-exchange-ownership.md)
