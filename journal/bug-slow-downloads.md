@@ -16,8 +16,12 @@ A download holds its whole page, and must leave 128 MiB free. The new page count
 
 ## Fix
 
-`HoldCachedBuffers` lets the cache's share count toward the headroom. The third download now succeeds. Each one still holds its page, so
-by the same sum a fourth is refused. These options for that were considered and not built:
+`HoldCachedBuffers` lets the cache's share count toward the headroom. The third download now succeeds.
+
+Another tester, also a model, found that the node then refused a document of 8 MiB, which needed the same 128 MiB free. A download now
+leaves 64 MiB and half of its size, so three of 120 MiB leave room for one of 30 MiB.
+
+Each download still holds its page, so a fourth of 120 MiB is refused, and further smaller ones use up the rest. These options for that were considered and not built:
 
 | option | why not |
 |---|---|
@@ -27,4 +31,4 @@ by the same sum a fourth is refused. These options for that were considered and 
 
 ## Test
 
-`TestCachedSnapshotCountsOnceTowardTheMemoryOfItsDownload` in `internal/gateway`. `TestStalledDownloadsDoNotExcludeAnother` is expected to fail.
+`TestCachedSnapshotCountsOnceTowardTheMemoryOfItsDownload` and `TestStalledDownloadsDoNotExcludeASmallerDocument` in `internal/gateway`. `TestStalledDownloadsDoNotExcludeAnother` is expected to fail.

@@ -12,16 +12,22 @@ import (
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
-// readBesideStalledDownloads returns the status of a read of a 40 MiB snapshot, while stalledCount others are not being read.
-func readBesideStalledDownloads(t *testing.T, stalledCount int) (status int) {
-	const capacityBytes, snapshotBytes = 300 << 20, 40 << 20
+const stalledBytes = 40 << 20
+
+// readBesideStalledDownloads returns the status of a read of a snapshot of readBytes, while stalledCount of 40 MiB are not being read.
+func readBesideStalledDownloads(t *testing.T, stalledCount, readBytes int) (status int) {
+	const capacityBytes = 300 << 20
 	f, loop := startGatedGateway(t)
 	loop.SetMemory(capacityBytes, 0)
-	// The cache holds the snapshot that was read last.
-	loop.Reserve(admission.Read, snapshotBytes)
-	loop.SetCachedBytes(snapshotBytes)
-	defer loop.Release(admission.Read, snapshotBytes)
-	f.service.SetInterceptor(func(_ string, _ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+	defer func() { loop.Release(admission.Read, loop.GetCachedBytes()) }()
+	f.service.SetInterceptor(func(id string, _ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+		snapshotBytes := stalledBytes
+		if id == fmt.Sprint("large", stalledCount) {
+			snapshotBytes = readBytes
+		}
+		// The cache holds the snapshot that was read last.
+		loop.Reserve(admission.Read, snapshotBytes-loop.GetCachedBytes())
+		loop.SetCachedBytes(snapshotBytes)
 		done(&wire.Response{Page: &wire.Page{Seq: 1, HistoryId: 1, Snapshot: &wire.Snapshot{Seq: 1, Data: make([]byte, snapshotBytes)}}})
 	})
 	client := &http.Client{Transport: &http.Transport{DisableCompression: true}}
@@ -35,12 +41,19 @@ func readBesideStalledDownloads(t *testing.T, stalledCount int) (status int) {
 }
 
 func TestCachedSnapshotCountsOnceTowardTheMemoryOfItsDownload(t *testing.T) {
-	require.Equal(t, http.StatusOK, readBesideStalledDownloads(t, 2))
+	require.Equal(t, http.StatusOK, readBesideStalledDownloads(t, 3, stalledBytes))
+}
+
+// More downloads start than the node admits.
+func TestStalledDownloadsDoNotExcludeASmallerDocument(t *testing.T) {
+	for name, readBytes := range map[string]int{"shared encoding": stalledBytes / 5, "streamed": stalledBytes / 3} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, http.StatusOK, readBesideStalledDownloads(t, 6, readBytes)) })
+	}
 }
 
 func TestStalledDownloadsDoNotExcludeAnother(t *testing.T) {
 	var symptom error
-	if status := readBesideStalledDownloads(t, 4); status != http.StatusOK {
+	if status := readBesideStalledDownloads(t, 4, stalledBytes); status != http.StatusOK {
 		require.Equal(t, http.StatusTooManyRequests, status)
 		symptom = fmt.Errorf("the read got status %d", status)
 	}

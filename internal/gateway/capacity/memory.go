@@ -25,6 +25,11 @@ var ErrNoMemory = newRefusal("the node's memory budget (memory_mb) is in use", a
 
 func getHeadroom(sizeBytes int) int { return min(headroomFactor*sizeBytes, maxHeadroomBytes) }
 
+// getPageHeadroom keeps growing with sizeBytes, so that a slow download leaves enough for a page of a quarter of its size.
+func getPageHeadroom(sizeBytes int) int {
+	return min(getHeadroom(sizeBytes), getHeadroom(protocol.MaxEditBytes)+sizeBytes/2)
+}
+
 // Reservation is one holder's part of the memory budget. It is not safe for concurrent use.
 type Reservation struct {
 	gate      *Gate
@@ -127,14 +132,20 @@ func (g *Gate) HoldBuffers(buffers ...[]byte) (hadRoom bool) {
 	return addedBytes == 0 || g.ReserveOutput(addedBytes)
 }
 
+// HoldPageBuffers is HoldBuffers for the encoding of a page.
+func (g *Gate) HoldPageBuffers(buffers ...[]byte) (hadRoom bool) {
+	addedBytes := g.countHolder(buffers, 1)
+	return addedBytes == 0 || g.reserveOutput(addedBytes, getPageHeadroom(addedBytes))
+}
+
 // HoldCachedBuffers is HoldBuffers for the content of a page. If the cache has reserved the same bytes, it
 // releases them when memory is short, so they count toward the headroom.
 func (g *Gate) HoldCachedBuffers(buffers ...[]byte) (hadRoom bool) {
 	addedBytes := g.countHolder(buffers, 1)
-	return addedBytes == 0 || g.reserveOutput(addedBytes, max(0, getHeadroom(addedBytes)-min(addedBytes, g.GetCachedBytes())))
+	return addedBytes == 0 || g.reserveOutput(addedBytes, max(0, getPageHeadroom(addedBytes)-min(addedBytes, g.GetCachedBytes())))
 }
 
-// ReleaseBuffers ends a HoldBuffers or a HoldCachedBuffers.
+// ReleaseBuffers ends a HoldBuffers, a HoldPageBuffers or a HoldCachedBuffers.
 func (g *Gate) ReleaseBuffers(buffers ...[]byte) { g.ReleaseOutput(g.countHolder(buffers, -1)) }
 
 // countHolder returns the size of the buffers that have gained their first holder, or lost their last.

@@ -85,7 +85,7 @@ func (c *call) writeSharedPage(body pageBody, worker *capacity.Worker) *protocol
 	}
 	defer runtime.KeepAlive(encodings)
 	defer c.config.Gate.ReleaseBuffers(buffers...)
-	if !c.config.Gate.HoldBuffers(buffers...) {
+	if !c.config.Gate.HoldPageBuffers(buffers...) {
 		return capacity.ErrNoMemory
 	}
 	if isCompressed {
