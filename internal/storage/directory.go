@@ -24,15 +24,29 @@ const (
 	temporarySuffix = ".new"
 )
 
-// prepareDirectory creates directory, and checks that a store can open in it.
-func prepareDirectory(fs vfs.FS, directory string) error {
+// prepareDirectory creates and locks directory, and checks that a store can open in it.
+func prepareDirectory(fs vfs.FS, directory string) (*pebble.Lock, error) {
 	if err := createDirectory(fs, directory); err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := fs.Stat(fs.PathJoin(directory, corruptionFileName)); err == nil {
-		return fmt.Errorf("%w was found by an earlier run, as the file %s describes", ErrCorrupt, corruptionFileName)
+		return nil, fmt.Errorf("%w was found by an earlier run, as the file %s describes", ErrCorrupt, corruptionFileName)
 	}
-	return upgradeFormatVersion(fs, fs.PathJoin(directory, formatFileName))
+	formatPath := fs.PathJoin(directory, formatFileName)
+	isCurrent, err := checkFormatVersion(fs, formatPath)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := lockDirectory(fs, directory)
+	if err != nil || isCurrent {
+		return lock, err
+	}
+	// This follows the lock, which a running older build holds. It precedes any other write, so that
+	// such a build never reads data that it would misinterpret.
+	if err := writeLine(fs, formatPath, strconv.Itoa(disk.FormatVersion)); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 // lockDirectory keeps other processes out of directory until the lock is closed.
@@ -44,25 +58,22 @@ func lockDirectory(fs vfs.FS, directory string) (*pebble.Lock, error) {
 	return lock, err
 }
 
-// upgradeFormatVersion refuses a store of an unsupported format. Otherwise it records the current
-// version at path before any other write, so that an older build never reads data that it would misinterpret.
-func upgradeFormatVersion(fs vfs.FS, path string) error {
+// checkFormatVersion refuses a store of an unsupported format.
+func checkFormatVersion(fs vfs.FS, path string) (isCurrent bool, err error) {
 	version, err := readFormatVersion(fs, path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-		return writeLine(fs, path, strconv.Itoa(disk.FormatVersion))
+		return false, nil
 	case err != nil:
-		return err
+		return false, err
 	case version > disk.FormatVersion:
-		return fmt.Errorf("disk format %d is newer than format %d of this build: run a newer version of bivane",
+		return false, fmt.Errorf("disk format %d is newer than format %d of this build: run a newer version of bivane",
 			version, disk.FormatVersion)
 	case version < disk.MinFormatVersion:
-		return fmt.Errorf("disk format %d is older than format %d, the oldest that this build reads: "+
+		return false, fmt.Errorf("disk format %d is older than format %d, the oldest that this build reads: "+
 			"make a backup with the older build, and restore it into an empty cluster", version, disk.MinFormatVersion)
-	case version < disk.FormatVersion:
-		return writeLine(fs, path, strconv.Itoa(disk.FormatVersion))
 	default:
-		return nil
+		return version == disk.FormatVersion, nil
 	}
 }
 

@@ -87,10 +87,7 @@ func Open(config Config) (*Store, error) {
 	if config.GetInterval == nil {
 		config.GetInterval = getUnpacedInterval
 	}
-	if err := prepareDirectory(config.FS, config.Directory); err != nil {
-		return nil, describeFailure(config.Directory, err)
-	}
-	lock, err := lockDirectory(config.FS, config.Directory)
+	lock, err := prepareDirectory(config.FS, config.Directory)
 	if err != nil {
 		return nil, describeFailure(config.Directory, err)
 	}

@@ -119,7 +119,13 @@ func TestStoreRunsWithoutWritebackHintsAndAsynchronousSyncs(t *testing.T) {
 
 func TestSecondProcessIsRefused(t *testing.T) {
 	runInChildProcess(t, func(directory string) { t.Cleanup(openDirectory(t, directory).close) }, func(directory string) {
+		// The first process stands for an earlier release, which must be able to start again.
+		formatPath := filepath.Join(directory, "BIVANE_FORMAT")
+		require.NoError(t, os.WriteFile(formatPath, []byte("3\n"), 0o600))
 		_, err := tryOpenStore(t, storage.DiskFS, directory, 0)
 		require.ErrorContains(t, err, "in use by another process")
+		version, err := os.ReadFile(formatPath)
+		require.NoError(t, err)
+		require.Equal(t, "3\n", string(version))
 	})
 }
