@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"strings"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -10,11 +11,20 @@ import (
 // logSearch finds what the document has stored under the client_seqs of inherited edits. The document compares
 // only a client's last edits with their retries, but its log has all that no snapshot has replaced.
 type logSearch struct {
-	clientID string
+	clientID, subject string
 	// endClientSeq is above every client_seq that the search covers.
 	endClientSeq uint64
 	// edits is nil until the search has ended. Its keys are client_seqs.
 	edits map[uint64]*Edit
+}
+
+// matchesAuthor reports whether the session's retries are compared with edit. A node without token keys stores no subject.
+// If the client ID is another subject's, the session's edits have an alias, and follow any others with their client_seqs.
+func (l *logSearch) matchesAuthor(edit *Edit) bool {
+	if edit.ClientId == l.clientID {
+		return edit.GetSubject() == l.subject || edit.GetSubject() == ""
+	}
+	return edit.GetSubject() == l.subject && strings.HasPrefix(edit.ClientId, l.clientID+protocol.AliasMarker)
 }
 
 // resolveFromLog acts on an "already_applied" for the first queued edit. It returns false if the log gives no answer.
@@ -24,7 +34,7 @@ func (s *Session) resolveFromLog(failure *Error) (isHandled bool) {
 	}
 	search := s.logSearch
 	if search == nil || search.clientID != s.options.ClientID || search.endClientSeq <= s.queue.firstClientSeq {
-		s.logSearch = &logSearch{clientID: s.options.ClientID, endClientSeq: max(failure.NextClientSeq, s.queue.firstClientSeq+1)}
+		s.logSearch = &logSearch{clientID: s.options.ClientID, subject: s.subject, endClientSeq: max(failure.NextClientSeq, s.queue.firstClientSeq+1)}
 		go s.runLogSearch(s.logSearch, s.options.HistoryID)
 		return true
 	}
@@ -33,8 +43,7 @@ func (s *Session) resolveFromLog(failure *Error) (isHandled bool) {
 	}
 	for s.err == nil && s.queue.inheritedCount > 0 && s.options.ClientID == search.clientID {
 		edit, stored := &s.queue.edits[0], search.edits[s.queue.firstClientSeq]
-		// The session writes under an alias if the client ID is another subject's.
-		if stored == nil || edit.Subject != "" && stored.GetSubject() != edit.Subject {
+		if stored == nil {
 			break
 		}
 		isHandled = true
@@ -68,7 +77,7 @@ func (s *Session) runLogSearch(search *logSearch, historyID uint64) {
 	edits := map[uint64]*Edit{}
 	if result, err := s.client.ReadAll(ctx, s.documentID, 0); err == nil && (historyID == 0 || result.HistoryId == historyID) {
 		for _, edit := range result.Edits {
-			if edit.ClientId == search.clientID && edit.ClientSeq < search.endClientSeq {
+			if search.matchesAuthor(edit) && edit.ClientSeq < search.endClientSeq {
 				edits[edit.ClientSeq] = edit
 			}
 		}

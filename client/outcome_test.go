@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -125,6 +126,20 @@ func TestNewEditOfAResumedSessionKeepsItsOwnSubject(t *testing.T) {
 			require.Equal(t, string(edit.Data), edit.GetSubject())
 		}
 	}
+}
+
+func TestCheckpointResumesAfterACrashIfTheClusterIgnoresTokens(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startClient(t)
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "bob"}).SignedString([]byte("key"))
+	require.NoError(t, err)
+	c, _ := cluster.newClient(client.Config{Token: func(context.Context, string) (string, error) { return token, nil }})
+	checkpoint := client.Checkpoint{DocumentID: "notes", ClientID: "device", NextClientSeq: 1}
+	checkpoint.Edits = slices.Repeat([]client.PendingEdit{{Data: []byte("bob"), Subject: "bob"}}, protocol.MaxUnacknowledgedEdits+1)
+	for range 2 {
+		require.NoError(t, resumeWithEdits(t, c, checkpoint).Flush(newContext(t)))
+	}
+	require.Len(t, cluster.readEdits("notes"), len(checkpoint.Edits))
 }
 
 func TestCheckpointIsNotSentUnderAnotherSubject(t *testing.T) {

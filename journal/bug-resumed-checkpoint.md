@@ -39,8 +39,11 @@ A third model tester found three regressions of that design:
 | The next user's first edit was stored as the checkpoint's user | The subject belonged to the session | Each edit has its own |
 
 Resending only the last edit, whose hash the document still has, was rejected: equal last bytes say nothing about the edits before.
+A fourth model tester found that the search missed edits under an alias, and those that a node had stored without their subject. It also reported that an edit
+without a `Subject` is refused under another subject's client ID. That stays: a crashed session of that subject may have sent it, and an alias would apply it again.
+
 The search downloads the whole document once. If a snapshot has replaced the edits, no proof is left, and the session ends with `ErrOutcomeUnknown`.
 
 ## Test
 
-`client/resume_test.go`, which also resumes a checkpoint that 6312968 wrote.
+`client/resume_test.go`, which also resumes a checkpoint that 6312968 wrote, and `TestCheckpointUnderAnAliasResumesAfterACrash`.

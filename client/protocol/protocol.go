@@ -169,3 +169,6 @@ func ValidateIDPrefix(prefix string) *Error {
 	}
 	return ValidateDocumentID(prefix + "A")
 }
+
+// AliasMarker follows the client ID in the ID under which a subject writes if that client ID belongs to another subject.
+const AliasMarker = "#subject-"

@@ -5,25 +5,25 @@ import (
 	"encoding/hex"
 	"strings"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// An alias is a client ID followed by aliasMarker and aliasDigestBytes of its subject's hash in hex.
+// An alias is a client ID followed by protocol.AliasMarker and aliasDigestBytes of its subject's hash in hex.
 const (
-	aliasMarker      = "#subject-"
 	aliasDigestBytes = 16
-	aliasSuffixBytes = len(aliasMarker) + 2*aliasDigestBytes
+	aliasSuffixBytes = len(protocol.AliasMarker) + 2*aliasDigestBytes
 )
 
 // MakeAlias returns the ID under which subject writes if clientID belongs to another subject.
 func MakeAlias(clientID, subject string) string {
 	digest := sha256.Sum256([]byte(subject))
-	return clientID + aliasMarker + hex.EncodeToString(digest[:aliasDigestBytes])
+	return clientID + protocol.AliasMarker + hex.EncodeToString(digest[:aliasDigestBytes])
 }
 
 // IsAlias reports whether clientID has the form of an alias.
 func IsAlias(clientID string) bool {
-	return len(clientID) >= aliasSuffixBytes && strings.HasPrefix(clientID[len(clientID)-aliasSuffixBytes:], aliasMarker)
+	return len(clientID) >= aliasSuffixBytes && strings.HasPrefix(clientID[len(clientID)-aliasSuffixBytes:], protocol.AliasMarker)
 }
 
 // IsForeignAlias reports whether clientID has the form of an alias, and is not one of subject.
