@@ -19,6 +19,11 @@ A presumed user only labels the session's own stored edits. Only a token or the 
 The presumption is final only if it comes from the same client's last token. In a new client, the session's first token replaces it,
 as it does in the released library.
 
+## Still open
+
+If Alice types on such a page and Bob then signs in, the library sees the same calls, and stores her edit as his. Only the `subject` option tells the two apart.
+The expected failure is "a user types on a new page without a token, and another signs in".
+
 ## Test
 
 In `sdk/typescript/test/stored-authors.test.ts`: "a new client's edit belongs to its first token", and the two tests after it.

@@ -24,7 +24,7 @@ rejected, because it grows with every client that has ever written, and each sto
 
 ## Cost
 
-One hash of the state vector for each stored update.
+One hash of the state vector for each stored update. In Chromium, a keystroke takes 1.1 ms instead of 0.5 with 1,000 past authors, and 16 instead of 6.9 with 20,000 (one run each).
 
 ## Still open
 

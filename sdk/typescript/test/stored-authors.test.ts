@@ -103,6 +103,17 @@ describe("known issue: a client's next user types while their first getToken fai
   });
 });
 
+describe("known issue: a user types on a new page without a token, and another signs in", () => {
+  let edits: unknown;
+  beforeEach(async () => {
+    await saveSession(await typeAsNextUser(false)).catch(() => {});
+    edits = await readEdits();
+  });
+  test.fails("the edit is not saved as the other user's", () => {
+    expect(edits).not.toContainEqual({ text: "word", subject: "bob" });
+  });
+});
+
 test("a session without edits belongs to the user who signs in next", async () => {
   const page = await openPage();
   await openSession(page, ["earlier"], `${getDocumentId()}/earlier`);
