@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"context"
 	"time"
 
 	"github.com/bivane/fabric/internal/gateway/capacity"
@@ -24,9 +25,12 @@ const (
 
 // Acquire waits until the connection may start an operation that holds size bytes, so that one client
 // cannot take the node's whole budget. It fails only if the connection closes.
-func (c *Conn) Acquire(size int) (err error) {
+func (c *Conn) Acquire(size int) error { return c.AcquireWithContext(c.ctx, size) }
+
+// AcquireWithContext is Acquire, but fails only if ctx ends.
+func (c *Conn) AcquireWithContext(ctx context.Context, size int) (err error) {
 	if weight := getWeight(size); !c.unfinished.TryAcquire(weight) {
-		c.waitWithHeartbeat(func() { err = c.unfinished.Acquire(c.ctx, weight) })
+		c.waitWithHeartbeat(func() { err = c.unfinished.Acquire(ctx, weight) })
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package yjsocket
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -17,8 +19,6 @@ import (
 
 const (
 	retryDelay = 100 * time.Millisecond
-	// retryTimeout is how long edits are retried without progress, also after their client has left.
-	retryTimeout = time.Minute
 	// maxMergeBytes bounds the queued updates that are merged into one edit.
 	maxMergeBytes = largeInputBytes
 )
@@ -43,6 +43,8 @@ type appender struct {
 	firstClientID string
 	flags         uint32
 	worker        sync.WaitGroup
+	// hasDiscarded is set once enqueueEdits has discarded an edit, which a later one would overtake. sequencer.mutex guards it.
+	hasDiscarded bool
 
 	// The goroutine of runWorker owns these fields. sent[0] has firstClientSeq.
 	firstClientSeq uint64
@@ -66,19 +68,56 @@ func newAppender(c *connection, flags uint32) *appender {
 
 func (c *connection) getAuthorKey() authorKey { return authorKey{c.room.documentID, c.subject} }
 
-// enqueueEdit waits while the connection has too many unacknowledged bytes, or the node admits no edits.
-// The protocol has no refusal, and the room's keepalives continue. It discards data only if the connection
+// enqueueEdits waits while the connection has too many unacknowledged bytes, or the node admits no edits.
+// The protocol has no refusal, and the room's keepalives continue. It discards edits only if the connection
 // is closed.
-func (a *appender) enqueueEdit(data []byte) (isQueued bool) {
+func (a *appender) enqueueEdits(edits ...[]byte) {
 	c := a.connection
 	c.socket.RecordClass(admission.Edit)
-	if c.socket.Acquire(len(data)) != nil {
+	remainingBytes := sumLengths(edits)
+	for _, data := range edits {
+		if a.hasDiscarded {
+			return
+		}
+		isAdmitted := a.admitEdit(c.socket.Context(), len(data)) || a.admitEditAfterClose(len(data), remainingBytes)
+		a.hasDiscarded = !isAdmitted || !a.enqueueAdmitted(data)
+		remainingBytes -= len(data)
+	}
+}
+
+func sumLengths(updates [][]byte) (sizeBytes int) {
+	for _, data := range updates {
+		sizeBytes += len(data)
+	}
+	return sizeBytes
+}
+
+// admitEdit returns false if ctx ends first. Otherwise releaseUpdate must follow.
+func (a *appender) admitEdit(ctx context.Context, sizeBytes int) bool {
+	c := a.connection
+	if c.socket.AcquireWithContext(ctx, sizeBytes) != nil {
 		return false
 	}
-	if c.handler.config.Gate.WaitToAdmitEdit(c.socket.Context(), len(data)) != nil {
-		c.socket.Release(len(data))
+	if c.handler.config.Gate.WaitToAdmitEdit(ctx, sizeBytes) != nil {
+		c.socket.Release(sizeBytes)
 		return false
 	}
+	return true
+}
+
+// admitEditAfterClose waits up to Limits.RetryTimeout. No connection limit bounds such waits, so the memory
+// budget must have room for the waitingBytes of this edit and the later ones.
+func (a *appender) admitEditAfterClose(sizeBytes, waitingBytes int) bool {
+	h := a.connection.handler
+	memory := h.config.Gate.NewReservation(admission.Edit)
+	defer memory.Release()
+	ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
+	defer cancel()
+	return memory.WaitToResize(ctx, waitingBytes+capacity.OperationBytes) == nil && a.admitEdit(ctx, sizeBytes)
+}
+
+func (a *appender) enqueueAdmitted(data []byte) (isQueued bool) {
+	c := a.connection
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.hasFailed {
@@ -213,7 +252,7 @@ func (a *appender) handleResult(failure *protocol.Error) *protocol.Error {
 	if failure.Code == protocol.CodeSiteIsolated {
 		a.connection.closeWithError(failure)
 	}
-	if !failure.Retryable || time.Since(a.failingSince) > retryTimeout || !a.resendEdits(getRetryDelay(failure)) {
+	if !failure.Retryable || time.Since(a.failingSince) > a.connection.handler.config.Limits.RetryTimeout || !a.resendEdits(getRetryDelay(failure)) {
 		return failure
 	}
 	return nil

@@ -68,7 +68,7 @@ func (c *compactor) removeWriter(documentID string) {
 
 func (c *compactor) runWorker(documentID string) {
 	for c.takeDue(documentID) {
-		deadline := time.Now().Add(retryTimeout)
+		deadline := time.Now().Add(c.handler.config.Limits.RetryTimeout)
 		failure := c.compactDocument(documentID, compactIfDeletedContent)
 		for failure.GetRetryable() && time.Now().Before(deadline) && c.handler.config.CheckHealth() == nil {
 			time.Sleep(compactionRetryDelay)

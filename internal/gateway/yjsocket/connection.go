@@ -114,12 +114,10 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 // closeDocument waits until the connection's updates are stored.
 func (c *connection) closeDocument() {
 	c.stopWatchingToken()
-	if c.sequencer != nil {
-		c.sequencer.finish()
-	}
 	c.room.removeMember(c)
 	c.session.Close()
 	if c.appender != nil {
+		c.sequencer.finish()
 		c.appender.waitUntilFinished()
 		c.handler.compactor.removeWriter(c.room.documentID)
 	}

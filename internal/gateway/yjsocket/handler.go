@@ -68,6 +68,8 @@ type Limits struct {
 	// DownloadTimeout is the age of a client's unfinished download from which its next connection gets the
 	// document in parts. It must be below the client's timeout of 30 s. The default is 25 s.
 	DownloadTimeout time.Duration
+	// RetryTimeout is how long updates are retried without progress, also after their client has left. The default is 1 min.
+	RetryTimeout time.Duration
 }
 
 // Handler serves the paths under /yjs/.
@@ -109,6 +111,7 @@ func New(config Config) *Handler {
 	config.Limits.AwarenessTimeout = cmp.Or(config.Limits.AwarenessTimeout, 30*time.Second)
 	config.Limits.RefusalDelay = cmp.Or(config.Limits.RefusalDelay, 10*time.Second)
 	config.Limits.DownloadTimeout = cmp.Or(config.Limits.DownloadTimeout, 25*time.Second)
+	config.Limits.RetryTimeout = cmp.Or(config.Limits.RetryTimeout, time.Minute)
 	h := &Handler{
 		config: config, rooms: map[string]*room{}, refusals: newRefusals(),
 		largeInputs: make(chan struct{}, maxLargeInputs),

@@ -25,6 +25,8 @@ type events struct {
 	memberHeads                map[*connection]*wire.Page
 	failure                    *wire.Error
 	isKeepaliveDue, isHoldOver bool
+	// mayBeCreated makes a room that has not found its document look for it again.
+	mayBeCreated bool
 }
 
 func (e *events) isPaused() bool {

@@ -48,7 +48,7 @@ func TestChangeIsStoredInOneEditWithTheOfflineEdits(t *testing.T) {
 func TestChangeOfAClientThatLeavesEarlyIsStoredOnlyWithoutOfflineEdits(t *testing.T) {
 	for name, change := range laterChanges {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, gateway.Config{})
+			f := startFixture(t, gateway.Config{YjsLimits: yjsocket.Limits{RetryTimeout: 5 * time.Second}})
 			f.postEdits(storedEdit)
 			sendAndLeave := func() {
 				author := f.dialClient()

@@ -12,7 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
-// overflowAttemptCount attempts are spread over Limits.RefusalDelay.
+// overflowAttemptCount attempts that find the document full are spread over Limits.RefusalDelay.
 const overflowAttemptCount = 10
 
 // overflow holds a connection's changes from the first one that a full document has refused.
@@ -32,7 +32,7 @@ func (a *appender) storeOverflow() (failure *protocol.Error) {
 	o := &overflow{appender: a, memory: h.config.Gate.NewReservation(admission.Edit)}
 	defer o.memory.Release()
 	a.renewAuthor()
-	for range overflowAttemptCount {
+	for refusalCount, progressAt := 0, time.Now(); refusalCount < overflowAttemptCount; {
 		edits, isFinishing := a.takeAllEdits()
 		if failure := o.addEdits(edits); failure != nil {
 			return failure
@@ -41,11 +41,16 @@ func (a *appender) storeOverflow() (failure *protocol.Error) {
 		isFull := failure.GetCode() == protocol.CodeDocumentTooLarge
 		if isFull {
 			a.connection.sendWarning(failure)
+			refusalCount, progressAt = refusalCount+1, time.Now()
 		}
-		if isFull && isFinishing || !isFull && !failure.GetRetryable() {
+		if isFull && isFinishing || !isFull && !failure.GetRetryable() || time.Since(progressAt) > h.config.Limits.RetryTimeout {
 			break
 		}
-		time.Sleep(h.config.Limits.RefusalDelay / overflowAttemptCount)
+		select {
+		case <-time.After(h.config.Limits.RefusalDelay / overflowAttemptCount):
+		case <-h.ctx.Done():
+			return failure
+		}
 	}
 	return failure
 }

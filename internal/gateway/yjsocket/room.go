@@ -137,7 +137,7 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 		batch.failure = nil
 	}
 	r.isCreated = r.isCreated || len(batch.memberHeads) > 0
-	if r.isCreated && r.subscription == nil {
+	if (r.isCreated || batch.mayBeCreated) && r.subscription == nil {
 		r.openSubscription()
 	}
 	isAdmitted := r.head != nil && r.history.seq >= r.head.Seq

@@ -3,6 +3,7 @@ package yjsocket
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -108,89 +109,114 @@ func (s *sequencer) finish() {
 	}
 }
 
-// retryHeld waits up to retryTimeout for the stored content, against which the held updates are checked.
+// retryHeld waits up to Limits.RetryTimeout for the content that the held updates follow. Even a current room
+// may lack it, because any node may still be retrying the updates of the client's previous connection.
 func (s *sequencer) retryHeld() {
-	c := s.connection
-	ctx, cancel := context.WithTimeout(c.handler.ctx, retryTimeout)
+	h := s.connection.handler
+	ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
 	defer cancel()
 	releaseReplacement := func() {}
 	defer func() { releaseReplacement() }()
-	for !s.acceptHeldIfComplete() {
-		var becameCurrent <-chan struct{}
+	for delay := retryDelay; !s.acceptHeldIfComplete(); delay = min(2*delay, heldCheckInterval) {
 		switch failure := s.room.failure.Load(); {
-		case failure != nil && !failure.Retryable:
+		case failure == nil:
+			s.room.inbox.updateEvents(func(pending *events) { pending.mayBeCreated = true })
+		case !failure.Retryable:
 			return
-		case failure != nil:
+		default:
 			releaseReplacement()
-			replacement := c.handler.acquireRoom(s.room.documentID)
-			s.room, releaseReplacement = replacement, func() { c.handler.releaseRoom(replacement) }
-		case s.room == c.room:
-			becameCurrent = c.member.becameCurrent
+			replacement := h.acquireRoom(s.room.documentID)
+			s.room, releaseReplacement = replacement, func() { h.releaseRoom(replacement) }
 		}
 		select {
-		case <-becameCurrent:
-			s.acceptHeldIfComplete()
-			return
-		case <-time.After(heldCheckInterval):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// acceptHeldIfComplete stops waiting for a sync step 2 if that could not add an element.
+// acceptHeldIfComplete stops waiting for a sync step 2 if that could not add an element. It reports whether
+// no update is held any more.
 func (s *sequencer) acceptHeldIfComplete() bool {
-	room := s.room
-	if room.failure.Load() != nil {
+	if s.room.failure.Load() != nil {
 		return false
 	}
-	if s.claimed == nil && s.acceptEachHeld() {
+	if s.dropStoredHeld(); len(s.held) == 0 {
 		return true
 	}
-	update := s.mergeHeld()
-	extension, hasDependencies := room.extendVector(s.accepted, update)
-	if !hasDependencies {
-		return false
+	count, vector := s.findCompletePrefix()
+	if s.claimed != nil || count < len(s.held) {
+		update := s.mergeHeld()
+		if extension, hasDependencies := s.room.extendVector(s.accepted, update); hasDependencies && s.isClaimCovered(extension) {
+			s.claimed, s.isOrdered = nil, true
+			s.acceptUpdate(update, extension)
+			return true
+		}
+		// Without a state vector, the missing dependency may be an offline edit that precedes the prefix.
+		if count == 0 || !s.isOrdered && s.claimed == nil || !s.isClaimCovered(nil) {
+			return false
+		}
 	}
-	stored := room.getStateVector()
+	s.acceptPrefix(count, vector)
+	return len(s.held) == 0
+}
+
+// isClaimCovered reports whether each claimed element is stored, accepted or in extension.
+func (s *sequencer) isClaimCovered(extension yjs.StateVector) bool {
+	stored := s.room.getStateVector()
 	for client, clock := range s.claimed {
 		if clock > max(stored[client], s.accepted[client], extension[client]) {
 			return false
 		}
 	}
-	s.claimed, s.isOrdered = nil, true
-	s.acceptUpdate(update, extension)
 	return true
 }
 
-// acceptEachHeld keeps the held updates separate edits. It requires that each follows its dependencies.
-func (s *sequencer) acceptEachHeld() bool {
-	vector, held := maps.Clone(s.accepted), s.held
-	for _, data := range held {
+// findCompletePrefix counts the first held updates of which each follows its dependencies. vector extends accepted by them.
+func (s *sequencer) findCompletePrefix() (count int, vector yjs.StateVector) {
+	vector = maps.Clone(s.accepted)
+	for index, data := range s.held {
 		release := s.connection.handler.admitInput(len(data))
 		extension, hasDependencies := s.room.extendVector(vector, yjs.ParseValidUpdate(data))
 		release()
 		if !hasDependencies {
-			return false
+			return index, vector
 		}
 		maps.Copy(vector, extension)
 	}
-	s.accepted, s.isOrdered = vector, true
-	s.clearHeld()
-	for _, data := range held {
-		if !s.connection.appender.enqueueEdit(data) {
-			break // The later ones would overtake it.
-		}
+	return len(s.held), vector
+}
+
+// acceptPrefix takes the results of findCompletePrefix, and keeps those updates separate edits.
+func (s *sequencer) acceptPrefix(count int, vector yjs.StateVector) {
+	prefix := s.held[:count]
+	s.accepted, s.claimed, s.isOrdered = vector, nil, true
+	if count == len(s.held) {
+		s.clearHeld()
+	} else {
+		s.held = slices.Clone(s.held[count:])
+		s.memory.Resize(sumLengths(s.held) + len(s.held)*capacity.OperationBytes)
 	}
-	return true
+	s.connection.appender.enqueueEdits(prefix...)
+}
+
+// dropStoredHeld removes the first held updates while the room has them. A client that has reconnected sends them again.
+func (s *sequencer) dropStoredHeld() {
+	count := slices.IndexFunc(s.held, func(data []byte) bool {
+		defer s.connection.handler.admitInput(len(data))()
+		return !s.room.subtractStored(yjs.ParseValidUpdate(data)).IsEmpty()
+	})
+	if count < 0 {
+		s.clearHeld()
+	} else {
+		s.held = slices.Delete(s.held, 0, count)
+	}
 }
 
 func (s *sequencer) mergeHeld(others ...[]byte) *yjs.Update {
-	updates, sizeBytes := append(others, s.held...), 0
-	for _, data := range updates {
-		sizeBytes += len(data)
-	}
-	defer s.connection.handler.admitInput(sizeBytes)()
+	updates := append(others, s.held...)
+	defer s.connection.handler.admitInput(sumLengths(updates))()
 	return yjs.ParseValidUpdate(yjs.MergeValidUpdates(updates))
 }
 
@@ -198,7 +224,7 @@ func (s *sequencer) mergeHeld(others ...[]byte) *yjs.Update {
 func (s *sequencer) acceptUpdate(update *yjs.Update, extension yjs.StateVector) {
 	s.clearHeld()
 	maps.Copy(s.accepted, extension)
-	s.connection.appender.enqueueEdit(update.Encode())
+	s.connection.appender.enqueueEdits(update.Encode())
 }
 
 func (s *sequencer) clearHeld() {
