@@ -100,6 +100,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 - [cpu-per-edit.md](cpu-per-edit.md): the CPU time of an edit on a typical node.
 - [edit-path.md](edit-path.md): the CPU time of an edit on a saturated node.
+- [cost-of-fixes.md](cost-of-fixes.md): the saturated edit path before and after the fixes since the second release.
 - [fan-out.md](fan-out.md): delivering edits to thousands of subscribers.
 - [admission.md](admission.md): the scheduler, the load signal and the memory budget.
 - [overload.md](overload.md): three collapses at full size, in which slowness caused more work.
