@@ -177,7 +177,8 @@ func (i *Import) checkInstall(replica *Replica, header *wire.TransferHeader) err
 	}
 	if replica == nil {
 		known := e.readForwardingPointer(key).GetConfiguration()
-		if known.GetDeleted() || location.IsRemoved(known, header.ReplicaId) {
+		if known.GetGeneration() > configuration.Generation ||
+			known.GetGeneration() == configuration.Generation && (known.GetDeleted() || location.IsRemoved(known, header.ReplicaId)) {
 			return errors.New("the replica was removed")
 		}
 		if location.FindMember(configuration, header.ReplicaId).GetBootId() != e.env.BootID {

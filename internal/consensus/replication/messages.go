@@ -28,7 +28,10 @@ func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *R
 		if replica == nil || !configuration.Deleted {
 			from.Send(newRemoval(key, record))
 		}
-		return nil
+		// A recipient that record has not allocated may belong to a later generation, whose owner must learn that it is absent.
+		if replica != nil || message.GetTo() < configuration.NextReplicaId {
+			return nil
+		}
 	}
 	if replica == nil || replica.ID() != message.GetTo() {
 		kind := wire.SignalKind_SIGNAL_KIND_ABSENT

@@ -35,6 +35,7 @@ func (e *Engine) announceRemoval(key string, record *wire.Record, member *wire.M
 
 // HandleRemoval replaces the replica of key with a forwarding pointer, if the committed record
 // excludes it, marks the document as deleted, or has replaced its group. It reports whether it did.
+// record also replaces a forwarding pointer of an earlier generation, even one to a deleted document.
 func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	configuration := record.GetConfiguration()
 	e.StartDormant(key, configuration.GetGroupId())
@@ -43,6 +44,9 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	if configuration.GetDeleted() {
 		e.DiscardCopy(key)
 		e.eraseReleasedStorage(key)
+	}
+	if state == nil {
+		e.replaceSupersededPointer(key, record)
 	}
 	if state == nil || !excludesReplica(configuration, state) {
 		return false
@@ -55,8 +59,16 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	return true
 }
 
+func (e *Engine) replaceSupersededPointer(key string, record *wire.Record) {
+	if pointer := e.readForwardingPointer(key); pointer != nil && record.GetConfiguration().GetGeneration() > pointer.Configuration.Generation {
+		e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
+		e.handler.HandleRecord(key, record)
+	}
+}
+
+// excludesReplica is false for a configuration of an earlier generation, whose deletion or removal a revival has superseded.
 func excludesReplica(configuration *wire.Configuration, state *wire.ReplicaState) bool {
-	if own := state.Record.Configuration; own.GroupId != configuration.GetGroupId() {
+	if own := state.Record.Configuration; own.GroupId != configuration.GetGroupId() || configuration.Generation < own.Generation {
 		return configuration.GetGeneration() > own.Generation
 	}
 	return configuration.Deleted || location.IsRemoved(configuration, state.ReplicaId)

@@ -90,7 +90,8 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	switch {
 	case configuration.GetGroupId() != query.GroupId:
 		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}
-	case configuration.Deleted && state == nil, !configuration.Deleted && location.IsRemoved(configuration, query.ReplicaId):
+	case configuration.Generation >= query.Generation &&
+		(configuration.Deleted && state == nil || !configuration.Deleted && location.IsRemoved(configuration, query.ReplicaId)):
 		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_REMOVED, Record: record}
 	case state.GetReplicaId() != query.ReplicaId:
 		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
 // restartAllNodes discards every hint.
@@ -29,23 +28,12 @@ func (c *cluster) reviveShardWithoutDocumentDisks(siteIndex int) (mountOriginalD
 	c.RunFor(time.Minute)
 	holders := c.listHolders()
 	rollBack()
-	var images []world.Image
-	for _, node := range holders {
-		node.Crash()
-		images = append(images, node.Disk.CopyImage())
-		node.Disk.Wipe()
-	}
+	mountOriginalDisks = c.detachDisks(holders)
 	c.restartAllNodes()
 	c.reviveHomeShard()
 	require.Empty(c.t, c.getListingGap())
 	require.Empty(c.t, c.listHomeShard())
-	return func() {
-		for index, node := range holders {
-			node.Disk.RollBack(images[index])
-			node.Start()
-			c.RunFor(time.Minute)
-		}
-	}
+	return mountOriginalDisks
 }
 
 func TestDocumentWhoseDisksReturnAfterAShardRevivalIsRegisteredAgain(t *testing.T) {

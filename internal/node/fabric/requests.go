@@ -143,6 +143,9 @@ func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, r
 // FindRegistered implements routing.Handler.
 func (w wiring) FindRegistered(key string) *wire.Record { return w.directory.FindRegistered(key) }
 
+// HasRevivedHomeShard implements routing.Handler.
+func (w wiring) HasRevivedHomeShard(key string) bool { return w.directory.HasRevivedHomeShard(key) }
+
 // ReadHomeShard implements routing.Handler and recovery.Handler.
 func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) {
 	w.directory.ReadHomeShard(key, done)

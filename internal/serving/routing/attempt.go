@@ -81,7 +81,7 @@ func (t *route) handleAnswer(pending *pendingRequest, response *wire.Response, r
 	t.router.learnRecord(t.key, response.Record)
 	t.expireFailures()
 	response.RedirectCount, response.LookupHops, response.Created = pending.redirectCount, pending.lookupHops, pending.hasCreated(t.record)
-	pending.finish(response, responder)
+	t.finishRequest(pending, response, responder)
 }
 
 // handleRefusal obeys the retry hint of a target that is overloaded. The target is the right one, so the

@@ -37,7 +37,11 @@ func (a *arrival) serveOrForward() {
 		})
 		return
 	}
-	switch record := router.findRecord(key); {
+	record := router.findRecord(key)
+	if known := record.GetConfiguration(); known.GetDeleted() && known.Generation < a.request.Generation {
+		record = nil // A revival has superseded the deletion.
+	}
+	switch {
 	case record.GetConfiguration().GetDeleted():
 		a.sendResponse(&wire.Response{Error: NewDeletedError(record)}, record)
 	case a.mayForward(replica, record):

@@ -141,7 +141,7 @@ func (t *route) failRequests(requests []*pendingRequest, failure *wire.Error) {
 			if pending.call != nil {
 				pending.abandonAttempt()
 			}
-			pending.finish(&wire.Response{Error: failure, RedirectCount: pending.redirectCount, LookupHops: pending.lookupHops}, nil)
+			t.finishRequest(pending, &wire.Response{Error: failure, RedirectCount: pending.redirectCount, LookupHops: pending.lookupHops}, nil)
 		}
 	}
 }

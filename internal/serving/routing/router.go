@@ -39,6 +39,8 @@ type Handler interface {
 	FindRegistered(key string) *wire.Record
 	// ReadHomeShard reads the record of a document from its home shard, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
+	// HasRevivedHomeShard reports whether the home shard of a document is known to have been revived.
+	HasRevivedHomeShard(key string) bool
 	// CreateDocument creates the document unless it exists, and returns its record.
 	CreateDocument(creation Creation, done func(*wire.Record, *wire.Error))
 	// ResolveLoss returns known, which is not older than registered, a newer record, or the error of a lost
@@ -72,6 +74,8 @@ type Router struct {
 	earlyReads map[uint64]*arrival
 	// routes holds the keys with unanswered requests.
 	routes map[string]*route
+	// deletionChecks holds the keys whose tombstones are being compared with their home shards.
+	deletionChecks map[string]*deletionCheck
 	// admitted holds the arrivals that have bytes of the memory budget. sweepTimer runs while there are any.
 	admitted   map[*arrival]struct{}
 	sweepTimer *host.Timer
@@ -87,8 +91,8 @@ type Router struct {
 func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine, handler Handler) *Router {
 	r := &Router{
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
-		earlyReads: map[uint64]*arrival{},
-		routes:     map[string]*route{}, blockingVoters: map[string]bool{},
+		earlyReads: map[uint64]*arrival{}, deletionChecks: map[string]*deletionCheck{},
+		routes: map[string]*route{}, blockingVoters: map[string]bool{},
 	}
 	r.admitted, r.sweepTimer = map[*arrival]struct{}{}, env.Clock.NewTimer(r.releaseExpiredArrivals)
 	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)

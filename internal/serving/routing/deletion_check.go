@@ -1,0 +1,70 @@
+package routing
+
+import (
+	"cmp"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// deletionCheck holds the `deleted` answers for one key while its home shard is read. A revival supersedes a deletion
+// that its survivor has missed, but the tombstone remains in caches and on disks that return.
+type deletionCheck struct {
+	router  *Router
+	key     string
+	answers []deletedAnswer
+	timer   *host.Timer
+}
+
+type deletedAnswer struct {
+	pending   *pendingRequest
+	response  *wire.Response
+	responder *link.Peer
+	// generation is that of the tombstone.
+	generation uint64
+}
+
+// finishRequest answers a request that the route has removed.
+func (t *route) finishRequest(pending *pendingRequest, response *wire.Response, responder *link.Peer) {
+	if response.Error.GetCode() != wire.ErrorCode_ERROR_CODE_DELETED {
+		pending.finish(response, responder)
+		return
+	}
+	router := t.router
+	check := router.deletionChecks[t.key]
+	if check == nil {
+		check = &deletionCheck{router: router, key: t.key}
+		check.timer = router.env.Clock.NewTimer(func() { check.releaseAnswers(nil) })
+		router.deletionChecks[t.key] = check
+		router.handler.ReadHomeShard(t.key, func(registered *wire.Record, _ *wire.Error) { check.releaseAnswers(registered) })
+	}
+	router.statistics.PendingRequests++
+	generation := cmp.Or(response.Record, t.record).GetConfiguration().GetGeneration()
+	check.answers = append(check.answers, deletedAnswer{pending, response, responder, generation})
+	check.timer.RunWithin(max(0, min(router.getLookupTimeout(), pending.deadline-router.env.Clock.Now())))
+}
+
+// releaseAnswers takes a nil record if the home shard has returned none in time. The tombstone then stands, unless the shard was revived.
+func (c *deletionCheck) releaseAnswers(registered *wire.Record) {
+	router := c.router
+	if router.deletionChecks[c.key] != c {
+		return
+	}
+	delete(router.deletionChecks, c.key)
+	c.timer.Stop()
+	for _, answer := range c.answers {
+		if configuration := registered.GetConfiguration(); configuration.GetGeneration() > answer.generation && !configuration.Deleted {
+			router.engine.UpdateForwardingPointer(c.key, registered)
+			router.learnRecord(c.key, registered)
+			router.routeRequest(c.key, answer.pending)
+			continue
+		}
+		if registered == nil && router.handler.HasRevivedHomeShard(c.key) {
+			answer.response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"the document's home shard was revived, and has not confirmed that the document is deleted")
+		}
+		router.statistics.PendingRequests--
+		answer.pending.finish(answer.response, answer.responder)
+	}
+}
