@@ -160,12 +160,12 @@ func (c *call) writeSnapshot() *protocol.Error {
 		return failure
 	}
 	snapshot := &wire.Snapshot{Seq: *seq, Data: data}
-	checkStartedAt := c.receivedAt
+	c.target.ReceivedAt = c.receivedAt
 	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), &c.target, snapshot, fence); failure != nil {
 		return failure
 	}
 	// The check and the write share one timeout. A document whose check alone exceeds it must still get its snapshot, in one more second.
-	checkDuration := time.Since(checkStartedAt)
+	checkDuration := time.Since(c.receivedAt)
 	if checkDuration > routing.GetTimeout(0) {
 		checkDuration = routing.GetTimeout(0) - time.Second
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -48,6 +49,8 @@ type Target struct {
 	ClientID string
 	// KeepsDeleted makes the document keep deleted content from now on.
 	KeepsDeleted bool
+	// ReceivedAt starts the deadline of the request. The zero value means the time of the call.
+	ReceivedAt time.Time
 }
 
 // Compaction is the result of a compaction.
@@ -81,6 +84,7 @@ func (c *call) refusePlainGet() *protocol.Error {
 }
 
 func (c *call) compactYjsDocument() *protocol.Error {
+	c.target.ReceivedAt = c.receivedAt
 	result, failure := c.config.Yjs.CompactDocument(c.request.Context(), c.target)
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, result)
@@ -93,6 +97,7 @@ func (c *call) storeYjsUpdate() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
+	c.target.ReceivedAt = c.receivedAt
 	seq, failure := c.config.Yjs.StoreUpdate(c.request.Context(), c.target, data)
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: seq})

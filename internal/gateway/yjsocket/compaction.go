@@ -35,7 +35,7 @@ type compaction struct {
 
 // CompactDocument implements httpapi.Yjs.
 func (h *Handler) CompactDocument(ctx context.Context, target httpapi.Target) (httpapi.Compaction, *protocol.Error) {
-	result, failure := h.compactDocument(ctx, target, compactIfChanged)
+	result, failure := h.compactDocument(attachDeadline(ctx, target, 0), target, compactIfChanged)
 	return result.Compaction, failure
 }
 
@@ -74,7 +74,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 		return result, failure
 	}
 	isLarge := loaded.document.MemoryBytes() > maxRecheckedBytes
-	if failure = memory.WaitToResize(ctx, 2*memory.GetSizeBytes()); failure != nil {
+	if failure = resizeBeforeDeadline(ctx, memory, 2*memory.GetSizeBytes()); failure != nil {
 		return result, failure
 	}
 	snapshot, failure := loaded.createSnapshot(invalidEntries)

@@ -41,6 +41,8 @@ const (
 	maxIdleAuthors  = 1 << 16
 )
 
+var errCancelled = protocol.NewError(protocol.CodeUnavailable, "the request was cancelled")
+
 // Config holds the dependencies of a Handler. All are goroutine-safe.
 type Config struct {
 	Service     service.Service
@@ -195,21 +197,36 @@ func generateClientID() string {
 
 // admitInput waits until an input of byteCount may be decoded.
 func (h *Handler) admitInput(byteCount int) (release func()) {
+	release, _ = h.admitRequestInput(context.Background(), byteCount) // It fails only with its context.
+	return release
+}
+
+// admitRequestInput is admitInput within the shared deadline of ctx.
+func (h *Handler) admitRequestInput(ctx context.Context, byteCount int) (release func(), failure *protocol.Error) {
 	if byteCount <= largeInputBytes {
-		return func() {}
+		return func() {}, nil
 	}
-	h.largeInputs <- struct{}{}
-	return func() { <-h.largeInputs }
+	ctx, cancel := limitWait(ctx)
+	defer cancel()
+	select {
+	case h.largeInputs <- struct{}{}:
+		return func() { <-h.largeInputs }, nil
+	case <-ctx.Done():
+		return nil, errDeadlineExceeded
+	}
 }
 
 func (h *Handler) submitRequest(ctx context.Context, documentID string, request *wire.Request) (*wire.Response, *protocol.Error) {
+	if failure := applyDeadline(ctx, request); failure != nil {
+		return nil, failure
+	}
 	responses := make(chan *wire.Response, 1)
 	h.config.Service.Submit(documentID, request, func(response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:
 		return response, problem.FromWire(response.Error)
 	case <-ctx.Done():
-		return nil, protocol.NewError(protocol.CodeUnavailable, "the request was cancelled")
+		return nil, errCancelled
 	}
 }
 

@@ -160,7 +160,11 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 		if read.SkipOpaque && loaded.seq == 0 && loaded.lastSeq > 0 {
 			loaded.format = formatOpaque
 		}
-		if failure := options.memory.WaitToResize(ctx, otherBytes+loaded.document.MemoryBytes()); failure != nil {
+		// The number of round trips is unknown once a page without a limit has ended below lastSeq.
+		if loaded.storedBytes > maxDeadlineBytes || read.Limit == nil && loaded.seq < loaded.lastSeq {
+			disableDeadline(ctx)
+		}
+		if failure := resizeBeforeDeadline(ctx, options.memory, otherBytes+loaded.document.MemoryBytes()); failure != nil {
 			return nil, failure
 		}
 		if loaded.seq >= loaded.lastSeq || loaded.format == formatOpaque {

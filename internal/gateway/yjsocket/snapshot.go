@@ -18,6 +18,7 @@ import (
 // A subscriber that has passed that seq never receives the snapshot. So whatever the snapshot adds to
 // the document is first appended as an edit, which the owner accepts only if it would accept the snapshot.
 func (h *Handler) PrepareSnapshot(ctx context.Context, target *httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
+	ctx = attachDeadline(ctx, *target, len(snapshot.Data))
 	refusal := h.checkSnapshot(ctx, target, snapshot, fence)
 	if refusal == nil || refusal.Retryable || !fence.GetIsRetry() {
 		return refusal
@@ -43,7 +44,11 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		memory: memory,
 		// The first page settles most opaque documents, which so hold no memory during a round trip.
 		prepare: func() *protocol.Error {
-			defer h.admitInput(len(snapshot.Data))()
+			release, failure := h.admitRequestInput(ctx, len(snapshot.Data))
+			if failure != nil {
+				return failure
+			}
+			defer release()
 			if update, err = yjs.ParseUpdate(snapshot.Data); err == nil {
 				candidate.Apply(update)
 			}

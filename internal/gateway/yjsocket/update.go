@@ -23,7 +23,11 @@ func getAppendFlags(keepsDeleted bool) uint32 {
 
 // StoreUpdate implements httpapi.Yjs.
 func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
-	release := h.admitInput(len(data))
+	ctx = attachDeadline(ctx, target, len(data))
+	release, failure := h.admitRequestInput(ctx, len(data))
+	if failure != nil {
+		return 0, failure
+	}
 	update, err := yjs.ParseClientSequence(data)
 	release()
 	if err != nil {
@@ -110,6 +114,10 @@ func (h *history) checkDependencies(target httpapi.Target, update *yjs.Update) *
 
 // submitAppend stores the result of planAppend.
 func (h *Handler) submitAppend(ctx context.Context, target httpapi.Target, loaded *storedHistory, request *wire.Append) (seq uint64, failure *protocol.Error) {
+	// A client that has closed its connection may have repeated the request, and taken a refusal as final (I11).
+	if ctx.Err() != nil {
+		return 0, errCancelled
+	}
 	request.ClientId, request.FirstClientSeq, request.IsAnonymous = cmp.Or(target.ClientID, service.MakeRequestClientID(rand.Text())), 1, true
 	request.Subject, request.IsBot = target.Subject, target.IsBot
 	response, failure := h.submitRequest(ctx, target.DocumentID,

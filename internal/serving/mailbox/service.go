@@ -13,9 +13,9 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// maxWait is the age at which a request is no longer started. It would probably time out after it has
+// MaxWait is the age at which a request is no longer started. It would probably time out after it has
 // used the node's CPU.
-const maxWait = service.RequestTimeout - 2*admission.MaxDelay
+const MaxWait = service.RequestTimeout - 2*admission.MaxDelay
 
 // Service makes a service.Service safe for any goroutine. No method blocks, so a caller may hold a lock
 // that its callbacks take.
@@ -37,7 +37,7 @@ func (s *Service) Submit(documentID string, request *wire.Request, done func(*wi
 	}
 	start := func() (hasStarted bool) {
 		wait := s.Now() - call.receivedAt
-		if wait >= maxWait {
+		if wait >= MaxWait {
 			done(&wire.Response{Error: newExpiry()})
 			return false
 		}

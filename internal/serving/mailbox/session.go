@@ -135,7 +135,7 @@ func (s *session) takeCalls(class admission.Class) (hasOpened bool) {
 }
 
 func (s *session) isOpenExpired() bool {
-	return !s.opening.hasExpired && s.service.Now()-s.opening.receivedAt >= maxWait
+	return !s.opening.hasExpired && s.service.Now()-s.opening.receivedAt >= MaxWait
 }
 
 // reportExpiredOpen lets the listener close the session. Otherwise the open waits once more, and then runs.
@@ -178,7 +178,7 @@ func (s *session) deliverAppends(appends []pendingAppend, abandonedCount int) {
 		isAbandoned := index < abandonedCount && wait >= admission.BusyDelay
 		// The edits that continue dropped ones could only find a gap at the owner.
 		isAfterGap := dropped != nil && next.edits.FirstClientSeq == dropped.FirstClientSeq+uint64(len(dropped.Edits))
-		if wait >= maxWait || isAbandoned || isAfterGap {
+		if wait >= MaxWait || isAbandoned || isAfterGap {
 			dropped = next.edits
 			next.done(&wire.Response{Error: newExpiry()})
 			continue
