@@ -64,6 +64,8 @@ export class IndexedDbEditStore implements EditStore {
 
   async claimQueues(documentId: string): Promise<ClaimedQueue[]> {
     const keys = await this.listQueueKeys(getDocumentRange(documentId));
+    // After a failure the copies stay, and the claim of their own document reports it.
+    this.moveOtherCopies(documentId).catch(() => {});
     const claims = keys.map((key) => this.claimQueue(key));
     try {
       return (await Promise.all(claims)).filter((claim) => claim !== undefined);
@@ -151,6 +153,18 @@ export class IndexedDbEditStore implements EditStore {
       edits: batch.map(({ clientSeq, data }) => ({ clientSeq, data })),
       metadata: batch.at(-1)!.metadata,
     };
+  }
+
+  /** Frees localStorage for the next unload, because an offline page claims only its own documents. */
+  private async moveOtherCopies(documentId: string): Promise<void> {
+    for (const [key] of this.backup.listCopies()) {
+      if (key[0] === documentId || this.backup.listCopies(key).length === 0) continue;
+      const released = new Deferred();
+      const signal = AbortSignal.timeout(LOCK_TIMEOUT_MS);
+      if (await this.acquireLock(key, released.promise, { mode: "shared", signal })) {
+        await this.readQueue(key).finally(released.resolve);
+      }
+    }
   }
 
   /** Returns the edits of `key`, and moves its copies to the database unless that is full. */

@@ -87,11 +87,14 @@ export class UnloadBackup {
     unloadListeners.delete(this.copyQueues);
   }
 
-  /** Edits that are too large to copy are written while the browser asks the user to confirm. */
+  /** Edits that are too large to copy, or exceed the quota, are written while the browser asks the user to confirm. */
   private readonly confirmUnload = (event: Event): void => {
     const edits = [...this.guards.values()].flatMap((guard) => guard.edits);
     const byteCount = edits.reduce((sum, { data }) => sum + data.length, 0);
-    if (byteCount > MAX_COPY_BYTES) event.preventDefault();
+    if (byteCount <= MAX_COPY_BYTES) this.copyQueues();
+    const isCopied = ({ edits, copiedClientSeq }: Guard) =>
+      edits.every(({ clientSeq }) => clientSeq <= copiedClientSeq);
+    if (![...this.guards.values()].every(isCopied)) event.preventDefault();
   };
 
   private readonly copyQueues = (): void => {

@@ -172,6 +172,35 @@ test("the copies at unload end before the first edit that exceeds the quota", as
   expect(await readTexts()).toEqual(["first"]);
 });
 
+test("a page frees localStorage of the copies of a document that it does not open", async () => {
+  const page = await openPage();
+  await fillQuota(page);
+  await openSession(page, ["copied"]);
+  await expect.poll(() => listWarnings(page)).toContain("store_failed");
+  await page.reload();
+  const countCopies = () => page.evaluate(() => localStorage.length);
+  expect(await countCopies()).toBe(1);
+  await startClient(page);
+  await openSession(page, [], `${getDocumentId()}/other`);
+  await expect.poll(countCopies).toBe(0);
+  await connectPage(page);
+  await expect.poll(() => readTexts()).toEqual(["copied"]);
+});
+
+test("the browser asks before an unload whose copy localStorage cannot take", async () => {
+  const page = await openPage();
+  await fillQuota(page);
+  await openSession(page, ["small"]);
+  await expect.poll(() => listWarnings(page)).toContain("store_failed");
+  const isPrevented = await page.evaluate(() => {
+    Storage.prototype.setItem = () => {
+      throw new DOMException("injected failure", "QuotaExceededError");
+    };
+    return !dispatchEvent(new Event("beforeunload", { cancelable: true }));
+  });
+  expect(isPrevented).toBe(true);
+});
+
 test.each(["is another site of the cluster", "has left the cluster"])(
   "a client sends edits whose first URL %s",
   async (situation) => {
