@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/baseline"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
@@ -14,12 +15,13 @@ import (
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const slowLinkBytesPerSecond = 512 << 10
 
-// startSlowLinks returns three neighbouring nodes and a distant one, which gets no replicas.
-func startSlowLinks(t *testing.T) *testbed.Cluster {
+// startSlowLinks returns three neighbouring nodes and distantNodeCount at a distant site, which gets no replicas.
+func startSlowLinks(t *testing.T, distantNodeCount int) *testbed.Cluster {
 	const siteCount = 4
 	c := testbed.New(testbed.Config{
 		World: world.Config{Seed: 1, BytesPerSecond: slowLinkBytesPerSecond}, Sites: testbed.NewSites(siteCount),
@@ -35,6 +37,9 @@ func startSlowLinks(t *testing.T) *testbed.Cluster {
 	})
 	for index := range siteCount {
 		c.StartNode(getSiteName(index), getSiteName(index))
+	}
+	for index := 1; index < distantNodeCount; index++ {
+		c.StartNode(fmt.Sprint("distant", index), getSiteName(siteCount-1))
 	}
 	c.RunFor(5 * time.Second)
 	require.NoError(t, c.Initialize())
@@ -52,7 +57,7 @@ func TestConcurrentColdReadsFinishOnASlowLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startSlowLinks(t)
+			c := startSlowLinks(t, 1)
 			owner, reader := c.Nodes()[0], c.Nodes()[3]
 			for index := range load.documentCount {
 				edit := &wire.Append{ClientId: "writer", FirstClientSeq: 1, Edits: [][]byte{make([]byte, load.documentBytes)}}
@@ -69,6 +74,115 @@ func TestConcurrentColdReadsFinishOnASlowLink(t *testing.T) {
 			transferDuration := time.Duration(load.documentCount*load.documentBytes) * time.Second / slowLinkBytesPerSecond
 			c.RunUntil(3*transferDuration, func() bool { return finishedCount == load.documentCount })
 			require.Equal(t, load.documentCount, finishedCount)
+		})
+	}
+}
+
+// writeSnapshot appends the edit seq to the document index at the first node, and replaces it with a snapshot.
+func writeSnapshot(t *testing.T, c *testbed.Cluster, index int, seq uint64, sizeBytes int) {
+	edit := &wire.Append{ClientId: "writer", FirstClientSeq: seq, Edits: [][]byte{{1}}}
+	require.Nil(t, c.Submit(c.Nodes()[0], fmt.Sprint(index), &wire.Request{Operation: &wire.Request_Append{Append: edit}}).Error)
+	snapshot := &wire.Snapshot{Seq: seq, Data: make([]byte, sizeBytes)}
+	require.Nil(t, c.Submit(c.Nodes()[0], fmt.Sprint(index), &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}).Error)
+}
+
+func submitRead(node *world.Node, index int, done func(*wire.Response)) {
+	getFabric(node).Service().Submit(fmt.Sprint(index), &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}, done)
+}
+
+// discardingListener ignores the events of a session that is loading its document.
+type discardingListener struct{ service.Listener }
+
+func (discardingListener) HandleOpened(*wire.Page, service.RouteStatistics) {}
+func (discardingListener) HandlePage(*wire.Page) bool                       { return true }
+func (discardingListener) HandleRouteToken([]byte)                          {}
+func (discardingListener) HandleError(*wire.Error)                          {}
+
+func TestAbandonedReadsLeaveTheQueueOfTransfers(t *testing.T) {
+	const documentCount, documentBytes = 120, 512 << 10
+	for name, abandonRead := range map[string]func(*world.Node, int){
+		"request": func(node *world.Node, index int) { submitRead(node, index, func(*wire.Response) {}) },
+		"session": func(node *world.Node, index int) {
+			opened := getFabric(node).Service().Open(service.OpenOptions{DocumentID: fmt.Sprint(index), ClientID: "viewer"}, discardingListener{})
+			node.Environment().Clock.AfterFunc(service.RequestTimeout, opened.Close)
+		},
+	} {
+		for _, nodeCount := range []int{1, 2} {
+			t.Run(fmt.Sprint(name, nodeCount), func(t *testing.T) {
+				t.Parallel()
+				c := startSlowLinks(t, nodeCount)
+				owner, reader := c.Nodes()[0], c.Nodes()[3]
+				for index := range documentCount + 1 {
+					writeSnapshot(t, c, index, 1, documentBytes)
+				}
+				c.RunFor(time.Minute)
+				sentBytes := owner.SentBytes
+				for index := range documentCount {
+					reader.Do(func() { abandonRead(reader, index) })
+				}
+				c.RunFor(20 * time.Second)
+				isFinished := false
+				reader.Do(func() {
+					retryRequest(reader, func(done func(*wire.Response)) { submitRead(reader, documentCount, done) }, func() { isFinished = true })
+				})
+				require.True(t, c.RunUntil(5*time.Minute, func() bool { return isFinished }))
+				require.Less(t, owner.SentBytes-sentBytes, documentCount*documentBytes*2/3, "the read has waited for the abandoned transfers")
+			})
+		}
+	}
+}
+
+// The queue is between the owner and the site's router, so the gateway gets no content until a transfer's turn.
+func TestBackupReadsWaitBehindTheRouterOfTheirSite(t *testing.T) {
+	const documentCount = 32
+	c := startSlowLinks(t, 2)
+	reader := c.Nodes()[3]
+	for index := range documentCount {
+		writeSnapshot(t, c, index, 1, 1<<20)
+	}
+	c.RunFor(time.Minute)
+	var failures []*wire.Error
+	for index := range documentCount {
+		reader.Do(func() {
+			request := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}
+			getFabric(reader).Maintenance().Cache.ReadForBackup(location.DocumentKey(fmt.Sprint(index)), request, func(response *wire.Response) {
+				failures = append(failures, response.Error)
+			})
+		})
+	}
+	require.True(t, c.RunUntil(5*time.Minute, func() bool { return len(failures) == documentCount }))
+	require.Equal(t, make([]*wire.Error, documentCount), failures)
+}
+
+// The document gets a new snapshot sooner than its transfer gets a turn.
+func TestQueuedReadKeepsItsTurnDespiteNewSnapshots(t *testing.T) {
+	const batchSize, documentBytes, replacedIndex = 60, 512 << 10, 120
+	for _, nodeCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			t.Parallel()
+			c := startSlowLinks(t, nodeCount)
+			reader := c.Nodes()[3]
+			for index := range replacedIndex + 1 {
+				writeSnapshot(t, c, index, 1, documentBytes)
+			}
+			c.RunFor(time.Minute)
+			isFinished := map[int]bool{}
+			startReads := func(firstIndex, readCount int) {
+				for index := firstIndex; index < firstIndex+readCount; index++ {
+					reader.Do(func() {
+						retryRequest(reader, func(done func(*wire.Response)) { submitRead(reader, index, done) }, func() { isFinished[index] = true })
+					})
+				}
+			}
+			startReads(0, batchSize)
+			c.RunFor(time.Second)
+			startReads(replacedIndex, 1)
+			c.AfterFunc(20*time.Second, func() { startReads(batchSize, batchSize) })
+			for seq := uint64(2); !isFinished[replacedIndex]; seq++ {
+				require.Less(t, len(isFinished), batchSize*3/2, "the later reads have overtaken it")
+				writeSnapshot(t, c, replacedIndex, seq, documentBytes)
+				c.RunFor(time.Second)
+			}
 		})
 	}
 }

@@ -40,7 +40,7 @@ func (c *Cache) FindRecentRead(key string, peer *link.Peer) (after uint64, found
 // LoadContent gets a page of committed content from start up to at most endSeq, and calls done in a later event.
 func (c *Cache) LoadContent(key string, start Position, endSeq uint64, done func(*wire.Page, *wire.Error)) {
 	d, page := c.acquireDocument(key), &wire.Page{HistoryId: start.HistoryID, SnapshotIndex: start.SnapshotIndex}
-	d.loadPage(span{start, endSeq}, SmallPage, page, func(failure *wire.Error) {
+	d.loadPage(span{start, endSeq}, SmallPage, page, &Demand{}, func(failure *wire.Error) {
 		done(page, failure)
 		d.release()
 	})

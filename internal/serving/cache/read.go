@@ -26,32 +26,38 @@ var errMissing = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the docum
 
 // Read answers request with a linearizable page. done runs once, in a later event, and may keep the response
 // and its page. The snapshot and the edits are shared with other readers. Only the confirmations have the
-// deadline of request: the read waits for its content as long as that arrives.
-func (c *Cache) Read(key string, request *wire.Request, upstream Upstream, size PageSize, done func(*wire.Response)) {
+// deadline of request: the read waits for its content as long as that arrives, or until its Demand is cancelled.
+func (c *Cache) Read(key string, request *wire.Request, upstream Upstream, size PageSize, done func(*wire.Response)) *Demand {
+	demand := &Demand{}
+	c.startRead(key, request, upstream, size, demand, done)
+	return demand
+}
+
+func (c *Cache) startRead(key string, request *wire.Request, upstream Upstream, size PageSize, demand *Demand, done func(*wire.Response)) {
 	c.statistics.Reads++
 	d := c.acquireDocument(key)
 	d.isForBackup = false
-	d.attemptRead(request, upstream, size, 1, func(response *wire.Response) {
+	d.attemptRead(request, upstream, size, demand, 1, func(response *wire.Response) {
 		done(response)
 		d.release()
 	})
 }
 
-func (d *document) attemptRead(request *wire.Request, upstream Upstream, size PageSize, attemptCount int, done func(*wire.Response)) {
+func (d *document) attemptRead(request *wire.Request, upstream Upstream, size PageSize, demand *Demand, attemptCount int, done func(*wire.Response)) {
 	receivedAt := d.cache.env.Clock.Now() - request.GetElapsed()
 	d.confirmRead(request, upstream, func(response *wire.Response) {
 		if response.Error != nil || hasContent(response.Page) {
 			done(response)
 			return
 		}
-		d.loadPage(getConfirmedSpan(request.GetRead(), response), size, response.Page, func(failure *wire.Error) {
+		d.loadPage(getConfirmedSpan(request.GetRead(), response), size, response.Page, demand, func(failure *wire.Error) {
 			switch {
 			case failure == nil:
 				done(response)
 			case failure == errMissing && attemptCount < maxReadAttempts:
 				next := request.CloneVT()
 				next.SetElapsed(d.cache.env.Clock.Now() - receivedAt)
-				d.attemptRead(next, upstream, size, attemptCount+1, done)
+				d.attemptRead(next, upstream, size, demand, attemptCount+1, done)
 			default:
 				done(&wire.Response{Error: failure})
 			}
@@ -61,20 +67,21 @@ func (d *document) attemptRead(request *wire.Request, upstream Upstream, size Pa
 
 // ReadCommitted is Read for a subscriber that has seen head, and lacks its edits after the seq after.
 // Such a page equals a delayed push, so it needs a confirmation only if a snapshot has replaced the edits.
-func (c *Cache) ReadCommitted(key string, head *wire.Page, after uint64, done func(*wire.Response)) {
-	d, page := c.acquireDocument(key), head.CopyHeader(nil)
-	d.loadPage(span{Position{HistoryID: page.HistoryId, Seq: after}, page.Seq}, SmallPage, page, func(failure *wire.Error) {
+func (c *Cache) ReadCommitted(key string, head *wire.Page, after uint64, done func(*wire.Response)) *Demand {
+	d, page, demand := c.acquireDocument(key), head.CopyHeader(nil), &Demand{}
+	d.loadPage(span{Position{HistoryID: page.HistoryId, Seq: after}, page.Seq}, SmallPage, page, demand, func(failure *wire.Error) {
 		switch failure {
 		case nil:
 			done(&wire.Response{Page: page})
 		case errMissing:
 			request := &wire.Request{HistoryId: page.HistoryId, Operation: &wire.Request_Read{Read: &wire.Read{After: after}}}
-			c.Read(key, request, c.sources.ChooseUpstream(key, wire.Tier_TIER_GATEWAY), SmallPage, done)
+			c.startRead(key, request, c.sources.ChooseUpstream(key, wire.Tier_TIER_GATEWAY), SmallPage, demand, done)
 		default:
 			done(&wire.Response{Error: failure})
 		}
 		d.release()
 	})
+	return demand
 }
 
 // ReadForBackup is Read for a page that a restore can write as one part. A backup reads each document
@@ -111,6 +118,7 @@ type load struct {
 	runs       [][]*wire.Edit
 	pins       pins
 	readers    []func()
+	demands    []*Demand
 
 	isFinished bool
 	edits      []*wire.Edit
@@ -118,7 +126,7 @@ type load struct {
 }
 
 // loadPage adds the first content of needed to page, and calls done in an event of its own.
-func (d *document) loadPage(needed span, size PageSize, page *wire.Page, done func(*wire.Error)) {
+func (d *document) loadPage(needed span, size PageSize, page *wire.Page, demand *Demand, done func(*wire.Error)) {
 	id := loadID{needed, size}
 	l := d.loads[id]
 	if l == nil {
@@ -130,6 +138,7 @@ func (d *document) loadPage(needed span, size PageSize, page *wire.Page, done fu
 		d.loads[id] = l
 		l.gatherContent(nil)
 	}
+	l.demands = append(l.demands, demand)
 	l.readers = append(l.readers, func() {
 		if d.loads[id] == l {
 			delete(d.loads, id)
@@ -149,7 +158,7 @@ func (l *load) gatherContent(failure *wire.Error) {
 		}
 		s := l.document.findSegment(needed.Position)
 		if s == nil || s.missingBytes > 0 {
-			l.document.awaitContent(l.remaining, wire.Tier_TIER_GATEWAY, l.gatherContent)
+			l.document.awaitContent(l.remaining, wire.Tier_TIER_GATEWAY, waiter{l.gatherContent, l.hasDemand})
 			return
 		}
 		l.pins.addSegment(s)
@@ -165,6 +174,10 @@ func (l *load) gatherContent(failure *wire.Error) {
 		l.edits = slices.Clip(slices.Concat(l.runs...))
 	}
 	l.resumeReaders()
+}
+
+func (l *load) hasDemand() bool {
+	return slices.ContainsFunc(l.demands, func(demand *Demand) bool { return !demand.isCancelled })
 }
 
 // addEdits adds those of edits, which are in s, that fit the page, and returns their number.

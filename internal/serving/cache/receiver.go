@@ -27,8 +27,16 @@ type receiver struct {
 	streamID  uint64
 	nextIndex uint32
 	waiting   []arrivedChunk
-	startedAt time.Duration
-	timer     *host.Timer
+	// keepalive is the last chunk, if that was empty. It is answered at the next chunk or at the end of the transfer,
+	// whose refusal thus reaches a sender that has nothing else in flight.
+	keepalive *arrivedChunk
+	// hasContent is set from the first chunk with content.
+	hasContent bool
+	// announcedAt is the time of the response or of the last keepalive.
+	announcedAt time.Duration
+	// demandedAt is when a waiter last had demand.
+	demandedAt time.Duration
+	timer      *host.Timer
 }
 
 type arrivedChunk struct {
@@ -64,7 +72,7 @@ func (t *transfer) acceptStream(sender *link.Peer, streamID uint64) {
 		return
 	}
 	r, clock := &t.receiver, t.document.cache.env.Clock
-	r.sender, r.streamID, r.startedAt = sender, streamID, clock.Now()
+	r.sender, r.streamID, r.announcedAt, r.demandedAt = sender, streamID, clock.Now(), clock.Now()
 	r.timer, t.task.step = clock.AfterFunc(probeInterval, t.checkProgress), t.storeNextChunk
 	t.scheduleChunk()
 }
@@ -81,7 +89,13 @@ func (t *transfer) storeNextChunk() {
 	}
 	arrived := r.waiting[index]
 	r.waiting = slices.Delete(r.waiting, index, index+1)
-	arrived.from.Reply(arrived.message, wire.NewOutcome(t.consumeChunk(arrived.message.GetContentChunk())))
+	if chunk := arrived.message.GetContentChunk(); isKeepalive(chunk) && chunk.StreamId == r.streamID && chunk.Index == r.nextIndex {
+		r.answerKeepalive(nil)
+		r.nextIndex++
+		r.keepalive, r.announcedAt = &arrived, t.document.cache.env.Clock.Now()
+	} else {
+		arrived.from.Reply(arrived.message, wire.NewOutcome(t.consumeChunk(chunk)))
+	}
 	t.scheduleChunk()
 }
 
@@ -98,7 +112,9 @@ func (t *transfer) consumeChunk(chunk *wire.ContentChunk) error {
 	case chunk.IsAborted:
 		t.finish(t.emptyResult)
 	case chunk.Index == r.nextIndex:
+		r.answerKeepalive(nil)
 		r.nextIndex++
+		r.hasContent = true
 		if t.receiveContent(r.sender, chunk.Page, chunk.Fragment); chunk.IsLast {
 			t.finish(cmp.Or(chunk.Error, t.emptyResult))
 		}
@@ -106,12 +122,35 @@ func (t *transfer) consumeChunk(chunk *wire.ContentChunk) error {
 	return nil
 }
 
-// checkProgress counts the chunks of all the sender's streams once this one has had a chunk, because they take turns.
-// A stream that has to wait for others starts with an empty chunk.
+func isKeepalive(chunk *wire.ContentChunk) bool {
+	return !hasContent(chunk.Page) && !chunk.IsLast && !chunk.IsAborted
+}
+
+func (r *receiver) answerKeepalive(err error) {
+	if r.keepalive != nil {
+		r.keepalive.from.Reply(r.keepalive.message, wire.NewOutcome(err))
+		r.keepalive = nil
+	}
+}
+
+// getProgressTime counts the chunks of all the sender's streams once this one has had a chunk, because they take turns.
+// A stream that has to wait for others starts with a keepalive. The result is 0 before the first chunk.
+func (t *transfer) getProgressTime() time.Duration {
+	r := &t.receiver
+	if r.nextIndex == 0 {
+		return 0
+	}
+	return max(r.announcedAt, t.document.cache.getChannel(r.sender).receivedAt)
+}
+
 func (t *transfer) checkProgress() {
 	c, r := t.document.cache, &t.receiver
-	silence := c.env.Clock.Now() - max(r.startedAt, c.getChannel(r.sender).receivedAt)
-	if silence >= timeouts.Request || r.nextIndex == 0 && c.env.Clock.Now()-r.startedAt >= timeouts.Request {
+	if failure := t.checkDemand(); failure != nil {
+		t.finish(failure)
+		return
+	}
+	silence := c.env.Clock.Now() - max(r.announcedAt, t.getProgressTime())
+	if silence >= timeouts.Request {
 		t.finish(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has sent no content for %v", r.sender.Node().Name, timeouts.Request))
 		return
 	}
@@ -123,6 +162,7 @@ func (t *transfer) checkProgress() {
 
 func (r *receiver) close() {
 	r.timer.Stop()
+	r.answerKeepalive(errTransferEnded)
 	for _, arrived := range r.waiting {
 		arrived.from.Reply(arrived.message, wire.NewOutcome(errTransferEnded))
 	}

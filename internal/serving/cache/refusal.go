@@ -15,10 +15,18 @@ type refusal struct {
 }
 
 // ExtendRead returns how much longer a read of key may wait, whose timeout has just ended. That is 0, and counts as a
-// refusal, unless a new snapshot has made the last refusal futile. The read then has timeout from each chunk.
+// refusal, unless a new snapshot has made the last refusal futile. The read then has timeout from each chunk,
+// which includes those that a queued transfer waits behind.
 func (c *Cache) ExtendRead(key string, timeout time.Duration) time.Duration {
 	d, now := c.documents[key], c.env.Clock.Now()
-	if d == nil || d.receivedAt == 0 || now-d.receivedAt >= timeout {
+	if d == nil {
+		return 0
+	}
+	progressAt := d.receivedAt
+	for _, t := range d.transfers {
+		progressAt = max(progressAt, t.getProgressTime())
+	}
+	if progressAt == 0 || now-progressAt >= timeout {
 		return 0
 	}
 	if d.refusal == nil || d.refusal.version == d.version || now-d.refusal.refusedAt > retryPeriod {
@@ -26,5 +34,5 @@ func (c *Cache) ExtendRead(key string, timeout time.Duration) time.Duration {
 		return 0
 	}
 	d.refusal.refusedAt = now
-	return d.receivedAt + timeout - now
+	return progressAt + timeout - now
 }

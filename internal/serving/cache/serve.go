@@ -98,13 +98,13 @@ func (d *document) loadFromReplica(needed span, sizeBytes int, done func(*wire.E
 		done(nil)
 		return
 	}
-	d.awaitContent(needed, wire.Tier_TIER_OWNER, func(failure *wire.Error) {
+	d.awaitContent(needed, wire.Tier_TIER_OWNER, waiter{hasDemand: func() bool { return true }, resume: func(failure *wire.Error) {
 		if failure == nil {
 			d.loadFromReplica(needed, sizeBytes, done)
 		} else {
 			done(failure)
 		}
-	})
+	}})
 }
 
 // addContent puts the cached start of s into response, and starts s for the remainder.

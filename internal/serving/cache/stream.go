@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
@@ -19,6 +20,8 @@ const (
 	// The first activeStreamCount streams to a peer take turns. With more, each would finish later, and the
 	// peer would hold the incomplete content of all.
 	activeStreamCount = 8
+	// keepaliveInterval is the time between the keepalives of a stream that waits for its own node's transfer.
+	keepaliveInterval = time.Second
 	// chunkTimeout is never reached on a link that makes progress. A link that does not fails its calls itself.
 	chunkTimeout = 10 * time.Minute
 )
@@ -35,6 +38,8 @@ type stream struct {
 	nextIndex uint32
 	// isActive is set from the stream's first turn with a chunk.
 	isActive bool
+	// keepaliveTimer is pending while the stream waits for content.
+	keepaliveTimer *host.Timer
 	// pins keeps a snapshot that is partly sent, even if a newer one replaces it.
 	pins       pins
 	failure    *wire.Error
@@ -109,13 +114,21 @@ func (d *document) newStream(recipient *link.Peer, read *wire.Read, response *wi
 
 func (s *stream) start() (streamID uint64) {
 	s.id = s.document.acquire().cache.allocateID()
-	if c := s.document.cache.getChannel(s.recipient); c.hasBacklog() {
-		// An empty chunk overtakes the content of other streams. It tells the recipient that the stream is queued,
-		// and its refusal removes the stream before that uses the link.
-		s.callRecipient(c, &wire.ContentChunk{})
+	s.keepaliveTimer = s.document.cache.env.Clock.NewTimer(func() {
+		s.keepaliveTimer.Reset(keepaliveInterval)
+		s.sendKeepalive()
+	})
+	if s.document.cache.getChannel(s.recipient).hasBacklog() {
+		s.sendKeepalive()
 	}
 	s.enqueue(nil)
 	return s.id
+}
+
+// sendKeepalive sends an empty chunk, which overtakes the content of other streams. It tells the recipient that
+// the stream is waiting, and its refusal removes the stream before that uses the link.
+func (s *stream) sendKeepalive() {
+	s.callRecipient(s.document.cache.getChannel(s.recipient), &wire.ContentChunk{})
 }
 
 // enqueue gives the stream a turn, in which it sends a chunk or waits for content.
@@ -123,6 +136,7 @@ func (s *stream) enqueue(failure *wire.Error) {
 	if s.isFinished {
 		return
 	}
+	s.keepaliveTimer.Stop()
 	s.failure = failure
 	s.pins.replaceAll(s.document.findSegment(s.remaining.Position))
 	c := s.document.cache.getChannel(s.recipient)
@@ -136,7 +150,8 @@ func (s *stream) enqueue(failure *wire.Error) {
 
 func (s *stream) sendChunk(c *channel) {
 	if s.failure == nil && !s.document.isCached(s.remaining.Position) {
-		s.document.awaitContent(s.remaining, s.tier, s.enqueue)
+		s.keepaliveTimer.Reset(keepaliveInterval)
+		s.document.awaitContent(s.remaining, s.tier, waiter{s.enqueue, func() bool { return !s.isFinished }})
 		return
 	}
 	chunk := &wire.ContentChunk{}
@@ -158,11 +173,16 @@ func (s *stream) callRecipient(c *channel, chunk *wire.ContentChunk) {
 	chunk.Index = s.nextIndex
 	s.nextIndex++
 	clock := s.document.cache.env.Clock
-	sizeBytes, sentAt := chunk.SizeVT(), clock.Now()
-	c.unansweredBytes += sizeBytes
+	// The recipient delays its answer to a keepalive, which is therefore outside the window.
+	sizeBytes, sentAt, usesWindow := chunk.SizeVT(), clock.Now(), !isKeepalive(chunk)
+	if usesWindow {
+		c.unansweredBytes += sizeBytes
+	}
 	c.peer.Call(s.newMessage(chunk), chunkTimeout, func(reply *wire.Message, err error) {
 		isAccepted := wire.CheckOutcome(reply, err) == nil
-		c.recordAnswer(sizeBytes, clock.Now()-sentAt, isAccepted)
+		if usesWindow {
+			c.recordAnswer(sizeBytes, clock.Now()-sentAt, isAccepted)
+		}
 		if err != nil {
 			// The recipient may learn of the stream only after the link has reported the loss to it.
 			c.peer.Send(s.newMessage(&wire.ContentChunk{IsAborted: true}))
@@ -183,6 +203,7 @@ func (s *stream) newMessage(chunk *wire.ContentChunk) *wire.Message {
 func (s *stream) finish() {
 	if !s.isFinished {
 		s.isFinished = true
+		s.keepaliveTimer.Stop()
 		s.pins.replaceAll(nil)
 		s.document.release()
 	}

@@ -36,7 +36,7 @@ type transfer struct {
 	emptyResult *wire.Error
 	// pins holds the incomplete segment.
 	pins     pins
-	waiters  []func(*wire.Error)
+	waiters  []waiter
 	task     task
 	receiver receiver
 	// isRequested is set once another node has been asked, which fixes the end of remaining.
@@ -44,8 +44,8 @@ type transfer struct {
 	isFinished  bool
 }
 
-// awaitContent calls resume once, when more of needed may be cached or with the reason why it cannot be.
-func (d *document) awaitContent(needed span, tier wire.Tier, resume func(*wire.Error)) {
+// awaitContent resumes w once, when more of needed may be cached or with the reason why it cannot be.
+func (d *document) awaitContent(needed span, tier wire.Tier, w waiter) {
 	missing, _ := d.skipCached(needed, math.MaxInt)
 	t := d.findTransfer(missing, tier)
 	if t == nil {
@@ -56,7 +56,7 @@ func (d *document) awaitContent(needed span, tier wire.Tier, resume func(*wire.E
 		// Otherwise each round trip would serve only the readers of one confirmation.
 		t.remaining.endSeq = max(t.remaining.endSeq, missing.endSeq)
 	}
-	t.waiters = append(t.waiters, resume)
+	t.waiters = append(t.waiters, w)
 }
 
 // findTransfer returns the transfer that a request of tier for missing waits for, or nil if it needs its own.
@@ -182,8 +182,8 @@ func (t *transfer) storeContent(page *wire.Page, fragment *wire.Fragment) {
 func (t *transfer) resumeWaiters(failure *wire.Error) {
 	waiters := t.waiters
 	t.waiters = nil
-	for _, resume := range waiters {
-		resume(failure)
+	for _, w := range waiters {
+		w.resume(failure)
 	}
 }
 

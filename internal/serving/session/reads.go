@@ -16,7 +16,7 @@ func newReadTimeout() *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document has not reached this site yet")
 }
 
-// readWithDeadline calls done once, by readTimeout. A transfer that takes longer continues, and the client's retry joins it.
+// readWithDeadline calls done once, by readTimeout. A transfer that takes longer continues until its idle timeout, and the client's retry joins it.
 // If new snapshots prevent that, the read waits for as long as chunks arrive.
 func (m *Manager) readWithDeadline(key string, request *wire.Request, done func(*wire.Response)) {
 	isAnswered := false
@@ -27,14 +27,16 @@ func (m *Manager) readWithDeadline(key string, request *wire.Request, done func(
 		}
 	}
 	var timer *host.Timer
+	var demand *cache.Demand
 	timer = m.env.Clock.AfterFunc(max(0, readTimeout-request.GetElapsed()), func() {
 		if extension := m.cache.ExtendRead(key, readTimeout); extension > 0 {
 			timer.Reset(extension)
 		} else {
+			demand.Cancel()
 			answer(&wire.Response{Error: newReadTimeout()})
 		}
 	})
-	m.cache.Read(key, request, m.chooseUpstream(key, wire.Tier_TIER_GATEWAY), cache.LargePage, func(response *wire.Response) {
+	demand = m.cache.Read(key, request, m.chooseUpstream(key, wire.Tier_TIER_GATEWAY), cache.LargePage, func(response *wire.Response) {
 		timer.Stop()
 		answer(response)
 	})

@@ -44,6 +44,8 @@ type session struct {
 	epoch uint64
 	// isReading is set from the start of a read until the next one may start.
 	isReading bool
+	// demand is that of the last read, or nil.
+	demand *cache.Demand
 	// isPaused is set while the listener accepts no page.
 	isPaused bool
 	// readTimer is nil unless the listener has waited for a read since readStartedAt.
@@ -109,7 +111,7 @@ func (s *session) catchUp() {
 	}
 	s.isReading = true
 	if s.phase == phaseOpen {
-		s.feed.manager.cache.ReadCommitted(s.feed.key, s.feed.head, s.cursor, s.handleRead)
+		s.demand = s.feed.manager.cache.ReadCommitted(s.feed.key, s.feed.head, s.cursor, s.handleRead)
 		return
 	}
 	read := &wire.Read{
@@ -124,7 +126,7 @@ func (s *session) catchUp() {
 		request.HistoryId = s.options.HistoryID // Another history refuses the session, so it must not get the flag.
 	}
 	request.SetElapsed(s.feed.manager.env.Clock.Now() - s.readStartedAt)
-	s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, s.handleRead)
+	s.demand = s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, s.handleRead)
 }
 
 // startReadTimer tells the listener if its next page is still deferred or in transfer at readTimeout, of which
@@ -251,6 +253,7 @@ func (s *session) Close() {
 	}
 	s.SetPresence(nil)
 	s.phase = phaseClosed
+	s.demand.Cancel()
 	s.stopReadTimer()
 	s.feed.manager.sessionCount--
 	s.feed.sessions = slices.DeleteFunc(s.feed.sessions, func(other *session) bool { return other == s })
