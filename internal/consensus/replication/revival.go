@@ -12,8 +12,7 @@ import (
 // reports success. Edits that only the lost replicas had are lost with them.
 func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	r := e.LoadGroup(key, request.GroupId)
-	if r == nil || r.ID() != request.ReplicaId || r.log.Last() != (raft.Position{Term: request.LastTerm, Index: request.LastIndex}) ||
-		r.Term() >= request.Term {
+	if r == nil || r.ID() != request.ReplicaId || !r.matchesInspection(request) || r.Term() >= request.Term {
 		return nil, errors.New("the replica has changed since it was inspected")
 	}
 	r.unloadFromMemory()
@@ -47,4 +46,11 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	revived := e.Load(key)
 	revived.AwaitOwner(func() {})
 	return revived, nil
+}
+
+// matchesInspection reports whether the log is the inspected one, or extends it with uncommitted entries of
+// the same term. A leader without a quorum still appends proposals, whereas a commit proves that it has one.
+func (r *Replica) matchesInspection(request *wire.Revive) bool {
+	last := r.log.Last()
+	return last.Term == request.LastTerm && last.Index >= request.LastIndex && r.state.Commit <= request.LastIndex
 }

@@ -418,7 +418,7 @@ type Revive struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	GroupId   uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// The log position that the replica reported. It refuses if that has changed.
+	// The log position that the replica reported. It refuses unless any later entries are uncommitted and of last_term.
 	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Above every term and replica ID that the lost replicas may have used.
