@@ -1,10 +1,14 @@
 package host
 
 import (
+	"errors"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
 )
+
+// ErrTLSRejected is wrapped by the cause of a connection that either end's TLS has rejected, usually for a certificate.
+var ErrTLSRejected = errors.New("rejected by TLS")
 
 // MaxFrameBytes bounds an encoded frame. It holds a snapshot of the largest document.
 const MaxFrameBytes = 144 << 20

@@ -1,8 +1,10 @@
 package link
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -56,6 +58,10 @@ func (m *Manager) removeConnection(c *connection, cause error) {
 	switch {
 	case wasControl:
 		p.refusal = nil
+		if errors.Is(cause, host.ErrTLSRejected) {
+			// The process at the peer's address is not authenticated, but may be the peer.
+			p.refusal, p.refusedAt = cause, m.env.Clock.Now()
+		}
 		p.connections.handleControlLoss(c, wasEstablished, cause)
 	case c.hasUnacknowledgedMessages():
 		p.calls.resetCalls(c)

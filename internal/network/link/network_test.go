@@ -85,6 +85,7 @@ type process struct {
 	endpoints   []*endpoint
 	wakeTimer   *host.Timer
 	isDead      bool
+	rejectsTLS  bool
 	pausedUntil time.Duration
 	holdsCalls  bool
 	lastSyncID  uint64
@@ -192,6 +193,8 @@ func (p *process) Dial(address string) host.ConnectionID {
 	target := n.listeners[address]
 	if target == nil {
 		n.clock.AfterFunc(rtt, e.reportClose)
+	} else if target.rejectsTLS {
+		n.clock.AfterFunc(2*rtt, func() { p.runTurn(func() { p.HandleClose(e.id, host.ErrTLSRejected) }) })
 	} else if !n.isBlocked(p, target) && !n.isBlocked(target, p) {
 		n.clock.AfterFunc(max(2*rtt, target.pausedUntil-startedAt), func() {
 			if e.isClosed || p.isDead {

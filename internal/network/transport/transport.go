@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -219,20 +220,21 @@ func (t *Transport) endConnection(c *connection, err error) {
 	delete(t.connections, c.id)
 	t.mutex.Unlock()
 	if cause := context.Cause(c.ctx); !errors.Is(cause, context.Canceled) {
-		t.warnOnTLSError(c, cause)
+		if isTLSRejection(cause) {
+			t.warnings.Do(func() {
+				t.config.Logger.Warn("TLS handshake with a peer failed", "address", c.socket.RemoteAddr().String(), "error", cause)
+			})
+			cause = fmt.Errorf("%w: %w", host.ErrTLSRejected, cause)
+		}
 		t.config.Admission.Post(admission.Control, func() { t.handler.HandleClose(c.id, cause) })
 	}
 }
 
-// warnOnTLSError logs a certificate that either end rejected, which only an operator can fix.
-func (t *Transport) warnOnTLSError(c *connection, cause error) {
+// isTLSRejection reports whether either end has rejected a certificate, which only an operator can fix.
+func isTLSRejection(cause error) bool {
 	_, isRejected := errors.AsType[*tls.CertificateVerificationError](cause)
 	alert, isOpError := errors.AsType[*net.OpError](cause)
-	if isRejected || isOpError && alert.Op == "remote error" {
-		t.warnings.Do(func() {
-			t.config.Logger.Warn("TLS handshake with a peer failed", "address", c.socket.RemoteAddr().String(), "error", cause)
-		})
-	}
+	return isRejected || isOpError && alert.Op == "remote error"
 }
 
 func (t *Transport) acceptConnections() {

@@ -206,9 +206,11 @@ func TestDialFailures(t *testing.T) {
 	a, foreign := startEndpoint(t, createAuthority(t), "a"), startEndpoint(t, createAuthority(t), "b")
 	a.Dial(foreign.address)
 	require.ErrorContains(t, a.waitForClose(), "unknown authority")
+	require.ErrorIs(t, a.cause, host.ErrTLSRejected)
 	foreign.Shutdown()
 	a.Dial(foreign.address)
 	require.ErrorContains(t, a.waitForClose(), "connection refused")
+	require.NotErrorIs(t, a.cause, host.ErrTLSRejected)
 	require.Zero(t, a.lastID)
 }
 
