@@ -13,7 +13,7 @@ because that is also what the last survivor of a disaster sees.
 
 A second model tester removed a node that had missed an upgrade, and refused every dial because of its wire version. A refusal is an answer too, so
 status now gives its reason, and the removal needs `--force` until a dial fails or 10 s pass without one (`TestNodeThatRefusesEveryConnectionIsNotRemovedAsLost`).
-A process whose TLS handshake fails does not count, because nothing shows that it is that node.
+A [TLS rejection](bug-tls-rejected-node-removed-as-lost.md) counts too.
 
 **Cost.** Status waits for one more failed call if a node is down. `remove --lost` sends one call for each site.
 
