@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // settleDelay lets a gateway handle the end of a connection. A slower machine makes a test weaker, but does not fail it.
@@ -101,5 +102,28 @@ func TestUpdateThatAFullDocumentHasRefusedIsRetriedDuringAnOutage(t *testing.T) 
 	author := f.connectClient()
 	author.sendMessage(yjs.MessageUpdate, offlineEdit)
 	author.closeSocket()
+	f.requireStored(storedEdit, offlineEdit)
+}
+
+// unansweredOpenService neither creates the document for a writer's session nor answers its open.
+type unansweredOpenService struct{ service.Service }
+
+type unansweredListener struct{ service.Listener }
+
+func (unansweredListener) HandleError(*wire.Error) {}
+
+func (s unansweredOpenService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	if options.Editor {
+		options.Editor, listener = false, unansweredListener{listener}
+	}
+	return s.Service.Open(options, listener)
+}
+
+func TestHeldChangeIsStoredInADocumentThatIsCreatedLater(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f = f.startGateway(gateway.Config{Service: unansweredOpenService{f.service}})
+	f.sendAndLeave(yjs.StateVector{1: 3}, offlineEdit)
+	require.Nil(t, f.service.ReadAll(documentID))
+	f.postEdits(storedEdit)
 	f.requireStored(storedEdit, offlineEdit)
 }
