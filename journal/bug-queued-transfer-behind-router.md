@@ -8,6 +8,8 @@
 
 **Fix.** A stream that waits for its own node's transfer sends a keepalive each second. If that transfer fails, the stream ends with its error.
 
+That left one document omitted, with another error. The command's 15 s for retries included the time in the queue, so the first error after a long wait was final. Each attempt of a read now counts for at most 5 s.
+
 **Cost.** One small call each second within the site, for each such stream.
 
-**Test.** `TestBackupReadsWaitBehindTheRouterOfTheirSite` in `internal/node/fabric`.
+**Test.** `TestBackupReadsWaitBehindTheRouterOfTheirSite` in `internal/node/fabric`, and `TestReadIsRepeatedAfterALongTransferFails` in `internal/operations/backup`.

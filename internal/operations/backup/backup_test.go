@@ -49,3 +49,20 @@ func TestLargeDocumentsAreReadWithinTheLimitAndOutlastAnOverload(t *testing.T) {
 		copies.Wait()
 	})
 }
+
+func TestReadIsRepeatedAfterALongTransferFails(t *testing.T) {
+	for failureCount, isSuccessExpected := range map[int]bool{2: true, 4: false} {
+		synctest.Test(t, func(t *testing.T) {
+			callCount := 0
+			cluster := &Cluster{Call: func(context.Context, *wire.MaintenanceCall) (*wire.MaintenanceResult, error) {
+				time.Sleep(2 * retryTimeout)
+				if callCount++; callCount <= failureCount {
+					return &wire.MaintenanceResult{Response: wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the link has failed")}, nil
+				}
+				return &wire.MaintenanceResult{Response: &wire.Response{}}, nil
+			}}
+			_, err := cluster.submitRequest(t.Context(), "", location.DocumentKey("d"), &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}})
+			assert.Equal(t, isSuccessExpected, err == nil, "failureCount %d: %v", failureCount, err)
+		})
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -75,9 +76,14 @@ func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, requ
 	call := &wire.MaintenanceCall{Key: key, EntrySite: entrySite, Operation: &wire.MaintenanceCall_Request{Request: request}}
 	overloadDeadline := time.Now().Add(overloadTimeout)
 	for deadline := time.Now().Add(retryTimeout); ; {
+		startedAt := time.Now()
 		result, err := c.Call(ctx, call)
 		if err != nil {
 			return nil, callError{err}
+		}
+		// A read outlasts its timeout only while its transfer makes progress, and that time is no outage.
+		if transferDuration := time.Since(startedAt) - timeouts.Request; transferDuration > 0 && request.GetRead() != nil {
+			deadline, overloadDeadline = deadline.Add(transferDuration), overloadDeadline.Add(transferDuration)
 		}
 		failure := result.Response.GetError()
 		if failure == nil {
