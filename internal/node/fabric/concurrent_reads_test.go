@@ -20,11 +20,15 @@ import (
 
 const slowLinkBytesPerSecond = 512 << 10
 
-// startSlowLinks returns three neighbouring nodes and distantNodeCount at a distant site, which gets no replicas.
 func startSlowLinks(t *testing.T, distantNodeCount int) *testbed.Cluster {
+	return startWithDistantSite(t, distantNodeCount, slowLinkBytesPerSecond)
+}
+
+// startWithDistantSite returns three neighbouring nodes and distantNodeCount at a distant site, which gets no replicas.
+func startWithDistantSite(t *testing.T, distantNodeCount, bytesPerSecond int) *testbed.Cluster {
 	const siteCount = 4
 	c := testbed.New(testbed.Config{
-		World: world.Config{Seed: 1, BytesPerSecond: slowLinkBytesPerSecond}, Sites: testbed.NewSites(siteCount),
+		World: world.Config{Seed: 1, BytesPerSecond: bytesPerSecond}, Sites: testbed.NewSites(siteCount),
 		SiteRTT: func(a, b int) time.Duration {
 			if max(a, b) == siteCount-1 {
 				return farRTT
@@ -183,6 +187,37 @@ func TestQueuedReadKeepsItsTurnDespiteNewSnapshots(t *testing.T) {
 				writeSnapshot(t, c, replacedIndex, seq, documentBytes)
 				c.RunFor(time.Second)
 			}
+		})
+	}
+}
+
+// The owner's link to the relay is fast, and the relay's link to the reader is slow.
+func TestConcurrentColdReadsFinishThroughARelay(t *testing.T) {
+	for name, load := range map[string]struct{ documentCount, documentBytes int }{
+		"one response for each":    {100, 256 << 10},
+		"three responses for each": {30, 1280 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startWithDistantSite(t, 1, 0)
+			owner, reader := c.Nodes()[0], c.Nodes()[3]
+			for index := range load.documentCount {
+				writeSnapshot(t, c, index, 1, load.documentBytes)
+			}
+			for _, relay := range c.Nodes()[1:3] {
+				relay.Uplink = &world.Uplink{BytesPerSecond: slowLinkBytesPerSecond}
+			}
+			c.Block(func(from, to *world.Node) bool { return from == owner && to == reader || from == reader && to == owner })
+			c.RunFor(time.Minute)
+			finishedCount := 0
+			for index := range load.documentCount {
+				reader.Do(func() {
+					retryRequest(reader, func(done func(*wire.Response)) { submitRead(reader, index, done) }, func() { finishedCount++ })
+				})
+			}
+			transferDuration := time.Duration(load.documentCount*load.documentBytes) * time.Second / slowLinkBytesPerSecond
+			c.RunUntil(3*transferDuration, func() bool { return finishedCount == load.documentCount })
+			require.Equal(t, load.documentCount, finishedCount)
 		})
 	}
 }

@@ -125,7 +125,7 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 			a.dispatchRequest()
 			return
 		}
-		a.sendResponse(response, location.Newest(record, response.Record))
+		a.relayResponse(response, location.Newest(record, response.Record))
 	})
 }
 
