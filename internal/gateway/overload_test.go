@@ -132,3 +132,39 @@ func TestSpilledClientIsAskedOnceToUseAnotherSite(t *testing.T) {
 	require.Len(t, durations, 1)
 	require.GreaterOrEqual(t, durations[0], uint32(60_000))
 }
+
+func TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection(t *testing.T) {
+	const requestCount = 1500
+	f, _ := startGatedGateway(t)
+	s := f.dialSocket()
+	s.sendMessages(openEditor)
+	readUntil(s, (*protocol.ServerMessage).GetOpened)
+	var answers []func()
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetRead() == nil {
+			done(execute())
+		} else {
+			answers = append(answers, func() { done(execute()) })
+		}
+	})
+	defer f.service.Run(func() {
+		for _, answer := range answers {
+			answer()
+		}
+	})
+	for index := range requestCount {
+		s.sendMessages(fmt.Sprintf(`id: %d request { document_id: "stalled" read {} }`, 100+index))
+	}
+	s.sendMessages(formatAppend(1, 1))
+	refusedCount := 0
+	for message := s.readMessage(); message.GetAppendResult() == nil; message = s.readMessage() {
+		if response := message.GetResponse(); response != nil {
+			require.Equal(t, protocol.CodeOverloaded, response.Error.GetCode())
+			require.True(t, response.Error.Retryable)
+			refusedCount++
+		}
+	}
+	var waitingCount int
+	f.service.Run(func() { waitingCount = len(answers) })
+	require.Equal(t, requestCount, refusedCount+waitingCount)
+}

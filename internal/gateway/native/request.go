@@ -19,6 +19,10 @@ const requestBytes = 64 << 10
 // requestMemoryBytes is the memory of a Request until it has its answer.
 const requestMemoryBytes = 2 << 10
 
+var errTooManyRequests = &protocol.Error{
+	Code: protocol.CodeOverloaded, Message: "the connection has too many unanswered appends and requests", Retryable: true, RetryAfterMs: 1000,
+}
+
 func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 	if request.GetStoreYjsUpdate() != nil || request.GetCompactYjsDocument() != nil {
 		return c.handleYjsRequest(id, request)
@@ -38,8 +42,9 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 
 // startRequest refuses the Request with id, or calls start, which must call finish after it has answered.
 func (c *connection) startRequest(id uint32, start func(finish func())) error {
-	if err := c.socket.Acquire(requestBytes); err != nil {
-		return err
+	if !c.socket.TryAcquire(requestBytes) {
+		c.sendResponse(id, &protocol.Response{Error: errTooManyRequests})
+		return c.socket.Context().Err()
 	}
 	if refusal := c.config.Gate.AdmitRequest(admission.Read, requestMemoryBytes); refusal != nil {
 		c.socket.Release(requestBytes)

@@ -21,6 +21,7 @@ const (
 	chargeInterval = 32
 
 	heartbeatInterval = 100 * time.Millisecond
+	maxAcquireDelay   = time.Second
 )
 
 // Acquire waits until the connection may start an operation that holds size bytes, so that one client
@@ -33,6 +34,21 @@ func (c *Conn) AcquireWithContext(ctx context.Context, size int) (err error) {
 		c.waitWithHeartbeat(func() { err = c.unfinished.Acquire(ctx, weight) })
 	}
 	return err
+}
+
+// TryAcquire is Acquire for an operation that can be refused, and reports whether it may start. Consecutive calls wait
+// for maxAcquireDelay in total, so that they do not stop the input behind them. Only the reading goroutine may call it.
+func (c *Conn) TryAcquire(size int) bool {
+	if c.unfinished.TryAcquire(getWeight(size)) {
+		c.acquireDeadline = time.Time{}
+		return true
+	}
+	if c.acquireDeadline.IsZero() {
+		c.acquireDeadline = time.Now().Add(maxAcquireDelay)
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, c.acquireDeadline)
+	defer cancel()
+	return ctx.Err() == nil && c.AcquireWithContext(ctx, size) == nil
 }
 
 // Release ends an operation for which Acquire(size) succeeded. It is required after Close too.

@@ -47,8 +47,10 @@ type Conn struct {
 	// endedCount counts the ends of the input and of the output.
 	endedCount atomic.Int32
 
-	unfinished   *semaphore.Weighted
-	sessionCount atomic.Int64
+	unfinished *semaphore.Weighted
+	// acquireDeadline ends the waits of TryAcquire. It is zero if the last call did not have to wait.
+	acquireDeadline time.Time
+	sessionCount    atomic.Int64
 	// messageMemory is nil unless the last message was large.
 	messageMemory atomic.Pointer[capacity.Reservation]
 
