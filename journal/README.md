@@ -127,6 +127,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 Each file says who found a bug, how it showed, its cause, its fix and its test. The [README](../README.md#known-issues) lists those that are open.
 
 - [A resumed node applied a large edit that its client had abandoned](bug-abandoned-large-body.md)
+- [Reads whose clients had left blocked later reads](bug-abandoned-reads.md)
 - [A Yjs upload was stored long after its token had expired](bug-announced-upload-outlives-token.md)
 - [A second provider of a Y.Doc had no visible cursor](bug-awareness-clock-restarts.md)
 - [A stored Yjs update with reused IDs was deleted or garbled in the background](bug-background-yjs-id-conflict.md)
@@ -163,14 +164,17 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit that the first release stored was applied again under the next user](bug-first-release-edit-applied-twice.md)
 - [A revival by the first release did not supersede a longer log](bug-first-release-revival-lowers-index.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
+- [A node that could not start still raised the disk format](bug-format-raised-before-lock.md)
 - [A node with a full disk stayed down after space was freed](bug-full-disk-stays-full.md)
 - [A full document refused a deletion by PATCH](bug-full-document-refuses-patch-deletion.md)
+- [The library's own copies filled localStorage, and the next edit was lost](bug-full-local-storage.md)
 - [A full Yjs document was closed for lack of memory, and its test allowed that](bug-full-yjs-document-memory-refusal.md)
 - [A failed write left a gap in the browser's store](bug-gap-after-failed-store-write.md)
 - [A session reported a real gap as an outage for ever](bug-gap-reported-as-outage.md)
 - [The Go library reported an applied edit as refused](bug-go-refusal-of-applied-edit.md)
 - [An HTTP request in a callback of the Go library never left a silent node](bug-go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bug-handshake-slots.md)
+- [A held y-websocket change was discarded while an earlier one was being retried](bug-held-yjs-update-discarded-behind-retried-one.md)
 - [A held y-websocket change was discarded during an outage](bug-held-yjs-update-lost-in-outage.md)
 - [An idle HTTP client was told to start again](bug-idle-http-client-gets-gap.md)
 - [A report drew an infinite latency as 10 or 100 ms](bug-infinite-latency-in-chart.md)
@@ -185,6 +189,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A restore of large documents stalled in an idle cluster](bug-large-restore-stalls.md)
 - [A restarted last survivor refused `remove --lost` with advice that could not work](bug-last-survivor-wrong-advice.md)
 - [A burst of cold reads got its first bytes after 8 to 14 s](bug-late-cold-reads.md)
+- [A compaction or a Yjs update was answered after 6 to 9 s](bug-late-yjs-request.md)
 - [Deleting a lost document left its bytes on former holders](bug-lost-document-not-erased.md)
 - [The search for overwritten map values stalled a room and exhausted a node's memory](bug-map-search-stalls-room-and-node.md)
 - [The answers to a move were not final](bug-move-answers.md)
@@ -193,21 +198,26 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit from a page that never connected was reported as expired](bug-offline-edit-reported-expired.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bug-offline-reload-shows-old-draft.md)
 - [A tab with the first release erased newer stored edits](bug-old-tab-erases-stored-edits.md)
+- [An old tombstone hid a document of a later generation](bug-old-tombstone-hides-document.md)
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
 - [A replacement was accepted behind a pending Yjs update](bug-pending-yjs-element-counts-as-dependency.md)
 - [Presence above 16 MiB was dropped without a refusal](bug-presence-overflow.md)
 - [In a full document, the provider's deletion overtook a waiting paste](bug-provider-deletion-overtakes.md)
+- [Queued reads never finished if their documents got new snapshots](bug-queued-read-of-replaced-snapshot.md)
+- [A backup omitted documents at a site with two nodes](bug-queued-transfer-behind-router.md)
 - [A y-websocket client that reconnected lost the cursors of idle providers](bug-reconnect-hides-provider-cursors.md)
 - [A refresh could add a subject to a session](bug-refresh-adds-subject.md)
 - [A refused HTTP append created its document](bug-refused-http-append-creates-document.md)
 - [A fenced or older snapshot changed a Yjs document](bug-refused-snapshot-changes-document.md)
 - [One refused stored edit ended every later session](bug-refused-stored-edit-ends-sessions.md)
+- [Concurrent cold reads through a relay never finished](bug-relayed-read-collapse.md)
 - [`remove --wait` never ended at a node of the removed site](bug-remove-wait-never-ends.md)
 - [A removed authority kept its connections](bug-removed-authority.md)
 - [The documented renewal of a certificate broke HTTPS](bug-renewal-loses-hosts.md)
 - [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
+- [Waiting requests stopped the edits of their connection](bug-requests-stop-connection.md)
 - [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
 - [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
@@ -216,6 +226,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Disks that returned after a revival gave a document two owners](bug-returned-disks-give-two-owners.md)
 - [Text in a reloaded subdocument was called saved and never stored](bug-reused-yjs-ids.md)
 - [`bivane revive` omitted documents and reported success](bug-revive-omits-documents.md)
+- [`bivane revive` could not revive a group whose survivor still led it](bug-revive-refused-by-growing-log.md)
 - [A revived home shard never learned of the creations and moves that it had missed](bug-revived-shard-misses-documents.md)
 - [The overlay formed two rings that never merged](bug-rings-that-never-merge.md)
 - [One broken link let `remove --lost` remove a running node](bug-running-node-removed-as-lost.md)
@@ -244,9 +255,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Stored typing was never sent between an undone paste and a paste that does not fit](bug-stored-yjs-updates-behind-undone-paste.md)
 - [Stored Yjs updates deleted saved text when their dependency was lost](bug-stored-yjs-updates-without-dependency.md)
 - [A subject's new edit was acknowledged as another writer's retry](bug-subject-edit-taken-for-shared-edit.md)
+- [A returning disk's deletion erased a revived document](bug-superseded-deletion-erases-revived-document.md)
 - [A home shard's former voters served beside its revival](bug-superseded-home-shard-serves.md)
 - [A synced y-websocket client stayed behind](bug-synced-client-stays-behind.md)
 - [A terminal error of getToken was ignored at a refresh](bug-terminal-token-error-ignored.md)
+- [`remove --lost` removed a running node whose certificate was rejected](bug-tls-rejected-node-removed-as-lost.md)
 - [A trimmed window acknowledged other bytes](bug-trimmed-window-acks-other-bytes.md)
 - [The TypeScript library took already_applied as proof for other bytes](bug-typescript-already-applied-without-proof.md)
 - [The TypeScript library reported an applied edit as refused](bug-typescript-applied-edit-reported-refused.md)
