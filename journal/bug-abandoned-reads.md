@@ -12,4 +12,4 @@ The receiver delays its answer to a stream's keepalive until the next chunk or t
 
 **Cost.** A client that retries more than 5 s after a refusal loses its turn in the queue. The up to eight transfers that have begun still delay others for a minute, or two behind a router.
 
-**Test.** `TestAbandonedReadsLeaveTheQueueOfTransfers` in `internal/node/fabric`.
+**Test.** `TestAbandonedReadsLeaveTheQueueOfTransfers` in `internal/node/fabric`. `TestReadIsNotDelayedByAbandonedActiveTransfers` is expected to fail.

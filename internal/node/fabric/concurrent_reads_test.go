@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/baseline"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -220,4 +222,31 @@ func TestConcurrentColdReadsFinishThroughARelay(t *testing.T) {
 			require.Equal(t, load.documentCount, finishedCount)
 		})
 	}
+}
+
+// The transfers that have begun continue for a minute without a reader, and take all the turns.
+func TestReadIsNotDelayedByAbandonedActiveTransfers(t *testing.T) {
+	const documentCount = 16
+	c := startWithDistantSite(t, 1, 0)
+	owner, reader := c.Nodes()[0], c.Nodes()[3]
+	for index := range documentCount {
+		writeSnapshot(t, c, index, 1, 12<<20)
+	}
+	writeSnapshot(t, c, documentCount, 1, 64<<10)
+	c.RunFor(time.Minute)
+	owner.Uplink = &world.Uplink{BytesPerSecond: 2 * slowLinkBytesPerSecond}
+	for index := range documentCount {
+		reader.Do(func() { submitRead(reader, index, func(*wire.Response) {}) })
+	}
+	c.RunFor(15 * time.Second)
+	isFinished := false
+	reader.Do(func() {
+		retryRequest(reader, func(done func(*wire.Response)) { submitRead(reader, documentCount, done) }, func() { isFinished = true })
+	})
+	var symptom error
+	if !c.RunUntil(20*time.Second, func() bool { return isFinished }) {
+		symptom = errors.New("a read of 64 KiB has no page after 20 s, although no other read is waiting")
+	}
+	require.True(t, c.RunUntil(2*time.Minute, func() bool { return isFinished }))
+	knownbug.ExpectFailure(t, symptom)
 }
