@@ -9,6 +9,9 @@
 **Fix.** The steps, and the waits for memory between them, share the request's deadline (`yjsocket/deadline.go`). No step starts after the answer.
 An update is also no longer appended if its client has left since the read.
 
+A second model tester found that this collapsed a burst of compactions on one core: each finished its work after 3 s, and its write was refused. 100 took 37 s instead of 13.
+A write is now sent late if the node itself has spent 1.5 s on the request, and the same burst takes 10 s, with answers after up to 6.4 s (`TestFinishedWorkOfABusyNodeIsNotDiscardedAtTheDeadline`).
+
 **Cost.** No step starts after 3 s. A node that always needs that long to read a document now refuses these requests, where it used to answer late.
 If two round trips exceed the deadline, a `PATCH` or a compaction succeeds only when it is repeated, and a Yjs snapshot may never succeed at that node.
 

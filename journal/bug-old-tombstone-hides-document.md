@@ -13,6 +13,7 @@ answered `deleted` for all of them, and refused their replicas. In the simulator
 - A router reads the home shard before it answers `deleted`, and follows a later generation. Without a result in 2.5 s the tombstone stands,
   unless the shard has ever been revived: the answer is then `unavailable`.
 
-**Cost.** A `deleted` answer takes one read of the home shard, which concurrent requests for the document share.
+**Cost.** A `deleted` answer takes one read of the home shard, which concurrent requests for the document share. While that shard has no quorum,
+each such answer waits 2.5 s, and a model tester saw open sessions end 5 to 7 s after the deletion instead of 0.7 s.
 
 **Tests.** `TestDeletionOnAReturningDiskDoesNotHideADocumentCreatedAfterAShardRevival`, `TestCachedDeletionDoesNotHideARevivedDocument`.

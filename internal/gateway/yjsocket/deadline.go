@@ -24,7 +24,9 @@ type deadlineKey struct{}
 // sharedDeadline belongs to the goroutine of one client's request.
 type sharedDeadline struct {
 	receivedAt time.Time
-	isDisabled bool
+	// submittedDuration is the part of the time since then that it has waited for the fabric.
+	submittedDuration time.Duration
+	isDisabled        bool
 }
 
 // attachDeadline returns the context of a client's request with a body of bodyBytes.
@@ -50,10 +52,18 @@ func disableDeadline(ctx context.Context) {
 // applyDeadline deducts the time of the earlier steps from request. It refuses a request that the mailbox
 // would report as overloaded for that time alone.
 func applyDeadline(ctx context.Context, request *wire.Request) *protocol.Error {
-	if deadline := getDeadline(ctx); deadline != nil {
-		if request.SetElapsed(time.Since(deadline.receivedAt)); request.GetElapsed() >= mailbox.MaxWait {
-			return errDeadlineExceeded
-		}
+	deadline := getDeadline(ctx)
+	if deadline == nil {
+		return nil
+	}
+	elapsed := time.Since(deadline.receivedAt)
+	if request.GetRead() == nil && elapsed-deadline.submittedDuration >= mailbox.MaxWait/2 {
+		// The node is short of CPU time, and the retry of a refused write would repeat all of the finished work.
+		deadline.isDisabled = true
+		return nil
+	}
+	if request.SetElapsed(elapsed); request.GetElapsed() >= mailbox.MaxWait {
+		return errDeadlineExceeded
 	}
 	return nil
 }

@@ -130,3 +130,17 @@ func TestUpdateIsNotAppendedAfterItsClientHasLeft(t *testing.T) {
 		require.True(t, failure.GetRetryable())
 	}
 }
+
+func TestFinishedWorkOfABusyNodeIsNotDiscardedAtTheDeadline(t *testing.T) {
+	const stepDuration = 1600 * time.Millisecond
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit)
+	f.service.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		response := execute()
+		time.AfterFunc(stepDuration, func() { done(response) })
+	})
+	handler := yjsocket.New(yjsocket.Config{Service: f.service, Gate: capacitytest.NewLoop().Gate, Registerer: prometheus.NewRegistry()})
+	// The node has spent stepDuration on the request, and its read takes as long again.
+	_, failure := handler.StoreUpdate(t.Context(), httpapi.Target{DocumentID: documentID, ReceivedAt: time.Now().Add(-stepDuration)}, offlineEdit)
+	require.Nil(t, failure)
+}

@@ -220,6 +220,9 @@ func (h *Handler) submitRequest(ctx context.Context, documentID string, request 
 	if failure := applyDeadline(ctx, request); failure != nil {
 		return nil, failure
 	}
+	if deadline := getDeadline(ctx); deadline != nil {
+		defer func(submittedAt time.Time) { deadline.submittedDuration += time.Since(submittedAt) }(time.Now())
+	}
 	responses := make(chan *wire.Response, 1)
 	h.config.Service.Submit(documentID, request, func(response *wire.Response) { responses <- response })
 	select {
