@@ -10,4 +10,7 @@
 
 **Cost.** A refused page has crossed the link from the owner to the relay in vain. Such reads have no order, so one can be refused several times.
 
+**Still open.** A second model tester showed that four reads never finish through a link of 1 Mbit/s, where one page of 512 KiB takes nearly the whole deadline. A smaller
+fixed page would only lower that rate, and cost round trips on every relayed read. A page size that adapts to the relay's link was not built. `TestColdReadsFinishThroughAVerySlowRelay` is expected to fail.
+
 **Test.** `TestConcurrentColdReadsFinishThroughARelay` in `internal/node/fabric`.

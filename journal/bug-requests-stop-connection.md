@@ -8,6 +8,8 @@
 
 **Fix.** Once the node has waited 1 s for that limit, it refuses the requests above it with `overloaded`. The ack now takes 1 s. A burst of 3,000 reads of healthy documents still gets no refusal.
 
-**Cost.** A request can now be refused because of its own connection's large appends or slow downloads. The client repeats it.
+A second model tester showed that edits above 1.5 KB still waited, because the requests had taken the rest of their shared 32 MiB. Requests now have a budget of their own.
+
+**Cost.** A request can now be refused because of its own connection's slow downloads. The client repeats it.
 
 **Test.** `TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection` in `internal/gateway`.

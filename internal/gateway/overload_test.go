@@ -155,7 +155,7 @@ func TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection(t *testing.T) {
 	for index := range requestCount {
 		s.sendMessages(fmt.Sprintf(`id: %d request { document_id: "stalled" read {} }`, 100+index))
 	}
-	s.sendMessages(formatAppend(1, 1))
+	s.sendMessages(formatAppend(1, 40_000))
 	refusedCount := 0
 	for message := s.readMessage(); message.GetAppendResult() == nil; message = s.readMessage() {
 		if response := message.GetResponse(); response != nil {

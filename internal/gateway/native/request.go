@@ -20,7 +20,7 @@ const requestBytes = 64 << 10
 const requestMemoryBytes = 2 << 10
 
 var errTooManyRequests = &protocol.Error{
-	Code: protocol.CodeOverloaded, Message: "the connection has too many unanswered appends and requests", Retryable: true, RetryAfterMs: 1000,
+	Code: protocol.CodeOverloaded, Message: "the connection has too many unanswered requests", Retryable: true, RetryAfterMs: 1000,
 }
 
 func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
@@ -42,18 +42,18 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 
 // startRequest refuses the Request with id, or calls start, which must call finish after it has answered.
 func (c *connection) startRequest(id uint32, start func(finish func())) error {
-	if !c.socket.TryAcquire(requestBytes) {
+	if !c.socket.AcquireRequest(requestBytes) {
 		c.sendResponse(id, &protocol.Response{Error: errTooManyRequests})
 		return c.socket.Context().Err()
 	}
 	if refusal := c.config.Gate.AdmitRequest(admission.Read, requestMemoryBytes); refusal != nil {
-		c.socket.Release(requestBytes)
+		c.socket.ReleaseRequest(requestBytes)
 		c.sendResponse(id, &protocol.Response{Error: refusal})
 		return nil
 	}
 	c.busy.awaitedCount.Add(1)
 	start(func() {
-		c.socket.Release(requestBytes)
+		c.socket.ReleaseRequest(requestBytes)
 		c.config.Gate.Release(admission.Read, requestMemoryBytes)
 		c.busy.awaitedCount.Add(-1)
 	})

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxUnfinishedBytes bounds one connection's operations in progress. Each also counts
+	// maxUnfinishedBytes bounds one connection's operations in progress, and separately its requests. Each also counts
 	// capacity.OperationBytes, which allows 65,536 small ones.
 	maxUnfinishedBytes = 32 << 20
 
@@ -36,10 +36,11 @@ func (c *Conn) AcquireWithContext(ctx context.Context, size int) (err error) {
 	return err
 }
 
-// TryAcquire is Acquire for an operation that can be refused, and reports whether it may start. Consecutive calls wait
-// for maxAcquireDelay in total, so that they do not stop the input behind them. Only the reading goroutine may call it.
-func (c *Conn) TryAcquire(size int) bool {
-	if c.unfinished.TryAcquire(getWeight(size)) {
+// AcquireRequest is Acquire for an operation that can be refused, and reports whether it may start. So that requests
+// do not stop the input behind them, they have a budget of their own, and consecutive calls wait for maxAcquireDelay
+// in total. Only the reading goroutine may call it.
+func (c *Conn) AcquireRequest(size int) (isAcquired bool) {
+	if c.requests.TryAcquire(getWeight(size)) {
 		c.acquireDeadline = time.Time{}
 		return true
 	}
@@ -48,8 +49,14 @@ func (c *Conn) TryAcquire(size int) bool {
 	}
 	ctx, cancel := context.WithDeadline(c.ctx, c.acquireDeadline)
 	defer cancel()
-	return ctx.Err() == nil && c.AcquireWithContext(ctx, size) == nil
+	if ctx.Err() == nil {
+		c.waitWithHeartbeat(func() { isAcquired = c.requests.Acquire(ctx, getWeight(size)) == nil })
+	}
+	return isAcquired
 }
+
+// ReleaseRequest is Release for AcquireRequest.
+func (c *Conn) ReleaseRequest(size int) { c.requests.Release(getWeight(size)) }
 
 // Release ends an operation for which Acquire(size) succeeded. It is required after Close too.
 func (c *Conn) Release(size int) { c.unfinished.Release(getWeight(size)) }

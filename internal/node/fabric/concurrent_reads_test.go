@@ -201,27 +201,41 @@ func TestConcurrentColdReadsFinishThroughARelay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startWithDistantSite(t, 1, 0)
-			owner, reader := c.Nodes()[0], c.Nodes()[3]
-			for index := range load.documentCount {
-				writeSnapshot(t, c, index, 1, load.documentBytes)
-			}
-			for _, relay := range c.Nodes()[1:3] {
-				relay.Uplink = &world.Uplink{BytesPerSecond: slowLinkBytesPerSecond}
-			}
-			c.Block(func(from, to *world.Node) bool { return from == owner && to == reader || from == reader && to == owner })
-			c.RunFor(time.Minute)
-			finishedCount := 0
-			for index := range load.documentCount {
-				reader.Do(func() {
-					retryRequest(reader, func(done func(*wire.Response)) { submitRead(reader, index, done) }, func() { finishedCount++ })
-				})
-			}
-			transferDuration := time.Duration(load.documentCount*load.documentBytes) * time.Second / slowLinkBytesPerSecond
-			c.RunUntil(3*transferDuration, func() bool { return finishedCount == load.documentCount })
-			require.Equal(t, load.documentCount, finishedCount)
+			require.Equal(t, load.documentCount, readThroughRelay(t, load.documentCount, load.documentBytes, slowLinkBytesPerSecond))
 		})
 	}
+}
+
+// readThroughRelay returns how many reads finish in three times the duration of their data on the relay's link.
+func readThroughRelay(t *testing.T, documentCount, documentBytes, bytesPerSecond int) (finishedCount int) {
+	c := startWithDistantSite(t, 1, 0)
+	owner, reader := c.Nodes()[0], c.Nodes()[3]
+	for index := range documentCount {
+		writeSnapshot(t, c, index, 1, documentBytes)
+	}
+	for _, relay := range c.Nodes()[1:3] {
+		relay.Uplink = &world.Uplink{BytesPerSecond: bytesPerSecond}
+	}
+	c.Block(func(from, to *world.Node) bool { return from == owner && to == reader || from == reader && to == owner })
+	c.RunFor(time.Minute)
+	for index := range documentCount {
+		reader.Do(func() {
+			retryRequest(reader, func(done func(*wire.Response)) { submitRead(reader, index, done) }, func() { finishedCount++ })
+		})
+	}
+	transferDuration := time.Duration(documentCount*documentBytes) * time.Second / time.Duration(bytesPerSecond)
+	c.RunUntil(3*transferDuration, func() bool { return finishedCount == documentCount })
+	return finishedCount
+}
+
+func TestColdReadsFinishThroughAVerySlowRelay(t *testing.T) {
+	t.Parallel()
+	const documentCount = 4
+	var symptom error
+	if finishedCount := readThroughRelay(t, documentCount, 600<<10, 1e6/8); finishedCount < documentCount {
+		symptom = fmt.Errorf("%d of %d reads have finished", finishedCount, documentCount)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
 // The transfers that have begun continue for a minute without a reader, and take all the turns.
