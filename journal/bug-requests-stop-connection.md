@@ -6,10 +6,13 @@
 
 **Cause.** A connection may have 508 unanswered requests, and the node then stopped reading it. Each batch of 508 waited for its own timeout, and everything behind it waited too.
 
-**Fix.** Once the node has waited 1 s for that limit, it refuses the requests above it with `overloaded`. The ack now takes 1 s. A burst of 3,000 reads of healthy documents still gets no refusal.
+**Fix.** Requests beyond 508 wait in order without stopping the reader, and no longer count toward the budget of appends. Beyond 8,192 they get `overloaded`.
 
-A second model tester showed that edits above 1.5 KB still waited, because the requests had taken the rest of their shared 32 MiB. Requests now have a budget of their own.
+The first fix refused them after 1 s. A second model tester showed that edits above 1.5 KB still waited for the shared budget. And a refused request lost its turn, so behind 600 waiting
+reads, one of a healthy document took up to 35 s instead of 5.
 
-**Cost.** A request can now be refused because of its own connection's slow downloads. The client repeats it.
+**Cost.** 6 KB of the memory budget for each waiting request.
 
-**Test.** `TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection` in `internal/gateway`.
+**Still open.** A waiting request's deadline starts with its turn, so it can be answered after 5 s. Refusing it at that time is what starved the healthy reads.
+
+**Test.** `TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection` in `internal/gateway`. `TestRequestBehindHundredsOfOthersIsAnsweredWithinTheRequestTimeout` is expected to fail.

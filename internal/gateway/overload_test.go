@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 func startGatedGateway(t *testing.T) (*fixture, *capacitytest.Loop) {
@@ -133,38 +136,66 @@ func TestSpilledClientIsAskedOnceToUseAnotherSite(t *testing.T) {
 	require.GreaterOrEqual(t, durations[0], uint32(60_000))
 }
 
+// sendStalledReads sends requestCount reads that the fabric answers only once the returned function has been called.
+func sendStalledReads(f *fixture, s *testSocket, requestCount int) (resume func()) {
+	var answers []func()
+	f.service.SetInterceptor(func(documentID string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if documentID != "stalled" {
+			done(execute())
+		} else {
+			answers = append(answers, func() { done(execute()) })
+		}
+	})
+	for index := range requestCount {
+		s.sendMessages(fmt.Sprintf(`id: %d request { document_id: "stalled" read {} }`, 100+index))
+	}
+	return func() {
+		f.service.SetInterceptor(nil)
+		f.service.Run(func() {
+			for _, answer := range answers {
+				answer()
+			}
+		})
+	}
+}
+
 func TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection(t *testing.T) {
 	const requestCount = 1500
 	f, _ := startGatedGateway(t)
 	s := f.dialSocket()
 	s.sendMessages(openEditor)
 	readUntil(s, (*protocol.ServerMessage).GetOpened)
-	var answers []func()
-	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		if request.GetRead() == nil {
-			done(execute())
-		} else {
-			answers = append(answers, func() { done(execute()) })
-		}
-	})
-	defer f.service.Run(func() {
-		for _, answer := range answers {
-			answer()
-		}
-	})
-	for index := range requestCount {
-		s.sendMessages(fmt.Sprintf(`id: %d request { document_id: "stalled" read {} }`, 100+index))
-	}
+	resume := sendStalledReads(f, s, requestCount)
 	s.sendMessages(formatAppend(1, 40_000))
-	refusedCount := 0
 	for message := s.readMessage(); message.GetAppendResult() == nil; message = s.readMessage() {
-		if response := message.GetResponse(); response != nil {
-			require.Equal(t, protocol.CodeOverloaded, response.Error.GetCode())
-			require.True(t, response.Error.Retryable)
-			refusedCount++
+		require.Nil(t, message.GetResponse(), "a refused request would lose its turn")
+	}
+	resume()
+	for range requestCount {
+		require.Equal(t, protocol.CodeNotFound, readUntil(s, (*protocol.ServerMessage).GetResponse).Error.GetCode())
+	}
+}
+
+func TestRequestBehindHundredsOfOthersIsAnsweredWithinTheRequestTimeout(t *testing.T) {
+	const requestCount = 600
+	f, _ := startGatedGateway(t)
+	s := f.dialSocket()
+	resume := sendStalledReads(f, s, requestCount)
+	s.sendMessages(`id: 9000 request { document_id: "healthy" read {} }`)
+	var isLate atomic.Bool
+	time.AfterFunc(service.RequestTimeout, func() {
+		isLate.Store(true)
+		resume()
+	})
+	var symptom error
+	for range requestCount + 1 {
+		message := s.readMessage()
+		for message.GetResponse() == nil {
+			message = s.readMessage()
+		}
+		if message.Id == 9000 && isLate.Load() {
+			symptom = fmt.Errorf("the request has had no answer for %v", service.RequestTimeout)
 		}
 	}
-	var waitingCount int
-	f.service.Run(func() { waitingCount = len(answers) })
-	require.Equal(t, requestCount, refusedCount+waitingCount)
+	knownbug.ExpectFailure(t, symptom)
 }

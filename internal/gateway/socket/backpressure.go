@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxUnfinishedBytes bounds one connection's operations in progress, and separately its requests. Each also counts
+	// maxUnfinishedBytes bounds one connection's operations in progress. Each also counts
 	// capacity.OperationBytes, which allows 65,536 small ones.
 	maxUnfinishedBytes = 32 << 20
 
@@ -21,7 +21,6 @@ const (
 	chargeInterval = 32
 
 	heartbeatInterval = 100 * time.Millisecond
-	maxAcquireDelay   = time.Second
 )
 
 // Acquire waits until the connection may start an operation that holds size bytes, so that one client
@@ -36,28 +35,6 @@ func (c *Conn) AcquireWithContext(ctx context.Context, size int) (err error) {
 	return err
 }
 
-// AcquireRequest is Acquire for an operation that can be refused, and reports whether it may start. So that requests
-// do not stop the input behind them, they have a budget of their own, and consecutive calls wait for maxAcquireDelay
-// in total. Only the reading goroutine may call it.
-func (c *Conn) AcquireRequest(size int) (isAcquired bool) {
-	if c.requests.TryAcquire(getWeight(size)) {
-		c.acquireDeadline = time.Time{}
-		return true
-	}
-	if c.acquireDeadline.IsZero() {
-		c.acquireDeadline = time.Now().Add(maxAcquireDelay)
-	}
-	ctx, cancel := context.WithDeadline(c.ctx, c.acquireDeadline)
-	defer cancel()
-	if ctx.Err() == nil {
-		c.waitWithHeartbeat(func() { isAcquired = c.requests.Acquire(ctx, getWeight(size)) == nil })
-	}
-	return isAcquired
-}
-
-// ReleaseRequest is Release for AcquireRequest.
-func (c *Conn) ReleaseRequest(size int) { c.requests.Release(getWeight(size)) }
-
 // Release ends an operation for which Acquire(size) succeeded. It is required after Close too.
 func (c *Conn) Release(size int) { c.unfinished.Release(getWeight(size)) }
 
@@ -68,14 +45,20 @@ func (c *Conn) IsCongested() bool { return c.getDrainSignal() != nil }
 
 // WaitForDrain returns when the connection is not congested, or is closed.
 func (c *Conn) WaitForDrain() {
-	if drained := c.getDrainSignal(); drained != nil {
-		c.waitWithHeartbeat(func() {
-			select {
-			case <-drained:
-			case <-c.ctx.Done():
-			}
-		})
+	if c.IsCongested() {
+		c.waitWithHeartbeat(func() { _ = c.WaitForOutput() }) // The next read reports a closed connection.
 	}
+}
+
+// WaitForOutput is WaitForDrain for other goroutines than the Receiver's. It fails if the connection is closed.
+func (c *Conn) WaitForOutput() error {
+	if drained := c.getDrainSignal(); drained != nil {
+		select {
+		case <-drained:
+		case <-c.ctx.Done():
+		}
+	}
+	return c.ctx.Err()
 }
 
 func (c *Conn) getDrainSignal() <-chan struct{} {

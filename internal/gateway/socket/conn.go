@@ -47,10 +47,8 @@ type Conn struct {
 	// endedCount counts the ends of the input and of the output.
 	endedCount atomic.Int32
 
-	unfinished, requests *semaphore.Weighted
-	// acquireDeadline ends the waits of AcquireRequest. It is zero if the last call did not have to wait.
-	acquireDeadline time.Time
-	sessionCount    atomic.Int64
+	unfinished   *semaphore.Weighted
+	sessionCount atomic.Int64
 	// messageMemory is nil unless the last message was large.
 	messageMemory atomic.Pointer[capacity.Reservation]
 
@@ -83,7 +81,6 @@ type Conn struct {
 // newConn takes over stream, from which early has already been read.
 func newConn(hub *Hub, stream net.Conn, early []byte, options Options) (c *Conn, err error) {
 	c = &Conn{hub: hub, stream: stream, output: getBacklogConn(stream), options: options, unfinished: semaphore.NewWeighted(maxUnfinishedBytes)}
-	c.requests = semaphore.NewWeighted(maxUnfinishedBytes)
 	c.output.endHTTP()
 	c.reader.early, c.onControlFrame = early, c.handleControlFrame
 	c.reader.heardAt.Store(int64(hub.getTime()))
