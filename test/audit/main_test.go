@@ -28,7 +28,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.NoError(t, err, report.String())
 	for _, rule := range []string{
 		"P1 final_read", "P2 linearizable_read", "P5 writable", "P5 subscription_continues", "API snapshot_never_reverts", "Yjs converges",
-		"P1 saved_edit_is_stored", "Yjs atomic", "API client_id_taken",
+		"API already_applied", "P1 saved_edit_is_stored", "Yjs atomic", "API client_id_taken",
 	} {
 		require.Contains(t, report.String(), rule)
 	}
