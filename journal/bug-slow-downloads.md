@@ -21,12 +21,48 @@ A download holds its whole page, and must leave 128 MiB free. The new page count
 Another tester, also a model, found that the node then refused a document of 8 MiB, which needed the same 128 MiB free. A download now
 leaves 64 MiB and half of its size, so three of 120 MiB leave room for one of 30 MiB.
 
-Each download still holds its page, so a fourth of 120 MiB is refused, and further smaller ones use up the rest. These options for that were considered and not built:
+Each download still holds its page, so a fourth of 120 MiB is refused, and further smaller ones use up the rest.
+
+## An attempt that was dropped
+
+A model built a temporary file for HTTP downloads, in about 200 lines:
+
+- Once a download has lasted 1 s and reads have less than 256 MiB of memory free, a goroutine copies its snapshot to a file in `data_dir`. The
+  download then continues from the file and releases the memory. Readers of one buffer share one file.
+- The file never has a name (`O_TMPFILE`, on Linux only), so a crash leaves nothing. Each block of 96 KiB is encrypted with AES-GCM under a key
+  that exists only in memory, so a deletion has no readable bytes to erase, and damage is detected.
+- One file is written at a time, and only if 2 GiB stay free. Until it is complete, and after a failed write, the download uses memory.
+
+Each row is one run on three processes of `bivane dev` with default settings, on six AMD EPYC cores and ext4. Some runs overlapped. Each slow
+client reads another snapshot of 120 MiB at 256 KiB/s, and one more client then reads a further one.
+
+| build | slow downloads | further read over HTTP | files | peak RSS | p99 of small appends |
+|---|---|---|---|---|---|
+| Without files | 3 over HTTP | 429 for all 25 s | | 996 MiB | 32 ms |
+| With files | 3 over HTTP | 200 in 0.8 s | 240 MiB | 926 MiB | 26 ms |
+| With files | 10 over HTTP | 200 in 1.0 s | 1,080 MiB | 1,001 MiB | 31 ms |
+| With files | 3 over `/v1/ws` | 429 for all 25 s | none | 1,006 MiB | 29 ms |
+
+Every slow HTTP download had the right SHA-256, and no file outlived the downloads. In a unit test, a low disk left the snapshot in memory, and a
+damaged block ended the output before any wrong byte. A disk that hangs or fills was not tested.
+
+So it works for HTTP. It was dropped for these reasons:
+
+| problem | detail |
+|---|---|
+| The bug stays for the client libraries | They read over `/v1/ws`, whose queue holds byte slices. Segments from a file would add disk reads and their failures to the writer that also sends every ack. |
+| Slow readers take the store's disk space | The files are bounded only by the 2 GiB that stay free. They cannot be freed when the store needs the space, except by ending their downloads, because they no longer fit in memory. A retryable 429 could so become a node that takes no replicas, or a full disk. `du` does not show the files. |
+| Downloads depend on the disk | A damaged block ends a download that would have finished, and a hung read would block it. |
+| Files outlive a deletion | Both files of the second row were still open 75 s after their documents were deleted. They are encrypted, but the docs promise that the cache is never written to disk. |
+
+`TestStalledDownloadsDoNotExcludeAnother` still got 429 with that build: it reads once, before the first file is written.
+
+## Options that were not built
 
 | option | why not |
 |---|---|
 | Read the snapshot again by range | The cache allocates and evicts a snapshot as a whole, and a newer one may replace it during the download |
-| Move the rest to a temporary file | The cache is never on disk, and the erasure of a deleted document would have to find the file |
+| Map the file into memory, so that a WebSocket's queue needs no change | The file would be plaintext, and a page fault on a hung disk blocks a thread that the garbage collector must stop |
 | End the slowest download | It breaks a download that would have finished, and several slow clients could end each other's for ever |
 
 ## Test
