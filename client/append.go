@@ -150,14 +150,6 @@ func (s *Session) enqueueEdit(edit PendingEdit, result *outcome) (clientSeq uint
 	return clientSeq, nil
 }
 
-// getFirstOwnClientSeq returns the client_seq of the first queued edit that is not inherited.
-func (q *editQueue) getFirstOwnClientSeq() uint64 {
-	if q.inheritedCount > 0 {
-		return 1
-	}
-	return q.firstClientSeq
-}
-
 // restartClientSeqs numbers the queued edits from 1, for a new client ID.
 func (q *editQueue) restartClientSeqs() {
 	q.firstClientSeq, q.clientSeqOffset = 1, q.clientSeqOffset+q.firstClientSeq-1

@@ -9,6 +9,10 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 )
 
+// inheritedClientSeq is the firstClientSeq of PendingEdits for edits that another client ID may have applied.
+// It is the lowest client_seq that nodes refuse, and a float64 holds it exactly.
+const inheritedClientSeq = 1<<53 - 1
+
 // PendingEdit is an edit without a result.
 type PendingEdit struct {
 	Data []byte
@@ -100,18 +104,24 @@ func (c *Client) Resume(checkpoint Checkpoint, options SessionOptions) (*Session
 	return c.openSession(checkpoint.DocumentID, options, queue, author)
 }
 
-// PendingEdits returns the unconditional edits of ClientID that are unsaved. Submitted in order to a session with
+// PendingEdits returns the unconditional edits of the Checkpoint. Submitted in order to a session with
 // the same ClientID and NextClientSeq = firstClientSeq, none is applied twice. It leaves out the edits
-// of AppendIf, which Submit would apply without their condition, and those that Resume has taken from a checkpoint.
+// of AppendIf, which Submit would apply without their condition.
+//
+// While an edit that Resume has taken from a checkpoint is unsaved, the edits have other authors than
+// ClientID. Open then refuses firstClientSeq, and only Checkpoint and Resume can continue the session.
 func (s *Session) PendingEdits() (firstClientSeq uint64, edits [][]byte) {
 	s.client.mutex.Lock()
 	defer s.client.unlock()
-	for _, edit := range s.queue.edits[s.queue.inheritedCount:] {
+	for _, edit := range s.queue.edits {
 		if edit.ExpectedSeq == nil {
 			edits = append(edits, bytes.Clone(edit.Data))
 		}
 	}
-	return s.queue.getFirstOwnClientSeq(), edits
+	if s.queue.inheritedCount > 0 {
+		return inheritedClientSeq, edits
+	}
+	return s.queue.firstClientSeq, edits
 }
 
 // finishFirstEdit gives the first queued edit its result, and continues with the client ID of the next one.

@@ -99,6 +99,9 @@ type attachment struct {
 // Open starts a session and returns at once. Edits may be submitted before it is connected. Unless
 // options.ReadOnly is set, a missing document is created.
 func (c *Client) Open(documentID string, options SessionOptions) (*Session, error) {
+	if options.NextClientSeq == inheritedClientSeq {
+		return nil, errors.New("SessionOptions.NextClientSeq comes from a resumed session whose checkpoint is unsaved; continue it with Checkpoint and Resume")
+	}
 	isNamed := options.ClientID != ""
 	author := authorship{
 		mayRepeatEdits: isNamed && options.NextClientSeq != 0, omitsKnownSeq: isNamed && options.NextClientSeq == 0, ownsClientSeqs: !isNamed,
