@@ -79,9 +79,12 @@ func (g *Gate) AdmitEdit(sizeBytes int) *protocol.Error {
 	if sizeBytes <= MaxSmallInputBytes {
 		return g.AdmitRequest(admission.Edit, sizeBytes+OperationBytes)
 	}
-	g.Reserve(admission.Edit, sizeBytes+OperationBytes)
+	g.ReserveEdit(sizeBytes)
 	return nil
 }
+
+// ReserveEdit is AdmitEdit for an edit whose memory was admitted earlier.
+func (g *Gate) ReserveEdit(sizeBytes int) { g.Reserve(admission.Edit, sizeBytes+OperationBytes) }
 
 // WaitToAdmitEdit repeats AdmitEdit until it succeeds or ctx ends.
 func (g *Gate) WaitToAdmitEdit(ctx context.Context, sizeBytes int) *protocol.Error {

@@ -70,8 +70,8 @@ func (c *connection) getAuthorKey() authorKey { return authorKey{c.room.document
 
 // enqueueEdits waits while the connection has too many unacknowledged bytes, or the node admits no edits.
 // The protocol has no refusal, and the room's keepalives continue. It discards edits only if the connection
-// is closed.
-func (a *appender) enqueueEdits(edits ...[]byte) {
+// is closed. releasedBytes is the part of the memory budget that the caller had reserved for edits until now.
+func (a *appender) enqueueEdits(releasedBytes int, edits ...[]byte) {
 	c := a.connection
 	c.socket.RecordClass(admission.Edit)
 	remainingBytes := sumLengths(edits)
@@ -79,7 +79,8 @@ func (a *appender) enqueueEdits(edits ...[]byte) {
 		if a.hasDiscarded {
 			return
 		}
-		isAdmitted := a.admitEdit(c.socket.Context(), len(data)) || a.admitEditAfterClose(len(data), remainingBytes)
+		releasedBytes -= len(data) + capacity.OperationBytes
+		isAdmitted := a.admitEdit(c.socket.Context(), len(data)) || a.admitEditAfterClose(len(data), remainingBytes, releasedBytes >= 0)
 		a.hasDiscarded = !isAdmitted || !a.enqueueAdmitted(data)
 		remainingBytes -= len(data)
 	}
@@ -106,14 +107,24 @@ func (a *appender) admitEdit(ctx context.Context, sizeBytes int) bool {
 }
 
 // admitEditAfterClose waits up to Limits.RetryTimeout. No connection limit bounds such waits, so the memory
-// budget must have room for the waitingBytes of this edit and the later ones.
-func (a *appender) admitEditAfterClose(sizeBytes, waitingBytes int) bool {
+// budget must have room for the waitingBytes of this edit and the later ones. Otherwise an edit that wasReserved
+// takes its memory back without waiting.
+func (a *appender) admitEditAfterClose(sizeBytes, waitingBytes int, wasReserved bool) bool {
 	h := a.connection.handler
 	memory := h.config.Gate.NewReservation(admission.Edit)
 	defer memory.Release()
 	ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
 	defer cancel()
-	return memory.WaitToResize(ctx, waitingBytes+capacity.OperationBytes) == nil && a.admitEdit(ctx, sizeBytes)
+	waitingBytes += capacity.OperationBytes
+	if !wasReserved || memory.TryResize(waitingBytes) == nil {
+		return memory.WaitToResize(ctx, waitingBytes) == nil && a.admitEdit(ctx, sizeBytes)
+	}
+	memory.Resize(waitingBytes)
+	if a.connection.socket.AcquireWithContext(ctx, sizeBytes) != nil {
+		return false
+	}
+	h.config.Gate.ReserveEdit(sizeBytes)
+	return true
 }
 
 func (a *appender) enqueueAdmitted(data []byte) (isQueued bool) {

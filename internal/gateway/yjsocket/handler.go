@@ -95,6 +95,8 @@ type Handler struct {
 	mutex       sync.Mutex
 	rooms       map[string]*room
 	idleAuthors *simplelru.LRU[authorKey, author]
+	// unreleasedRooms also has the failed rooms that others have replaced in rooms.
+	unreleasedRooms map[*room]struct{}
 }
 
 // authorKey has the subject because a client ID belongs to one.
@@ -115,7 +117,7 @@ func New(config Config) *Handler {
 	config.Limits.DownloadTimeout = cmp.Or(config.Limits.DownloadTimeout, 25*time.Second)
 	config.Limits.RetryTimeout = cmp.Or(config.Limits.RetryTimeout, time.Minute)
 	h := &Handler{
-		config: config, rooms: map[string]*room{}, refusals: newRefusals(),
+		config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, refusals: newRefusals(),
 		largeInputs: make(chan struct{}, maxLargeInputs),
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
@@ -133,7 +135,7 @@ func (h *Handler) Shutdown(ctx context.Context) {
 	defer context.AfterFunc(ctx, h.cancel)()
 	defer h.compactor.waitForWorkers()
 	h.mutex.Lock()
-	rooms := slices.Collect(maps.Values(h.rooms))
+	rooms := slices.Collect(maps.Keys(h.unreleasedRooms))
 	h.mutex.Unlock()
 	for _, open := range rooms {
 		select {
@@ -151,6 +153,7 @@ func (h *Handler) acquireRoom(documentID string) *room {
 	if acquired == nil || acquired.failure.Load() != nil {
 		acquired = newRoom(h, documentID)
 		h.rooms[documentID] = acquired
+		h.unreleasedRooms[acquired] = struct{}{}
 		acquired.inbox.updateEvents(func(*events) {})
 	}
 	acquired.referenceCount++
@@ -167,6 +170,7 @@ func (h *Handler) releaseRoom(released *room) {
 	if h.rooms[released.documentID] == released {
 		delete(h.rooms, released.documentID)
 	}
+	delete(h.unreleasedRooms, released)
 	close(released.released)
 	released.inbox.updateEvents(func(*events) {})
 }

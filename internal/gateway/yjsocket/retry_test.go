@@ -76,9 +76,7 @@ func TestUpdateOfAClosedConnectionWaitsForAdmission(t *testing.T) {
 	loop.Post(admission.Edit, func() {})
 	loop.AdvanceClock(admission.MaxDelay)
 	require.NotNil(t, loop.AdmitEdit(len(change)))
-	f.service.Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: &wire.Append{
-		ClientId: "earlier", FirstClientSeq: 1, Edits: [][]byte{offlineEdit},
-	}}}, func(*wire.Response) {})
+	f.appendWithoutGateway(offlineEdit)
 	time.Sleep(4 * settleDelay)
 	resume()
 	f.requireStored(storedEdit, offlineEdit, change)

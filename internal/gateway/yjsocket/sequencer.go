@@ -190,7 +190,7 @@ func (s *sequencer) findCompletePrefix() (count int, vector yjs.StateVector) {
 
 // acceptPrefix takes the results of findCompletePrefix, and keeps those updates separate edits.
 func (s *sequencer) acceptPrefix(count int, vector yjs.StateVector) {
-	prefix := s.held[:count]
+	prefix, reservedBytes := s.held[:count], s.getReservedBytes()
 	s.accepted, s.claimed, s.isOrdered = vector, nil, true
 	if count == len(s.held) {
 		s.clearHeld()
@@ -198,7 +198,7 @@ func (s *sequencer) acceptPrefix(count int, vector yjs.StateVector) {
 		s.held = slices.Clone(s.held[count:])
 		s.memory.Resize(sumLengths(s.held) + len(s.held)*capacity.OperationBytes)
 	}
-	s.connection.appender.enqueueEdits(prefix...)
+	s.connection.appender.enqueueEdits(reservedBytes-s.getReservedBytes(), prefix...)
 }
 
 // dropStoredHeld removes the first held updates while the room has them. A client that has reconnected sends them again.
@@ -222,9 +222,17 @@ func (s *sequencer) mergeHeld(others ...[]byte) *yjs.Update {
 
 // acceptUpdate requires that update includes the held ones.
 func (s *sequencer) acceptUpdate(update *yjs.Update, extension yjs.StateVector) {
+	reservedBytes := s.getReservedBytes()
 	s.clearHeld()
 	maps.Copy(s.accepted, extension)
-	s.connection.appender.enqueueEdits(update.Encode())
+	s.connection.appender.enqueueEdits(reservedBytes, update.Encode())
+}
+
+func (s *sequencer) getReservedBytes() int {
+	if s.memory == nil {
+		return 0
+	}
+	return s.memory.GetSizeBytes()
 }
 
 func (s *sequencer) clearHeld() {

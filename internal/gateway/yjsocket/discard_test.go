@@ -1,0 +1,105 @@
+package yjsocket_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+// exhaustMemory leaves the class Edit no memory, and the other classes only their minimum.
+func exhaustMemory(loop *capacitytest.Loop) (release func()) {
+	const capacityBytes = 1 << 30
+	loop.SetMemory(capacityBytes, 0)
+	loop.Reserve(admission.Edit, capacityBytes-1<<20)
+	return func() { loop.Release(admission.Edit, capacityBytes-1<<20) }
+}
+
+// appendWithoutGateway stores data as another node would.
+func (f *fixture) appendWithoutGateway(data []byte) {
+	f.service.Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: &wire.Append{
+		ClientId: "earlier", FirstClientSeq: 1, Edits: [][]byte{data},
+	}}}, func(*wire.Response) {})
+}
+
+func (f *fixture) waitUntilHeld(loop *capacitytest.Loop) {
+	f.waitUntil("the update is held", func() bool { return loop.GetReservedBytes(admission.Edit) > 0 })
+}
+
+func TestHeldChangeIsStoredAfterTheMemoryBudgetHasFilled(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{Gate: loop.Gate})
+	f.postEdits(storedEdit)
+	first, second := encodeInsertion(1, 4, "new"), encodeInsertion(1, 7, "er")
+	f.sendAndLeave(yjs.StateVector{1: 4}, first, second)
+	f.waitUntilHeld(loop)
+	release := exhaustMemory(loop)
+	f.appendWithoutGateway(offlineEdit)
+	time.Sleep(service.RequestTimeout + 4*settleDelay)
+	release()
+	f.requireStored(storedEdit, offlineEdit, first, second)
+	require.Zero(t, loop.GetReservedBytes(admission.Edit))
+}
+
+func TestChangeThatArrivesWithoutMemoryIsRetriedAfterItsClientHasLeft(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{Gate: loop.Gate})
+	f.postEdits(storedEdit)
+	author := f.dialClient()
+	author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+	author.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+	release := exhaustMemory(loop)
+	author.sendMessage(yjs.MessageUpdate, offlineEdit)
+	_ = author.socket.Close(websocket.StatusNormalClosure, "") // The node may close first.
+	time.Sleep(service.RequestTimeout + 4*settleDelay)
+	release()
+	f.waitForRelease()
+	var symptom error
+	if f.service.ReadAll(documentID).Seq == 1 {
+		symptom = errors.New("the update was discarded before Limits.RetryTimeout")
+	}
+	knownbug.AllowFailure(t, symptom)
+}
+
+// isolatedService fails the first isolatedRoomCount subscriptions.
+type isolatedService struct {
+	service.Service
+	roomCount atomic.Int64
+}
+
+const isolatedRoomCount = 8
+
+func (s *isolatedService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	if !options.SkipHistory && s.roomCount.Add(1) <= isolatedRoomCount {
+		listener.HandleError(wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected"))
+	}
+	return s.Service.Open(options, listener)
+}
+
+func TestShutdownWaitsForAHeldChangeWhoseRoomWasReplaced(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit)
+	loop, isolation := capacitytest.NewLoop(), &isolatedService{Service: f.service}
+	outage := &outageService{Service: isolation, ended: make(chan struct{})}
+	f = f.startGateway(gateway.Config{Service: outage, Gate: loop.Gate})
+	f.sendAndLeave(yjs.StateVector{1: 3}, offlineEdit)
+	f.waitUntilHeld(loop)
+	close(outage.ended)
+	f.waitUntil("the room is replaced", func() bool { return isolation.roomCount.Load() > 1 })
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.NoError(t, f.Shutdown(ctx))
+	require.Equal(t, compactUpdates([][]byte{storedEdit, offlineEdit}), f.mergeStored())
+}
