@@ -38,4 +38,4 @@ others remove that node would let anybody turn tokens off, so the manual gives t
 ## Test
 
 `TestNodeWithoutTokenKeysServesNothingInAClusterWithTokens`, `TestNodeThatMissedTheStartOfTokensServesNothing` and `TestTokensAreOffOnceEveryNodeHasStartedWithoutKeys` in
-`test/cluster`.
+`test/cluster`. `TestCutOffNodeThatMissedTheStartOfTokensTakesNoRemoval` is expected to fail.

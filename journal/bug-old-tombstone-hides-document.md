@@ -15,5 +15,6 @@ answered `deleted` for all of them, and refused their replicas. In the simulator
 
 **Cost.** A `deleted` answer takes one read of the home shard, which concurrent requests for the document share. While that shard has no quorum,
 each such answer waits 2.5 s, and a model tester saw open sessions end 5 to 7 s after the deletion instead of 0.7 s.
+That is the notice to an idle session, which waits for two checks in turn. A read, an append and an open were each answered after 2.5 s, and a check ends at its request's deadline, so I10 holds.
 
 **Tests.** `TestDeletionOnAReturningDiskDoesNotHideADocumentCreatedAfterAShardRevival`, `TestCachedDeletionDoesNotHideARevivedDocument`.

@@ -1,14 +1,17 @@
 package cluster_test
 
 import (
+	"errors"
 	"net/http"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/node/admin"
 )
 
@@ -76,7 +79,7 @@ func TestNodeOfARemovedAuthorityLosesItsConnections(t *testing.T) {
 	d.waitUntilWritable(0)
 }
 
-func TestNodeThatMissedTheStartOfTokensServesNothing(t *testing.T) {
+func prepareStoppedClusterWithoutTokens(t *testing.T) *deployment {
 	d := prepareDeployment(t)
 	var nodes []*process
 	for machine := range 3 {
@@ -87,7 +90,24 @@ func TestNodeThatMissedTheStartOfTokensServesNothing(t *testing.T) {
 	for _, node := range nodes {
 		node.stop(os.Kill)
 	}
+	return d
+}
 
+func TestCutOffNodeThatMissedTheStartOfTokensTakesNoRemoval(t *testing.T) {
+	d := prepareStoppedClusterWithoutTokens(t)
+	// The only running node with keys is paused, so node-2 cannot learn of them.
+	require.NoError(t, d.startNode(0, 0).Process.Signal(syscall.SIGSTOP))
+	d.startNode(2, 0, withoutTokenKeys)
+	output, _ := runBivane(t, d.directory, "node", "remove", "--lost", "--force", "node-1", "--admin-url=http://"+d.getAddress(2, adminPort))
+	var symptom error
+	if strings.Contains(output, `Removed node "node-1"`) {
+		symptom = errors.New("node-1 was removed without a token")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestNodeThatMissedTheStartOfTokensServesNothing(t *testing.T) {
+	d := prepareStoppedClusterWithoutTokens(t)
 	// The request waits at a node whose disk knows of no tokens, while the other nodes start with them.
 	d.startNode(2, 0, withoutTokenKeys)
 	status := make(chan int)
