@@ -12,7 +12,6 @@ import (
 
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/operations/backup"
-	"github.com/bivane/fabric/internal/serving/routing"
 )
 
 const (
@@ -61,7 +60,7 @@ func (f *bulkFlags) newBulkClient(ctx context.Context) (admin.Client, error) {
 	transport.MaxConnsPerHost = statistics.MaxAdminConnections / 2
 	transport.MaxIdleConnsPerHost = transport.MaxConnsPerHost
 	transport.MaxIdleConns = transport.MaxConnsPerHost
-	client.HTTP = &http.Client{Transport: transport, Timeout: 2 * routing.MaxTimeout}
+	client.HTTP = &http.Client{Transport: &progressTransport{base: transport}}
 	return client, nil
 }
 
