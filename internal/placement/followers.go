@@ -39,6 +39,10 @@ func (p *Placer) ChooseFollowers(key string, count int, holders []*wire.Node) []
 	}
 	// Beyond these, the order of NearestSites is better than that of coordinates.
 	sites := slices.Clone(p.overlay.NearestSites())
+	if len(holders) == 0 {
+		// A move can wait until a node has restarted, but a creation cannot.
+		sites = p.removeStoppingSites(key, sites)
+	}
 	slices.SortStableFunc(sites[:min(len(sites), localCandidateCount)], func(a, b *overlay.Site) int {
 		return cmp.Compare(getDistance(a), getDistance(b))
 	})

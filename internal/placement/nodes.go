@@ -18,6 +18,12 @@ func (p *Placer) ListNearbySites() []*overlay.Site {
 	return append([]*overlay.Site{p.overlay.LocalSite()}, p.overlay.NearestSites()...)
 }
 
+// removeStoppingSites deletes from sites each one whose node for key would refuse a replica because it is stopping.
+func (p *Placer) removeStoppingSites(key string, sites []*overlay.Site) []*overlay.Site {
+	position := location.Position(key)
+	return slices.DeleteFunc(sites, func(site *overlay.Site) bool { return site.IsHostStopping(position) })
+}
+
 // ChooseNodes extends chosen to count nodes in different failure domains, from the first of sites
 // that can host key. It returns fewer if too few can.
 func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.Node, count int) []*wire.Node {

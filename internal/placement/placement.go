@@ -114,7 +114,7 @@ func (p *Placer) ChooseInitialMembers(key string, onChosen func([]*wire.Member, 
 	}
 	requiredSite, _ := p.findRequiredSite(key)
 	if requiredSite == "" {
-		reserve(p.ListNearbySites()...)
+		reserve(p.removeStoppingSites(key, p.ListNearbySites())...)
 		return
 	}
 	p.overlay.PeekOrResolveSite(requiredSite, func(site *overlay.Site, err error) {

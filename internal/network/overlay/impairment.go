@@ -82,7 +82,7 @@ func (n *Node) isImpaired() bool { return n.Impairment != Impairment{} }
 // selectHost returns the node that takes a new replica of position, or nil.
 func (s *Site) selectHost(position uint64) *Node {
 	isSound := func(node *Node) bool {
-		return node.Impairment.SyncDelay == 0 && !node.Impairment.IsUnstable && node.canHost()
+		return node.Impairment.SyncDelay == 0 && !node.Impairment.IsUnstable && !node.isStopping() && node.canHost()
 	}
 	if node := s.selectNode(position, isSound); node != nil {
 		return node

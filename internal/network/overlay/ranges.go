@@ -42,7 +42,7 @@ func (o *Overlay) SuccessorPeer(position uint64) *link.Peer {
 }
 
 // HostPeer is RangePeer for a new replica: it skips nodes that are unavailable, draining or full, and
-// if possible those that are impaired.
+// if possible those that are impaired or stopping.
 func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
 	host := o.getPeer(site.selectHost(position))
 	if suspected := site.selectNode(position, (*Node).isSuspected); host == nil && suspected != nil {
@@ -50,6 +50,12 @@ func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
 		o.getPeer(suspected).Probe()
 	}
 	return host
+}
+
+// IsHostStopping reports whether the node that HostPeer returns for position is about to stop.
+func (s *Site) IsHostStopping(position uint64) bool {
+	host := s.selectHost(position)
+	return host != nil && host.isStopping()
 }
 
 // FindRangeHost returns the node whose own range holds position if it can take a new replica, or nil.

@@ -32,6 +32,8 @@ func (n *Node) canHost() bool {
 	return !n.Draining && !n.Full && (n.peer == nil || n.peer.IsAvailable())
 }
 
+func (n *Node) isStopping() bool { return n.peer != nil && n.peer.IsStopping() }
+
 // Site is what this node knows about a site. The overlay updates it in place.
 type Site struct {
 	name, failureDomain string
