@@ -135,6 +135,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A backup skipped a document with many clients](bug-backup-of-many-clients.md)
 - [A backup of another release's cluster omitted the client windows](bug-backup-omits-client-windows.md)
 - [A backup or restore retried an overloaded document for ever](bug-backup-retries-overload-for-ever.md)
+- [Backups and restores timed out on a slow link](bug-backup-timeout-on-slow-link.md)
 - [A busy page skipped its stored edits](bug-busy-page-skips-stored-edits.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bug-ca-file-variable.md)
 - [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
@@ -174,7 +175,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The Go library reported an applied edit as refused](bug-go-refusal-of-applied-edit.md)
 - [An HTTP request in a callback of the Go library never left a silent node](bug-go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bug-handshake-slots.md)
+- [A stopping node discards the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-at-stop.md)
 - [A held y-websocket change was discarded while an earlier one was being retried](bug-held-yjs-update-discarded-behind-retried-one.md)
+- [A node without memory discards the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-without-memory.md)
 - [A held y-websocket change was discarded during an outage](bug-held-yjs-update-lost-in-outage.md)
 - [An idle HTTP client was told to start again](bug-idle-http-client-gets-gap.md)
 - [A report drew an infinite latency as 10 or 100 ms](bug-infinite-latency-in-chart.md)
@@ -202,6 +205,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
+- [`PendingEdits` left out the edits of a resumed checkpoint](bug-pending-edits-omit-checkpoint.md)
 - [A replacement was accepted behind a pending Yjs update](bug-pending-yjs-element-counts-as-dependency.md)
 - [Presence above 16 MiB was dropped without a refusal](bug-presence-overflow.md)
 - [In a full document, the provider's deletion overtook a waiting paste](bug-provider-deletion-overtakes.md)
@@ -245,6 +249,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A small snapshot was refused only after 5.7 s](bug-snapshot-refused-late.md)
 - [A token with only `snapshot` appended edits](bug-snapshot-token-appends.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bug-status-after-rollbacks.md)
+- [A stopping node delayed creations at other sites](bug-stop-delays-creations.md)
 - [Two voters that stopped together passed the ownership back and forth](bug-stopping-voters-exchange-ownership.md)
 - [After a restore, one stored edit blocked every later edit](bug-stored-edit-blocks-after-restore.md)
 - [A stored edit was sent as the next user's](bug-stored-edit-sent-as-next-user.md)
@@ -268,6 +273,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Checks of load and failovers had been weakened](bug-weakened-load-checks.md)
 - [Rebuilding client windows blocked new clients for seconds](bug-window-rebuild-blocks-new-clients.md)
 - [A wiped node that is its own only seed took itself for the cluster](bug-wiped-seed-ready-too-early.md)
+- [A y-websocket client in Node never syncs a document above 100 MiB (open)](bug-ws-message-limit.md)
 - [A y-websocket client reconnected for ever without a close code](bug-y-websocket-reconnects-without-close-code.md)
 - [A y-websocket change overtook earlier ones](bug-yjs-change-overtakes-earlier-ones.md)
 - [A tab's stored Yjs edit waited behind another tab's refused paste](bug-yjs-queue-waits-behind-other-tab.md)

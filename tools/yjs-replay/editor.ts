@@ -8,6 +8,8 @@ const WAIT_TIMEOUT_MS = 60_000;
 export interface EditorOptions {
   /** Default: that of the newest release. */
   Provider?: typeof WebsocketProvider;
+  /** Default: that of the package ws. */
+  Socket?: new (url: string, protocols?: string[]) => WebSocket;
   gc?: boolean;
   params?: Record<string, string>;
   resyncInterval?: number;
@@ -23,13 +25,13 @@ export class Editor {
 
   /** Connects to the node with the HTTP base URL `clientUrl`. */
   constructor(clientUrl: string, documentId: string, options: EditorOptions = {}) {
-    const { Provider = WebsocketProvider, gc, ...providerOptions } = options;
+    const { Provider = WebsocketProvider, Socket = WebSocket, gc, ...providerOptions } = options;
     this.doc = new Y.Doc({ gc });
     this.text = this.doc.getText();
     const serverUrl = `${clientUrl.replace("http", "ws")}/yjs`;
     this.provider = new Provider(serverUrl, encodeURIComponent(documentId), this.doc, {
       ...providerOptions,
-      WebSocketPolyfill: WebSocket as unknown as typeof globalThis.WebSocket,
+      WebSocketPolyfill: Socket as unknown as typeof globalThis.WebSocket,
       // Editors of one process would otherwise synchronise without the server.
       disableBc: true,
     });
