@@ -1,18 +1,18 @@
-# Waiting requests stopped the edits of their connection
+# Waiting requests stop the edits of their connection
 
-**Found by** a model acting as an independent tester. The previous release has the bug too.
+**Found by** a model acting as an independent tester. The previous release has the bug too. It is **open**.
 
 **Symptom.** A native connection sent 3,000 reads of a document without a quorum, and then an edit of a healthy one. The ack took 22.5 s.
 
-**Cause.** A connection may have 508 unanswered requests, and the node then stopped reading it. Each batch of 508 waited for its own timeout, and everything behind it waited too.
+**Cause.** A connection may have 508 unanswered requests, and the node then stops reading it. Each batch of 508 waits for its own timeout, and everything behind it waits too.
 
-**Fix.** Requests beyond 508 wait in order without stopping the reader, and no longer count toward the budget of appends. Beyond 8,192 they get `overloaded`.
+**Attempts.** To reach the edit, the node must refuse or hold the requests before it. Both were built, and undone after model testers had found worse bugs in them.
 
-The first fix refused them after 1 s. A second model tester showed that edits above 1.5 KB still waited for the shared budget. And a refused request lost its turn, so behind 600 waiting
-reads, one of a healthy document took up to 35 s instead of 5.
+| Attempt | Result |
+|---|---|
+| Refuse the excess after 1 s | A refused request lost its turn. Behind 600 waiting reads, one of a healthy document took up to 35 s instead of 5 |
+| Let up to 7,684 wait in memory, outside the budget of appends | They [outlived their tokens](bug-queued-request-outlives-token.md), and a dozen connections [took the node's memory budget](bug-waiting-requests-take-memory.md) |
 
-**Cost.** 6 KB of the memory budget for each waiting request.
+Leaving the excess in the socket harms only the connection that sent it. A program avoids that by using separate clients for bulk requests and for sessions.
 
-**Still open.** A waiting request's deadline starts with its turn, so it can be answered after 5 s. Refusing it at that time is what starved the healthy reads.
-
-**Test.** `TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection` in `internal/gateway`. `TestRequestBehindHundredsOfOthersIsAnsweredWithinTheRequestTimeout` is expected to fail.
+**Test.** `TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection` and `TestRequestBehindHundredsOfOthersIsAnsweredWithinTheRequestTimeout` in `internal/gateway` are expected to fail.

@@ -15,6 +15,8 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/auth/authtest"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -137,7 +139,7 @@ func TestSpilledClientIsAskedOnceToUseAnotherSite(t *testing.T) {
 }
 
 // sendStalledReads sends requestCount reads that the fabric answers only once the returned function has been called.
-func sendStalledReads(f *fixture, s *testSocket, requestCount int) (resume func()) {
+func sendStalledReads(f *fixture, s *testSocket, requestCount int, token string) (resume func()) {
 	var answers []func()
 	f.service.SetInterceptor(func(documentID string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		if documentID != "stalled" {
@@ -147,7 +149,7 @@ func sendStalledReads(f *fixture, s *testSocket, requestCount int) (resume func(
 		}
 	})
 	for index := range requestCount {
-		s.sendMessages(fmt.Sprintf(`id: %d request { document_id: "stalled" read {} }`, 100+index))
+		s.sendMessages(fmt.Sprintf(`id: %d request { document_id: "stalled" token: %q read {} }`, 100+index, token))
 	}
 	return func() {
 		f.service.SetInterceptor(nil)
@@ -159,43 +161,87 @@ func sendStalledReads(f *fixture, s *testSocket, requestCount int) (resume func(
 	}
 }
 
+// resumeAfterTimeout calls resume after service.RequestTimeout. From then on, the returned function returns an error.
+func resumeAfterTimeout(resume func()) (checkTimeout func() error) {
+	var isLate atomic.Bool
+	time.AfterFunc(service.RequestTimeout, func() {
+		isLate.Store(true)
+		resume()
+	})
+	return func() error {
+		if isLate.Load() {
+			return fmt.Errorf("the message has had no answer for %v", service.RequestTimeout)
+		}
+		return nil
+	}
+}
+
 func TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection(t *testing.T) {
 	const requestCount = 1500
 	f, _ := startGatedGateway(t)
 	s := f.dialSocket()
 	s.sendMessages(openEditor)
 	readUntil(s, (*protocol.ServerMessage).GetOpened)
-	resume := sendStalledReads(f, s, requestCount)
+	checkTimeout := resumeAfterTimeout(sendStalledReads(f, s, requestCount, ""))
 	s.sendMessages(formatAppend(1, 40_000))
-	for message := s.readMessage(); message.GetAppendResult() == nil; message = s.readMessage() {
-		require.Nil(t, message.GetResponse(), "a refused request would lose its turn")
+	var symptom error
+	for answerCount := 0; answerCount <= requestCount; {
+		if message := s.readMessage(); message.GetAppendResult() != nil {
+			symptom = checkTimeout()
+			answerCount++
+		} else if response := message.GetResponse(); response != nil {
+			require.Equal(t, protocol.CodeNotFound, response.Error.GetCode(), "a refused request would lose its turn")
+			answerCount++
+		}
 	}
-	resume()
-	for range requestCount {
-		require.Equal(t, protocol.CodeNotFound, readUntil(s, (*protocol.ServerMessage).GetResponse).Error.GetCode())
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func readResponseWithID(s *testSocket, id uint32) *protocol.Response {
+	for {
+		if message := s.readMessage(); message.Id == id {
+			return message.GetResponse()
+		}
 	}
 }
 
 func TestRequestBehindHundredsOfOthersIsAnsweredWithinTheRequestTimeout(t *testing.T) {
-	const requestCount = 600
 	f, _ := startGatedGateway(t)
 	s := f.dialSocket()
-	resume := sendStalledReads(f, s, requestCount)
+	checkTimeout := resumeAfterTimeout(sendStalledReads(f, s, 600, ""))
 	s.sendMessages(`id: 9000 request { document_id: "healthy" read {} }`)
-	var isLate atomic.Bool
-	time.AfterFunc(service.RequestTimeout, func() {
-		isLate.Store(true)
-		resume()
-	})
-	var symptom error
-	for range requestCount + 1 {
-		message := s.readMessage()
-		for message.GetResponse() == nil {
-			message = s.readMessage()
-		}
-		if message.Id == 9000 && isLate.Load() {
-			symptom = fmt.Errorf("the request has had no answer for %v", service.RequestTimeout)
-		}
+	readResponseWithID(s, 9000)
+	knownbug.ExpectFailure(t, checkTimeout())
+}
+
+func TestRequestWhoseTokenExpiresBehindHundredsOfOthersIsRefused(t *testing.T) {
+	t.Parallel()
+	issuer := authtest.NewIssuer(t)
+	f := startGateway(t, gateway.Config{Verifier: issuer.Verifier})
+	s := f.dialSocket()
+	resume := sendStalledReads(f, s, 520, issuer.IssueToken("stalled", time.Hour, auth.Read))
+	token := issuer.IssueToken("notes", 3*time.Second, auth.Admin)
+	s.sendMessages(fmt.Sprintf(`id: 9000 request { document_id: "notes" token: %q delete {} }`, token))
+	require.Eventually(t, func() bool {
+		_, failure := issuer.Verifier.Authorize(token, "notes", auth.Admin)
+		return failure != nil
+	}, testTimeout, 10*time.Millisecond)
+	resume()
+	require.Equal(t, protocol.CodeTokenExpired, readResponseWithID(s, 9000).Error.GetCode())
+}
+
+func TestWaitingRequestsHoldLittleOfTheMemoryBudget(t *testing.T) {
+	const requestCount = 1500
+	f, loop := startGatedGateway(t)
+	s := f.dialSocket()
+	resume := sendStalledReads(f, s, requestCount, "")
+	// The Pong answers the Ping, or is the heartbeat of a connection that the node has stopped reading.
+	s.sendMessages(`ping { nonce: 1 }`)
+	readUntil(s, (*protocol.ServerMessage).GetPong)
+	reservedBytes := loop.GetReservedBytes(admission.Read)
+	resume()
+	for range requestCount {
+		readUntil(s, (*protocol.ServerMessage).GetResponse)
 	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Less(t, reservedBytes, 2<<20)
 }

@@ -22,10 +22,9 @@ type connection struct {
 	// message is the one that the reader is handling. As a local variable it would escape to the heap.
 	message protocol.ClientMessage
 	// upload is nil unless the reader's next message must be a Yjs update.
-	upload   *announcedUpload
-	busy     busyState
-	spill    spillState
-	requests requestLimiter
+	upload *announcedUpload
+	busy   busyState
+	spill  spillState
 
 	// mutex guards sessions and orders calls to the Service. Those may block, so the event loop
 	// never takes it.

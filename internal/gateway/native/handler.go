@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/discovery"
@@ -98,7 +96,6 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	c := &connection{Handler: h, sessions: map[uint32]*session{}, spill: spillState{ticket: rand.Uint64(), connectedAt: time.Now()}}
-	c.requests.running = semaphore.NewWeighted(maxRunningRequests)
 	// OnShutdown may run as soon as Upgrade has registered the connection.
 	upgraded := make(chan struct{})
 	defer close(upgraded)

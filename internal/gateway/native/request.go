@@ -2,9 +2,6 @@ package native
 
 import (
 	"cmp"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -15,25 +12,12 @@ import (
 	"github.com/bivane/fabric/internal/security/auth"
 )
 
-const (
-	// maxRunningRequests bounds the answers, of unknown size, that one connection can have in progress.
-	maxRunningRequests = 508
-	// Further requests wait in order, up to maxUnansweredRequests in all. They do not stop the input behind them.
-	maxUnansweredRequests = 8192
-	// requestMemoryBytes is the memory of a Request until it has its answer, and waiterMemoryBytes that of its wait.
-	requestMemoryBytes = 2 << 10
-	waiterMemoryBytes  = 4 << 10
-)
+// requestBytes is what a Request counts toward back-pressure. It stands for the unknown size of the
+// answer, and allows about 500 requests in progress on a connection.
+const requestBytes = 64 << 10
 
-// requestLimiter bounds the requests of one connection.
-type requestLimiter struct {
-	running         *semaphore.Weighted
-	unansweredCount atomic.Int64
-}
-
-var errTooManyRequests = &protocol.Error{
-	Code: protocol.CodeOverloaded, Message: "the connection has too many unanswered requests", Retryable: true, RetryAfterMs: 1000,
-}
+// requestMemoryBytes is the memory of a Request until it has its answer.
+const requestMemoryBytes = 2 << 10
 
 func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 	if request.GetStoreYjsUpdate() != nil || request.GetCompactYjsDocument() != nil {
@@ -47,49 +31,27 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 		c.sendResponse(id, &protocol.Response{Error: failure})
 		return nil
 	}
-	documentID := request.DocumentId
 	return c.startRequest(id, func(finish func()) {
-		c.config.Service.Submit(documentID, converted, func(response *wire.Response) { c.answerRequest(id, response, finish) })
+		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) { c.answerRequest(id, response, finish) })
 	})
 }
 
-// startRequest refuses the Request with id, or calls start, perhaps later and on another goroutine. start must call finish after it has answered.
+// startRequest refuses the Request with id, or calls start, which must call finish after it has answered.
 func (c *connection) startRequest(id uint32, start func(finish func())) error {
-	requests, gate, refusal := &c.requests, c.config.Gate, errTooManyRequests
-	if requests.unansweredCount.Load() < maxUnansweredRequests {
-		refusal = gate.AdmitRequest(admission.Read, requestMemoryBytes)
+	if err := c.socket.Acquire(requestBytes); err != nil {
+		return err
 	}
-	if refusal != nil {
+	if refusal := c.config.Gate.AdmitRequest(admission.Read, requestMemoryBytes); refusal != nil {
+		c.socket.Release(requestBytes)
 		c.sendResponse(id, &protocol.Response{Error: refusal})
 		return nil
 	}
-	requests.unansweredCount.Add(1)
 	c.busy.awaitedCount.Add(1)
-	release := func() {
-		gate.Release(admission.Read, requestMemoryBytes)
-		requests.unansweredCount.Add(-1)
+	start(func() {
+		c.socket.Release(requestBytes)
+		c.config.Gate.Release(admission.Read, requestMemoryBytes)
 		c.busy.awaitedCount.Add(-1)
-	}
-	finish := func() {
-		requests.running.Release(1)
-		release()
-	}
-	if requests.running.TryAcquire(1) {
-		start(finish)
-		return nil
-	}
-	gate.Reserve(admission.Read, waiterMemoryBytes)
-	go func() {
-		defer gate.Release(admission.Read, waiterMemoryBytes)
-		switch {
-		case requests.running.Acquire(c.socket.Context(), 1) != nil:
-			release()
-		case c.socket.WaitForOutput() != nil:
-			finish()
-		default:
-			start(finish)
-		}
-	}()
+	})
 	return nil
 }
 

@@ -45,20 +45,14 @@ func (c *Conn) IsCongested() bool { return c.getDrainSignal() != nil }
 
 // WaitForDrain returns when the connection is not congested, or is closed.
 func (c *Conn) WaitForDrain() {
-	if c.IsCongested() {
-		c.waitWithHeartbeat(func() { _ = c.WaitForOutput() }) // The next read reports a closed connection.
-	}
-}
-
-// WaitForOutput is WaitForDrain for other goroutines than the Receiver's. It fails if the connection is closed.
-func (c *Conn) WaitForOutput() error {
 	if drained := c.getDrainSignal(); drained != nil {
-		select {
-		case <-drained:
-		case <-c.ctx.Done():
-		}
+		c.waitWithHeartbeat(func() {
+			select {
+			case <-drained:
+			case <-c.ctx.Done():
+			}
+		})
 	}
-	return c.ctx.Err()
 }
 
 func (c *Conn) getDrainSignal() <-chan struct{} {
