@@ -53,7 +53,8 @@ func (s *Split) ExecuteFenced(request *wire.Request, reply func(*wire.Response),
 }
 
 // IsFencedSince reports whether another attempt has raised the count since the owner began to execute request,
-// which is a snapshot or a move. A request that has waited must check this before it takes effect.
+// which is a snapshot or a move. A request that has waited must check this before it takes effect, unless later
+// attempts wait behind it.
 func (s *Split) IsFencedSince(request *wire.Request) bool {
 	expected := request.FenceCount
 	if request.HasAbandonedAttempt {

@@ -14,7 +14,7 @@ func (s *Split) WriteSnapshot(snapshot *wire.Snapshot, reply func(*wire.Response
 		return
 	}
 	s.stageData(stagingRequest{
-		data: snapshot.Data, reply: reply,
+		data: snapshot.Data, reply: reply, isSnapshot: true,
 		isCurrent: func() bool {
 			next, _ := s.validateSnapshot(snapshot)
 			return next != nil

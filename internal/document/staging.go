@@ -27,6 +27,8 @@ type staging struct {
 type stagingRequest struct {
 	data  []byte
 	reply func(*wire.Response)
+	// isSnapshot is set for a snapshot request, which must not take effect after a later attempt's answer (I11).
+	isSnapshot bool
 	// isCurrent reports whether finish would accept the data now.
 	isCurrent func() bool
 	// finish accepts or refuses the data, and replies.
@@ -67,18 +69,26 @@ func (s *Split) writeNextParts(current *staging, remaining []byte) {
 }
 
 // finishStaging lets retries of the staged request share its parts, before any other request runs.
+// It redirects a snapshot that such a retry overtakes, so that its fence count is checked again.
 func (s *Split) finishStaging(current *staging) {
 	s.pipeline.staging = nil
 	var others []stagingRequest
+	overtakenCount := 0
 	for _, request := range current.requests {
 		if bytes.Equal(request.data, current.requests[0].data) {
 			request.finish(current.partIndexes)
+			overtakenCount = len(others)
 		} else {
 			others = append(others, request)
 		}
 	}
-	for _, request := range others {
-		s.stageData(request)
+	for index, request := range others {
+		if request.isSnapshot && index < overtakenCount {
+			// The retry gets its answer first, because a redirect makes the router resend its pending requests.
+			s.awaitPipeline(waiterFunc(func(bool) { request.reply(replication.NewRedirect()) }))
+		} else {
+			s.stageData(request)
+		}
 	}
 }
 

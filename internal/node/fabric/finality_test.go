@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -86,6 +87,26 @@ func TestAbandonedAttemptHasNoEffectAfterTheFinalAnswer(t *testing.T) {
 			require.Equal(c.t, getSiteName(0), c.listRankedReplicas()[0].Self.Site)
 		})
 	}
+}
+
+func TestSnapshotAttemptThatItsRetryOvertakesHasNoEffect(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	newAttempt := func(data []byte, isRetry bool) *wire.Request {
+		return &wire.Request{
+			Operation:        &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1, Data: data}},
+			IsFencedByClient: true, FenceCount: c.readFenceCount(), HasAbandonedAttempt: isRetry,
+		}
+	}
+	stagedData := bytes.Repeat([]byte("A"), 16<<20)
+	c.submitInBackground(newAttempt(stagedData, false))
+	c.submitInBackground(newAttempt([]byte("late"), true))
+	for c.readFenceCount() == 0 {
+		c.RunFor(time.Millisecond)
+	}
+	require.Nil(t, c.submitRequest(0, newAttempt(stagedData, true)).Error)
+	c.RunFor(10 * time.Second)
+	require.EqualValues(t, len(stagedData), c.submitRequest(0, wire.NewLocateRequest()).Location.SizeBytes)
 }
 
 func TestRepeatedAppendNeedsAQuorum(t *testing.T) {
