@@ -27,21 +27,27 @@ func (d *Directory) ReplaceLostDocument(loss Loss, done func(*wire.Record, *wire
 			fail(err)
 			return
 		}
-		group := &wire.KeyedRecord{Key: loss.Key, Record: location.NewReplacement(d.env.NewID(), members, loss.Newest)}
+		generation := d.GetNextGeneration(loss.Key, loss.Newest)
+		group := &wire.KeyedRecord{Key: loss.Key, Record: location.NewReplacement(d.env.NewID(), members, loss.Newest, generation)}
 		group.Record.Configuration.CreatedByRestore = true
 		d.callMembers([]*wire.KeyedRecord{group}, (*link.Peer).CallDurable, newPrepare, func(err error) {
 			if err != nil {
 				fail(err)
 				return
 			}
-			d.writeHomeShard(loss.Key, &wire.ShardCommand{Create: group, Replaced: loss.Registered}, done)
+			d.ReplaceRegistration(group, loss.Registered, done)
 		})
 	})
 }
 
+// ReplaceRegistration registers group in place of replaced, unless that record was superseded meanwhile.
+func (d *Directory) ReplaceRegistration(group *wire.KeyedRecord, replaced *wire.Record, done func(*wire.Record, *wire.Error)) {
+	d.writeHomeShard(group.Key, &wire.ShardCommand{Create: group, Replaced: replaced}, done)
+}
+
 // DeleteLostDocument is ReplaceLostDocument with a tombstone in place of a group.
 func (d *Directory) DeleteLostDocument(loss Loss, done func(*wire.Record, *wire.Error)) {
-	tombstone := &wire.KeyedRecord{Key: loss.Key, Record: location.NewTombstone(loss.Newest)}
+	tombstone := &wire.KeyedRecord{Key: loss.Key, Record: location.NewTombstone(loss.Newest, d.GetNextGeneration(loss.Key, loss.Newest))}
 	tombstone.Record.Configuration.RequestId = loss.RequestID
-	d.writeHomeShard(loss.Key, &wire.ShardCommand{Create: tombstone, Replaced: loss.Registered}, done)
+	d.ReplaceRegistration(tombstone, loss.Registered, done)
 }

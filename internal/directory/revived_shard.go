@@ -22,18 +22,41 @@ func (d *Directory) HasRevivedHomeShard(key string) bool {
 	return !location.IsShardKey(key) && d.findRevival(key) != nil
 }
 
-// newFirstRecord returns the record of a new document. A revived home shard may have lost the registration of
-// an earlier group whose disks can still return, so the record's generation supersedes any such group (P3).
-func (d *Directory) newFirstRecord(key string, members []*wire.Member) *wire.Record {
-	revival := d.findRevival(key)
-	if revival == nil {
-		return location.NewRecord(d.env.NewID(), members)
+// GetMinGeneration returns the lowest generation that the home shard of key may give to a new history. A revived shard may
+// have missed generations whose disks can still return, and this one supersedes them all (P3). It is 0 for a shard's own key.
+func (d *Directory) GetMinGeneration(key string) uint64 {
+	if !d.HasRevivedHomeShard(key) {
+		return 0
 	}
-	superseded := &wire.Record{Configuration: &wire.Configuration{Generation: revival.Version*generationsPerRevival - 1}}
-	return location.NewReplacement(d.env.NewID(), members, superseded)
+	return d.findRevival(key).Version * generationsPerRevival
 }
 
-// CheckCreationGeneration refuses a group for a free ID whose creator had not learned of revival. group may be nil.
+// GetNextGeneration returns the generation for a revival, restore or deletion of the group without a quorum whose last record is newest.
+func (d *Directory) GetNextGeneration(key string, newest *wire.Record) uint64 {
+	return max(newest.Configuration.Generation+1, d.GetMinGeneration(key))
+}
+
+// MayHaveUnregisteredSuccessor reports whether the generation of record precedes two revivals of its home shard. Its ID
+// may have been created again between them, which the shard does not register over a live record.
+func (d *Directory) MayHaveUnregisteredSuccessor(key string, record *wire.Record) bool {
+	return record.Configuration.Generation+generationsPerRevival < d.GetMinGeneration(key)
+}
+
+// countPrecedingRevivals returns how often the home shard had been revived when the generation of record was issued.
+func countPrecedingRevivals(record *wire.Record) uint64 {
+	return record.Configuration.Generation / generationsPerRevival
+}
+
+// newFirstRecord returns the record of a new document.
+func (d *Directory) newFirstRecord(key string, members []*wire.Member) *wire.Record {
+	generation := d.GetMinGeneration(key)
+	if generation == 0 {
+		return location.NewRecord(d.env.NewID(), members)
+	}
+	return location.NewReplacement(d.env.NewID(), members, nil, generation)
+}
+
+// CheckCreationGeneration refuses a group or tombstone whose creator had not learned of revival. group may be nil.
 func CheckCreationGeneration(group *wire.KeyedRecord, revival *wire.ClusterEntry) *wire.Error {
 	if group == nil || group.Record.Configuration.Generation >= revival.Version*generationsPerRevival {
 		return nil

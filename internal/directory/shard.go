@@ -188,8 +188,16 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 // isMissedRegistration reports whether the shard has lost the registration of record's group in a revival.
 // Only a group that has started sends updates, and it starts only after its registration.
 func isMissedRegistration(record, registered *wire.Record) bool {
-	return registered == nil || record.Configuration.CreatedByRestore && !registered.Configuration.Deleted &&
-		record.Configuration.Generation > registered.Configuration.Generation
+	switch {
+	case registered == nil:
+		return true
+	case registered.Configuration.Deleted:
+		// A revival lies between the deletion and record. A higher generation alone does not prove that order.
+		return countPrecedingRevivals(record) > countPrecedingRevivals(registered)
+	default:
+		// A restore replaces a lost group. Any other registered group may have acknowledged edits since the last revival.
+		return record.Configuration.CreatedByRestore && record.Configuration.Generation > registered.Configuration.Generation
+	}
 }
 
 // storeRecord writes the count together with the record, because a command that is applied again adds none.

@@ -93,7 +93,10 @@ func (a *applier) adoptConfiguration() {
 	a.configuredAt = r.engine.getTime()
 	r.endpoints.updateMembers(r.engine.links, r.Configuration())
 	r.endpoints = append(r.inlineEndpoints[:0], r.endpoints...)
-	r.historyID, r.generation = location.GetHistoryID(r.Configuration()), r.Configuration().Generation
+	// A deletion may raise the generation, but the edits that commit with it are acknowledged in their own history.
+	if !r.Configuration().Deleted || r.historyID == 0 {
+		r.historyID, r.generation = location.GetHistoryID(r.Configuration()), r.Configuration().Generation
+	}
 	r.isInService = !r.Configuration().Deleted && r.endpoints.countOldVoters() > 1
 }
 

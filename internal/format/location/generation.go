@@ -16,12 +16,12 @@ func GetFirstEpoch(configuration *wire.Configuration) uint64 {
 	return configuration.Generation*epochsPerGeneration + 1
 }
 
-// NewReplacement is NewRecord for the group that replaces a lost one, whose newest record is lost.
-func NewReplacement(groupID uint64, members []*wire.Member, lost *wire.Record) *wire.Record {
+// NewReplacement is NewRecord for the group that replaces a lost one, whose newest record is lost, or nil if unknown.
+func NewReplacement(groupID uint64, members []*wire.Member, lost *wire.Record, generation uint64) *wire.Record {
 	record := NewRecord(groupID, members)
-	configuration, idOffset := record.Configuration, lost.Configuration.NextReplicaId+ReplicaIDGap
-	configuration.Generation = lost.Configuration.Generation + 1
-	configuration.FormerOwners = lost.Configuration.FormerOwners
+	configuration, idOffset := record.Configuration, lost.GetConfiguration().GetNextReplicaId()+ReplicaIDGap
+	configuration.Generation = generation
+	configuration.FormerOwners = lost.GetConfiguration().GetFormerOwners()
 	configuration.NextReplicaId += idOffset
 	for _, member := range configuration.Members {
 		member.ReplicaId += idOffset
@@ -32,9 +32,9 @@ func NewReplacement(groupID uint64, members []*wire.Member, lost *wire.Record) *
 }
 
 // NewTombstone returns the record that deletes a lost document, whose newest record is lost.
-func NewTombstone(lost *wire.Record) *wire.Record {
+func NewTombstone(lost *wire.Record, generation uint64) *wire.Record {
 	record := lost.CloneVT()
-	record.Configuration.Generation++
+	record.Configuration.Generation = generation
 	record.Configuration.Index++
 	record.Configuration.Deleted = true
 	return record

@@ -131,7 +131,15 @@ func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, r
 		reply(replication.NewRedirect())
 		return
 	}
-	replica.ProposeConfiguration(func(next *wire.Configuration) { next.Deleted, next.RequestId = true, requestID }, func(isApplied bool) {
+	generation, failure := w.maintenance.GetDeletionGeneration(replica)
+	if failure != nil {
+		reply(&wire.Response{Error: failure})
+		return
+	}
+	replica.ProposeConfiguration(func(next *wire.Configuration) {
+		next.Deleted, next.RequestId = true, requestID
+		next.Generation = generation
+	}, func(isApplied bool) {
 		if isApplied {
 			reply(&wire.Response{})
 		} else {

@@ -65,14 +65,14 @@ func TestSplitIsRevivedOnlyAfterItsQuorumIsDeclaredLost(t *testing.T) {
 	require.EqualValues(t, 2, c.appendEdits(7, 2, "b")[0].FirstSeq)
 	ack := c.appendEdits(7, 3, "c")[0]
 	require.Greater(t, ack.Epoch, epoch)
-	require.EqualValues(t, 1, c.locateRecord(7).Configuration.Generation)
+	require.EqualValues(t, 1000, c.locateRecord(7).Configuration.Generation, "the first generation after one revival of the home shard")
 	require.GreaterOrEqual(t, len(ack.StoredAt), 2)
 	require.Equal(t, []string{"a", "b", "c"}, c.readEdits(6, 0))
 }
 
 func (c *cluster) listShardHolders(key string) (holders []*world.Node) {
 	for _, node := range c.Nodes() {
-		if getFabric(node).Engine().FindState(key) != nil {
+		if node.IsRunning() && getFabric(node).Engine().FindState(key) != nil {
 			holders = append(holders, node)
 		}
 	}

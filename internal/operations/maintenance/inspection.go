@@ -32,6 +32,8 @@ type inspection struct {
 	// hasRereadRecord is true once rereadRecord has run, and recordError is why it has failed.
 	hasRereadRecord bool
 	recordError     error
+	// registered is what rereadRecord has read, and unregistered is nil or a live group of a later generation.
+	registered, unregistered *wire.Record
 }
 
 type answer struct {
@@ -89,8 +91,9 @@ func (e *Executor) findShardRecord(key string, deadline time.Duration, done func
 	})
 }
 
-// searchAllNodes finds a home shard whose surviving replicas are not next to its position on the ring.
-func (e *Executor) searchAllNodes(shardKey string, done func(*wire.Record)) {
+// searchAllNodes finds a home shard whose surviving replicas are not next to its position on the ring,
+// or a document's group that is not registered.
+func (e *Executor) searchAllNodes(key string, done func(*wire.Record)) {
 	e.Overlay.CrawlSites(func(reached, _ []*overlay.Site) {
 		var nodes []*overlay.Node
 		for _, site := range reached {
@@ -98,8 +101,12 @@ func (e *Executor) searchAllNodes(shardKey string, done func(*wire.Record)) {
 		}
 		var newest *wire.Record
 		host.RunForEach(nodes, func(node *overlay.Node, finish func()) {
-			e.Links.GetPeer(node.Node).Call(wire.NewLookupMessage(shardKey, false), callTimeout, func(reply *wire.Message, _ error) {
-				newest = location.Newest(newest, reply.GetLookupResult().GetShardRecord())
+			e.Links.GetPeer(node.Node).Call(wire.NewLookupMessage(key, false), callTimeout, func(reply *wire.Message, _ error) {
+				found := reply.GetLookupResult().GetRecord()
+				if location.IsShardKey(key) {
+					found = reply.GetLookupResult().GetShardRecord()
+				}
+				newest = location.Newest(newest, found)
 				finish()
 			})
 		}, func() { done(newest) })
@@ -152,7 +159,8 @@ func (i *inspection) rereadRecord() {
 			if failure != nil {
 				i.recordError = fmt.Errorf("its home shard does not answer: %s", failure.Message)
 			}
-			i.queryMembers()
+			i.registered = registered
+			i.findUnregisteredSuccessor(i.queryMembers)
 		})
 	})
 }
@@ -201,6 +209,9 @@ func (i *inspection) diagnoseGroup(answers []*answer) (diagnosis *wire.Diagnosis
 		case survivor == nil || survivor.getLastPosition().IsBefore(candidate.getLastPosition()):
 			survivor = candidate
 		}
+	}
+	if i.unregistered != nil {
+		return i.diagnoseConflict(diagnosis, survivor), nil
 	}
 	if survivor != nil {
 		diagnosis.Condition, diagnosis.Survivor = wire.Condition_CONDITION_REVIVABLE, survivor.member.Node.Name

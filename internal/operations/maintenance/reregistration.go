@@ -13,6 +13,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -69,15 +70,19 @@ func isIncomplete(revival *wire.ClusterEntry) bool {
 	return revival != nil && string(revival.Value) != reregistrationComplete
 }
 
-// CheckShardRequest refuses a request whose answer would take a name for free that a node may still register.
+// CheckShardRequest refuses a request whose answer would take a name for free that a node may still register,
+// or that starts a generation which the shard may have issued before its revival.
 func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, request *wire.Request) *wire.Error {
 	command := request.GetShardCommand()
 	key := cmp.Or(command.GetCreate().GetKey(), command.GetAbort().GetKey(), request.GetShardRead().GetKey())
 	revival := e.Membership.GetEntry(directory.RevivalKeyPrefix + shardKey)
-	if key == "" || revival == nil || shard.FindRecord(key) != nil {
+	created := command.GetCreate().GetRecord().GetConfiguration()
+	// registerSuccessor replaces a record too, but starts no generation.
+	isReplacement := command.GetReplaced() != nil && (created.GetCreatedByRestore() || created.GetDeleted())
+	if key == "" || revival == nil || !isReplacement && shard.FindRecord(key) != nil {
 		return nil
 	}
-	if !isIncomplete(revival) {
+	if isReplacement || !isIncomplete(revival) {
 		return directory.CheckCreationGeneration(command.GetCreate(), revival)
 	}
 	if len(e.reregistration.waiters) == 0 {
@@ -85,6 +90,22 @@ func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, re
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "whether the document exists is unknown, because %v",
 		cmp.Or(e.reregistration.lastError, errors.New("its home shard has just been revived")))
+}
+
+// GetDeletionGeneration returns the generation for the tombstone of an owned document. It supersedes every generation that
+// the home shard has missed, but none that was issued since its revival, because the shard does not arbitrate this deletion.
+func (e *Executor) GetDeletionGeneration(replica *replication.Replica) (uint64, *wire.Error) {
+	generation, minGeneration := replica.Configuration().Generation, e.Directory.GetMinGeneration(replica.Key())
+	if generation >= minGeneration {
+		return generation, nil
+	}
+	// Until the scan has finished, replica may belong to a group that the registered one has superseded.
+	revival := e.Membership.GetEntry(directory.RevivalKeyPrefix + location.HomeShardKey(replica.Key()))
+	if state := &e.reregistration; state.runningScanCount > 0 || revival.Version > state.startedVersions[revival.Key] {
+		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"node %q has not registered its documents since a home shard was revived", e.Env.Self.Name)
+	}
+	return minGeneration - 1, nil
 }
 
 func digestRevivals(revivals []*wire.ClusterEntry) string {

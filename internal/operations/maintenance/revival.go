@@ -31,6 +31,14 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 		})
 		return
 	}
+	if i.unregistered != nil && diagnosis.Condition == wire.Condition_CONDITION_REVIVABLE {
+		if shouldRevive {
+			i.registerSuccessor(done)
+		} else {
+			done(diagnosis)
+		}
+		return
+	}
 	isUndecided := diagnosis.Condition == wire.Condition_CONDITION_UNDECIDED
 	if isIntact || isUndecided && (i.isRepeated || !location.IsShardKey(i.key)) {
 		done(diagnosis)
@@ -55,9 +63,12 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 // reviveSurvivor starts the next generation of the group. The home shard takes its record only in place
 // of an older one of the same group, so a revival never undoes a restore.
 func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis, done func(*wire.Diagnosis)) {
+	// A revival that the home shard has missed has the same group ID, so only higher terms and replica IDs exclude its replicas.
+	lowerBound := location.GetFirstEpoch(&wire.Configuration{Generation: i.Directory.GetMinGeneration(i.key)})
 	request := &wire.Revive{
-		GroupId: i.newest.Configuration.GroupId, Generation: i.newest.Configuration.Generation + 1, ReplicaId: survivor.member.ReplicaId,
-		LastTerm: survivor.report.LastTerm, LastIndex: survivor.report.LastIndex, Term: i.newest.Epoch + termGap,
+		GroupId: i.newest.Configuration.GroupId, Generation: i.Directory.GetNextGeneration(i.key, i.newest), ReplicaId: survivor.member.ReplicaId,
+		LastTerm: survivor.report.LastTerm, LastIndex: survivor.report.LastIndex,
+		Term: max(i.newest.Epoch, lowerBound) + termGap, NextReplicaId: lowerBound,
 	}
 	for _, known := range i.answers {
 		request.Term = max(request.Term, known.report.GetTerm()+termGap)

@@ -1,0 +1,261 @@
+package fabric_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// missedDisks are the disks of a document's replicas, which a revival of its home shard has missed.
+type missedDisks struct {
+	cluster *cluster
+	nodes   []*world.Node
+	images  []world.Image
+}
+
+// mountDisks starts the first diskCount nodes on their missed disks.
+func (m missedDisks) mountDisks(diskCount int) {
+	for index, node := range m.nodes[:diskCount] {
+		node.Disk.RollBack(m.images[index])
+		node.Start()
+	}
+	m.cluster.RunFor(time.Minute)
+}
+
+// reviveShardWithout runs change, which returns the document's nodes. It then empties their disks, and revives
+// the home shard from a survivor that has missed change.
+func (c *cluster) reviveShardWithout(change func() []*world.Node) missedDisks {
+	rollBack := c.prepareShardRollback()
+	missed := missedDisks{cluster: c, nodes: change()}
+	c.RunFor(time.Minute)
+	for _, node := range missed.nodes {
+		// The erasure of a replica waits for no sync, so the crash would undo it.
+		node.Do(func() { getFabric(node).Maintenance().Env.Disk.AfterSync(func() {}) })
+	}
+	c.RunFor(time.Second)
+	for _, node := range missed.nodes {
+		node.Crash()
+		missed.images = append(missed.images, node.Disk.CopyImage())
+		node.Disk.Wipe()
+	}
+	rollBack()
+	c.restartRemainingNodes(missed.nodes)
+	c.reviveHomeShard()
+	require.Empty(c.t, c.getListingGap())
+	c.RunFor(time.Minute)
+	return missed
+}
+
+// restartRemainingNodes discards every hint, and starts the nodes that were running and those of stopped.
+func (c *cluster) restartRemainingNodes(stopped []*world.Node) {
+	nodes := slices.Clone(stopped)
+	for _, node := range c.Nodes() {
+		if node.IsRunning() {
+			node.Crash()
+			nodes = append(nodes, node)
+		}
+	}
+	for _, node := range nodes {
+		node.Start()
+	}
+	c.RunFor(10 * time.Second)
+}
+
+func (c *cluster) missCreation(siteIndex int, edit string) missedDisks {
+	return c.reviveShardWithout(func() []*world.Node {
+		c.appendEdits(siteIndex, 1, edit)
+		c.RunFor(time.Minute)
+		return c.listHolders()
+	})
+}
+
+// missRestore loses a document at areas[0], and has the home shard miss its restore at areas[1].
+func (c *cluster) missRestore(areas []int) missedDisks {
+	c.appendEdits(areas[0], 1, "saved")
+	c.RunFor(time.Minute)
+	lost := c.listHolders()
+	c.detachDisks(lost)
+	c.declareNodesLost(lost)
+	return c.reviveShardWithout(func() []*world.Node {
+		require.Nil(c.t, c.submitRequest(areas[1], newRestoreRequest(1, "saved")).Error)
+		c.appendEdits(areas[1], 2, "first")
+		return c.listHolders()
+	})
+}
+
+func (c *cluster) requireDeletedAtAllNodes() {
+	c.t.Helper()
+	require.Empty(c.t, listNames(c.listHolders()))
+	require.True(c.t, c.listHomeShard()[0].Record.Configuration.Deleted)
+	for _, node := range c.Nodes() {
+		if node.IsRunning() {
+			require.Equal(c.t, wire.ErrorCode_ERROR_CODE_DELETED, c.Submit(node, documentID, wire.NewLocateRequest()).Error.GetCode(), node.Self.Name)
+		}
+	}
+}
+
+func TestRestoreSupersedesARestoreThatTheHomeShardMissed(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	missed := c.missRestore(areas)
+	require.Nil(t, c.submitRequest(areas[0], newRestoreRequest(2, "saved")).Error)
+	c.appendEdits(areas[0], 2, "second")
+	missed.mountDisks(3)
+	c.requireEditsAtAllNodes("saved", "second")
+	require.Len(t, c.listHolders(), 3)
+}
+
+func TestDeletionOfALostDocumentSupersedesARestoreThatTheHomeShardMissed(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	missed := c.missRestore(areas)
+	require.Nil(t, c.submitRequest(areas[0], newDeleteRequest()).Error)
+	missed.mountDisks(3)
+	c.requireDeletedAtAllNodes()
+}
+
+func TestRevivedHomeShardRefusesAReplacementWithAnEarlierGeneration(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	c.missRestore(c.listAreasWithoutShard())
+	lost := c.listHomeShard()[0]
+	command := &wire.ShardCommand{Create: &wire.KeyedRecord{Key: lost.Key, Record: location.NewTombstone(lost.Record, 1)}, Replaced: lost.Record}
+	request := &wire.Request{Operation: &wire.Request_ShardCommand{ShardCommand: command}}
+	node := c.getOperatorNode()
+	var response *wire.Response
+	node.Do(func() {
+		router := getFabric(node).Maintenance().Router
+		router.Submit(location.HomeShardKey(lost.Key), request, func(actual *wire.Response, _ *link.Peer) { response = actual })
+	})
+	require.True(t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	require.Contains(t, response.Error.GetMessage(), "was revived")
+}
+
+func TestRevivalSupersedesARevivalThatTheHomeShardMissed(t *testing.T) {
+	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
+	areas := c.listAreasWithoutShard()
+	c.appendEdits(areas[0], 1, "saved")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	c.detachDisks(holders[1:])
+	mountSurvivor := c.detachDisks(holders[:1])
+	c.declareNodesLost(holders[1:])
+	var missedAck *wire.Ack
+	missed := c.reviveShardWithout(func() []*world.Node {
+		mountSurvivor()
+		require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+		c.moveDocument(areas[1])
+		missedAck = c.appendEdits(areas[1], 2, "first")[0]
+		c.RunFor(time.Minute)
+		return c.listHolders()
+	})
+	mountSurvivor()
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	ack := c.appendEdits(areas[0], 2, "second")[0]
+	missed.mountDisks(3)
+	c.requireEditsAtAllNodes("saved", "second")
+	require.Len(t, c.listHolders(), 3)
+	require.Greater(t, ack.Epoch, missedAck.Epoch)
+	require.NotEqual(t, missedAck.HistoryId, ack.HistoryId)
+}
+
+func TestMissedDeletionDoesNotBlockALaterMissedCreation(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	older := c.reviveShardWithout(func() []*world.Node {
+		c.appendEdits(areas[0], 1, "old")
+		c.RunFor(time.Minute)
+		holders := c.listHolders()
+		require.Nil(t, c.submitRequest(areas[0], newDeleteRequest()).Error)
+		return holders
+	})
+	newer := c.missCreation(areas[1], "new")
+	older.mountDisks(1)
+	require.True(t, c.listHomeShard()[0].Record.Configuration.Deleted)
+	newer.mountDisks(3)
+	require.False(t, c.listHomeShard()[0].Record.Configuration.Deleted, "a backup copies what the shard lists")
+	c.requireEditsAtAllNodes("new")
+	c.requireDeletionIsFinal(areas[1])
+}
+
+// missTwoCreations returns a cluster in which each of two revivals of the home shard has missed a creation of the document.
+func missTwoCreations(t *testing.T) (c *cluster, older, newer missedDisks) {
+	c = startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	older = c.missCreation(areas[0], "old")
+	return c, older, c.missCreation(areas[1], "new")
+}
+
+func TestMissedCreationDoesNotUndoADeletionSinceTheRevival(t *testing.T) {
+	c, older, newer := missTwoCreations(t)
+	older.mountDisks(3)
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.RunFor(time.Second)
+	newer.mountDisks(3)
+	c.requireDeletedAtAllNodes()
+}
+
+func TestEditThatCommitsWithADeletionAfterAShardRevivalKeepsItsHistoryID(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	siteIndex := c.listAreasWithoutShard()[0]
+	c.missCreation(siteIndex, "a").mountDisks(3)
+	expected := c.appendEdits(siteIndex, 2, "b")[0].HistoryId
+	ownerName := location.Owner(c.locateRecord(siteIndex)).Name
+	owner := c.Nodes()[slices.Index(listNames(c.Nodes()), ownerName)]
+	var appended *wire.Response
+	partition := c.Block(func(from, _ *world.Node) bool { return from == owner })
+	owner.Do(func() {
+		request := &wire.Request{Operation: &wire.Request_Append{Append: newAppend(3, "c")}}
+		getFabric(owner).Service().Submit(documentID, request, func(response *wire.Response) { appended = response })
+	})
+	c.RunFor(5 * time.Millisecond)
+	owner.Do(func() { getFabric(owner).Service().Submit(documentID, newDeleteRequest(), func(*wire.Response) {}) })
+	c.RunFor(5 * time.Millisecond)
+	partition.Heal()
+	c.RunFor(5 * time.Second)
+	require.NotEmpty(t, appended.GetAcks(), "%v", appended)
+	require.Equal(t, expected, appended.Acks[0].HistoryId)
+}
+
+func TestRevivalOfAnOlderDocumentDoesNotEraseItsUnregisteredSuccessor(t *testing.T) {
+	c, older, newer := missTwoCreations(t)
+	key, siteIndex := location.DocumentKey(documentID), c.GetSiteIndex(newer.nodes[0])
+	older.mountDisks(1)
+	newer.mountDisks(3)
+	require.Contains(t, c.inspectGroup(key, true).Reason, "an older document with this ID")
+
+	c.detachDisks(older.nodes[:1])
+	c.restartAllNodes()
+	require.Equal(t, wire.Condition_CONDITION_REVIVABLE, c.inspectGroup(key, false).Condition)
+	require.Zero(t, c.listHomeShard()[0].Record.Configuration.Generation)
+	diagnosis := c.inspectGroup(key, true)
+	require.Equal(t, wire.Condition_CONDITION_INTACT, diagnosis.Condition, diagnosis.Reason)
+	require.Equal(t, c.locateRecord(siteIndex).Configuration.GroupId, c.listHomeShard()[0].Record.Configuration.GroupId)
+	c.requireEditsAtAllNodes("new")
+}
+
+// The home shard cannot tell whether the registered group has acknowledged edits since the revival.
+func TestDocumentsThatTwoRevivalsMissedHaveOneOwner(t *testing.T) {
+	c, older, newer := missTwoCreations(t)
+	older.mountDisks(3)
+	historyID := c.appendEdits(0, 2, "acknowledged")[0].HistoryId
+	newer.mountDisks(3)
+	c.restartAllNodes()
+	c.RunFor(time.Minute)
+	require.Equal(t, historyID, location.GetHistoryID(c.listHomeShard()[0].Record.Configuration))
+	require.Subset(t, listNames(c.listHolders()), listNames(older.nodes))
+	var symptom error
+	response := c.Submit(newer.nodes[0], documentID, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}})
+	if response.Error == nil && response.Page.HistoryId != historyID {
+		symptom = fmt.Errorf("a second owner serves %q", listContents(response.Page))
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
