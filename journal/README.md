@@ -162,6 +162,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One failed getToken showed a stored draft to the next user](bug-failed-token-shows-previous-draft.md)
 - [A modified map value from a cache was reported as an ID conflict](bug-false-yjs-id-conflict.md)
 - [A fault with pauses above 40 s moved its documents each time](bug-fault-with-long-pauses.md)
+- [A fenced snapshot overwrote its successful retry](bug-fenced-snapshot-overwrites-retry.md)
 - [An edit that the first release stored was applied again under the next user](bug-first-release-edit-applied-twice.md)
 - [A revival by the first release did not supersede a longer log](bug-first-release-revival-lowers-index.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
@@ -201,7 +202,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit from a page that never connected was reported as expired](bug-offline-edit-reported-expired.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bug-offline-reload-shows-old-draft.md)
 - [A tab with the first release erased newer stored edits](bug-old-tab-erases-stored-edits.md)
+- [An old tombstone blocked the registration of a newer document](bug-old-tombstone-blocks-registration.md)
 - [An old tombstone hid a document of a later generation](bug-old-tombstone-hides-document.md)
+- [An older live document blocks the registration of a newer one (open)](bug-older-document-blocks-registration.md)
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
@@ -210,6 +213,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Presence above 16 MiB was dropped without a refusal](bug-presence-overflow.md)
 - [In a full document, the provider's deletion overtook a waiting paste](bug-provider-deletion-overtakes.md)
 - [Queued reads never finished if their documents got new snapshots](bug-queued-read-of-replaced-snapshot.md)
+- [Queued native requests ran after their token had expired](bug-queued-request-outlives-token.md)
 - [A backup omitted documents at a site with two nodes](bug-queued-transfer-behind-router.md)
 - [A y-websocket client that reconnected lost the cursors of idle providers](bug-reconnect-hides-provider-cursors.md)
 - [A refresh could add a subject to a session](bug-refresh-adds-subject.md)
@@ -221,7 +225,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A removed authority kept its connections](bug-removed-authority.md)
 - [The documented renewal of a certificate broke HTTPS](bug-renewal-loses-hosts.md)
 - [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
-- [Waiting requests stopped the edits of their connection](bug-requests-stop-connection.md)
+- [A restore that was repeated after a shard revival gave a document two owners](bug-repeated-restore-gives-two-owners.md)
+- [Waiting requests stop the edits of their connection](bug-requests-stop-connection.md)
 - [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
 - [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
@@ -270,6 +275,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The TypeScript library reported an applied edit as refused](bug-typescript-applied-edit-reported-refused.md)
 - [A change that Yjs cannot encode ended the process](bug-unencodable-yjs-change.md)
 - [An unused claim made a token invalid](bug-unused-claims.md)
+- [Queued native requests took a node's memory budget](bug-waiting-requests-take-memory.md)
 - [Checks of load and failovers had been weakened](bug-weakened-load-checks.md)
 - [Rebuilding client windows blocked new clients for seconds](bug-window-rebuild-blocks-new-clients.md)
 - [A wiped node that is its own only seed took itself for the cluster](bug-wiped-seed-ready-too-early.md)
