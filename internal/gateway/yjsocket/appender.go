@@ -55,6 +55,9 @@ type appender struct {
 	mutex                  sync.Mutex
 	queue                  [][]byte
 	isFinishing, hasFailed bool
+	// historyID is the first history that recordHistory has received, or 0. isHistoryChanged is set after a second one.
+	historyID        uint64
+	isHistoryChanged bool
 	// signal wakes the worker. Both exist only while edits are unacknowledged.
 	signal chan struct{}
 }
@@ -67,6 +70,32 @@ func newAppender(c *connection, flags uint32) *appender {
 }
 
 func (c *connection) getAuthorKey() authorKey { return authorKey{c.room.documentID, c.subject} }
+
+// recordHistory takes a history whose content the connection's edits may depend on, or 0. A restore or a revival
+// may lose that content, so no other history may store them. The session's own history does not ensure
+// this: the session may never open, or open with another history than the room has.
+func (a *appender) recordHistory(historyID uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch {
+	case historyID == 0 || historyID == a.historyID:
+	case a.historyID == 0:
+		a.historyID = historyID
+		a.connection.session.RequireHistory(historyID)
+	default:
+		a.isHistoryChanged = true
+	}
+}
+
+// checkHistory fails if the connection's edits may depend on two histories.
+func (a *appender) checkHistory() *wire.Error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isHistoryChanged {
+		return wire.NewHistoryChange(a.historyID)
+	}
+	return nil
+}
 
 // enqueueEdits waits while the connection has too many unacknowledged bytes, or the node admits no edits.
 // The protocol has no refusal, and the room's keepalives continue. It discards edits only if the connection
@@ -182,6 +211,9 @@ func (a *appender) runWorker() {
 		select {
 		case <-a.signal:
 		case result := <-response:
+			for _, ack := range result.Acks {
+				a.recordHistory(ack.HistoryId)
+			}
 			if failure := a.handleResult(problem.FromWire(result.Error)); failure != nil {
 				a.connection.closeWithError(failure)
 				a.discardEdits()
@@ -238,6 +270,11 @@ func (a *appender) sendEdit(index int) {
 
 func (a *appender) sendAppend(request *wire.Append, clientSeq uint64) chan *wire.Response {
 	response := make(chan *wire.Response, 1)
+	a.recordHistory(a.connection.room.inbox.historyID.Load())
+	if failure := a.checkHistory(); failure != nil {
+		response <- &wire.Response{Error: failure}
+		return response
+	}
 	if size := len(request.Edits[0]); size > service.MaxDocumentBytes {
 		// No frame between nodes holds this edit, but it may fit once it is compacted.
 		response <- wire.NewFailure(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE, "the edit has %d bytes", size)

@@ -38,6 +38,8 @@ func (e *events) isPaused() bool {
 type inbox struct {
 	// knownSeq is the document's last seq in the latest event, or 0 before the first.
 	knownSeq atomic.Uint64
+	// historyID is 0 until the subscription opens, which precedes all content of the room.
+	historyID atomic.Uint64
 
 	tasks   *nonblocking.TaskQueue
 	process func()
@@ -97,6 +99,7 @@ func (i *inbox) HandleError(failure *wire.Error) {
 
 func (i *inbox) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
 	i.knownSeq.Store(head.Seq)
+	i.historyID.Store(head.HistoryId)
 	header := &wire.Page{HistoryId: head.HistoryId, SnapshotIndex: head.SnapshotIndex}
 	i.updateEvents(func(pending *events) { pending.head = header })
 }

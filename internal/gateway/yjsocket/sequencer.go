@@ -198,7 +198,7 @@ func (s *sequencer) acceptPrefix(count int, vector yjs.StateVector) {
 		s.held = slices.Clone(s.held[count:])
 		s.memory.Resize(sumLengths(s.held) + len(s.held)*capacity.OperationBytes)
 	}
-	s.connection.appender.enqueueEdits(reservedBytes-s.getReservedBytes(), prefix...)
+	s.enqueueEdits(reservedBytes-s.getReservedBytes(), prefix...)
 }
 
 // dropStoredHeld removes the first held updates while the room has them. A client that has reconnected sends them again.
@@ -225,7 +225,13 @@ func (s *sequencer) acceptUpdate(update *yjs.Update, extension yjs.StateVector) 
 	reservedBytes := s.getReservedBytes()
 	s.clearHeld()
 	maps.Copy(s.accepted, extension)
-	s.connection.appender.enqueueEdits(reservedBytes, update.Encode())
+	s.enqueueEdits(reservedBytes, update.Encode())
+}
+
+// enqueueEdits takes edits that were checked against s.room, which may not be the connection's room.
+func (s *sequencer) enqueueEdits(releasedBytes int, edits ...[]byte) {
+	s.connection.appender.recordHistory(s.room.inbox.historyID.Load())
+	s.connection.appender.enqueueEdits(releasedBytes, edits...)
 }
 
 func (s *sequencer) getReservedBytes() int {

@@ -54,6 +54,9 @@ func (s *viewerSession) Append(*wire.Append, func(*wire.Response)) {
 	panic("Append was called on a session without OpenOptions.Editor")
 }
 
+// RequireHistory has no effect, because a viewer does not append.
+func (s *viewerSession) RequireHistory(uint64) {}
+
 func (s *viewerSession) SetPresence(data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -44,6 +44,18 @@ func TestRequestForAnotherHistoryIsRefused(t *testing.T) {
 	require.Equal(t, []string{"a"}, listContents(page))
 }
 
+func TestRequiredHistoryReplacesTheHistoryAtTheOpen(t *testing.T) {
+	c := newCluster(t)
+	historyID := c.appendEdits(0, 1, "a")[0].HistoryId
+	writer := &recorder{node: c.getSiteNodes(7)[0]}
+	writer.node.Do(func() {
+		writer.Session = getFabric(writer.node).Service().Open(service.OpenOptions{DocumentID: documentID, ClientID: "writer", Editor: true}, writer)
+		writer.RequireHistory(historyID + 1)
+	})
+	require.True(t, c.RunUntil(time.Minute, func() bool { return writer.isOpened }))
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, c.appendInSession(writer, newAppend(2, "refused")).Error.GetCode())
+}
+
 func (c *cluster) reviveDocument(lost []*world.Node) {
 	key := location.DocumentKey(documentID)
 	c.declareNodesLost(lost)

@@ -59,6 +59,8 @@ func (s recordedSession) Append(edits *wire.Append, _ func(*wire.Response)) {
 func (s recordedSession) SetPresence(data []byte) { s.recordCall("presence %s", data) }
 func (s recordedSession) Close()                  { s.recordCall("close") }
 
+func (s recordedSession) RequireHistory(historyID uint64) { s.recordCall("history %d", historyID) }
+
 func (f *fixture) openSession(documentID string) service.Session {
 	return f.mailbox.Open(service.OpenOptions{DocumentID: documentID}, f)
 }
@@ -91,6 +93,16 @@ func TestEditsPassReadsAndTakeTheirOwnOpenAlong(t *testing.T) {
 	editor.Close()
 	f.requireCalls(0, "open edited after 10 ms", "append 1 after 10 ms", "append 2 after 0 ms", "presence new", "close",
 		"submit posted after 15 ms", "submit read after 10 ms", "open viewed after 10 ms", "presence viewer")
+}
+
+func TestRequiredHistoryPrecedesTheAppendOfASessionThatClosedBeforeItsOpen(t *testing.T) {
+	f := newFixture(t)
+	editor := f.openSession("edited")
+	editor.Close()
+	editor.RequireHistory(7)
+	f.requireCalls(0)
+	f.appendEdit(editor, 1)
+	f.requireCalls(0, "open edited after 0 ms", "history 7", "append 1 after 0 ms", "close")
 }
 
 func TestExpiredWorkIsRefusedAndNotStarted(t *testing.T) {

@@ -44,6 +44,7 @@ type calls struct {
 	abandonedCount int
 	presence       []byte
 	clientName     string
+	historyID      uint64
 
 	hasPresence, hasHidden, isHidden, hasResume, hasClose bool
 }
@@ -64,6 +65,10 @@ func (s *Service) Open(options service.OpenOptions, listener service.Listener) s
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 	added := pendingAppend{pendingCall{s.service.Now(), done}, edits}
 	s.addCall(admission.Edit, func(c *calls) { c.appends = append(c.appends, added) })
+}
+
+func (s *session) RequireHistory(historyID uint64) {
+	s.addCall(admission.Edit, func(c *calls) { c.historyID = historyID })
 }
 
 func (s *session) SetPresence(data []byte) {
@@ -156,6 +161,9 @@ func (s *session) deliverCalls(taken *calls) {
 	}
 	if taken.hasHidden {
 		s.opened.SetHidden(taken.isHidden)
+	}
+	if taken.historyID != 0 {
+		s.opened.RequireHistory(taken.historyID)
 	}
 	s.deliverAppends(taken.appends, taken.abandonedCount)
 	if taken.hasPresence {

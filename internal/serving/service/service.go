@@ -73,6 +73,9 @@ type Session interface {
 	// also before HandleOpened, and apply in order. The caller bounds how many are unfinished.
 	// The session sets Subject, AllowsAlias, PersonId and IsBot.
 	Append(edits *wire.Append, done func(*wire.Response))
+	// RequireHistory makes the owner refuse each later Append unless the document has historyID, which is above 0.
+	// For appends it replaces OpenOptions.HistoryID and the history at the open. It also works after Close.
+	RequireHistory(historyID uint64)
 	// SetPresence replaces the session's ephemeral state. Nil removes it.
 	SetPresence(data []byte)
 	// SetHidden replaces OpenOptions.IsHidden.

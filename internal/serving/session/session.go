@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -160,7 +161,7 @@ func (s *session) handleRead(response *wire.Response) {
 	s.isReading = false
 	if s.phase != phaseOpen {
 		s.phase = phaseOpen
-		s.options.HistoryID, s.appends.historyID = page.HistoryId, page.HistoryId
+		s.options.HistoryID, s.appends.historyID = page.HistoryId, cmp.Or(s.appends.historyID, page.HistoryId)
 		if s.options.SkipHistory {
 			s.cursor = page.Seq
 		}
@@ -224,6 +225,9 @@ func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 	edits.PersonId, edits.IsBot = s.personID, s.options.IsBot || s.options.IsProvisional
 	s.appends.addAppend(edits, done)
 }
+
+// RequireHistory implements service.Session.
+func (s *session) RequireHistory(historyID uint64) { s.appends.historyID = historyID }
 
 // SetPresence implements service.Session.
 func (s *session) SetPresence(data []byte) {

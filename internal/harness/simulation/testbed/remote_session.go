@@ -74,6 +74,10 @@ func (r *remoteSession) Append(edits *wire.Append, done func(*wire.Response)) {
 	})
 }
 
+func (r *remoteSession) RequireHistory(historyID uint64) {
+	r.callSession(func(session service.Session) { session.RequireHistory(historyID) })
+}
+
 func (r *remoteSession) SetPresence(data []byte) {
 	r.callSession(func(session service.Session) { session.SetPresence(data) })
 }

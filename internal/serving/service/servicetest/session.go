@@ -1,6 +1,7 @@
 package servicetest
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -19,6 +20,8 @@ type session struct {
 	paused       bool
 	presence     []byte
 	clientName   string
+	// requiredHistoryID is 0 until RequireHistory.
+	requiredHistoryID atomic.Uint64
 }
 
 // Open implements service.Service. Its route token is the owner's site name.
@@ -91,8 +94,11 @@ func (s *session) deliverPage(page *wire.Page) {
 
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 	edits.Subject = s.options.Subject
-	s.service.Submit(s.options.DocumentID, &wire.Request{HistoryId: s.historyID.Load(), Operation: &wire.Request_Append{Append: edits}}, done)
+	historyID := cmp.Or(s.requiredHistoryID.Load(), s.historyID.Load())
+	s.service.Submit(s.options.DocumentID, &wire.Request{HistoryId: historyID, Operation: &wire.Request_Append{Append: edits}}, done)
 }
+
+func (s *session) RequireHistory(historyID uint64) { s.requiredHistoryID.Store(historyID) }
 
 func (s *session) SetPresence(data []byte) {
 	s.service.postTask(func() { s.publishPresence(data) })
