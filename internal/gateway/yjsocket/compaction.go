@@ -8,7 +8,6 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
-	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // maxCompactionAttempts bounds the reads of one compaction that races with other snapshots.
@@ -55,7 +54,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 	var invalidEntries []*wire.Edit
 	// A repeated insertion may hold content that the merged document has only as a tombstone.
 	hasRepetition := false
-	memory := h.config.Gate.NewReservation(admission.Background)
+	memory := h.newHistoryMemory()
 	defer memory.Release()
 	loaded, failure := h.loadHistory(ctx, historyRead{
 		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{}, memory: memory, keepsDeleted: target.KeepsDeleted,
@@ -74,7 +73,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 		return result, failure
 	}
 	isLarge := loaded.document.MemoryBytes() > maxRecheckedBytes
-	if failure = resizeBeforeDeadline(ctx, memory, 2*memory.GetSizeBytes()); failure != nil {
+	if failure = resizeBeforeDeadline(ctx, memory.Reservation, 2*memory.GetSizeBytes()); failure != nil {
 		return result, failure
 	}
 	snapshot, failure := loaded.createSnapshot(invalidEntries)

@@ -82,6 +82,7 @@ type Handler struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	largeInputs chan struct{}
+	histories   historyQueue
 	// roomBytes is the memory of all rooms.
 	roomBytes atomic.Int64
 	compactor *compactor
@@ -118,7 +119,7 @@ func New(config Config) *Handler {
 	config.Limits.RetryTimeout = cmp.Or(config.Limits.RetryTimeout, time.Minute)
 	h := &Handler{
 		config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, refusals: newRefusals(),
-		largeInputs: make(chan struct{}, maxLargeInputs),
+		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate},
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)

@@ -120,11 +120,36 @@ type historyRead struct {
 	// keepsDeleted makes the history keep deleted content, although the document may not yet.
 	keepsDeleted bool
 	// memory grows by the size of the history. The caller releases it.
-	memory *capacity.Reservation
+	memory *historyMemory
 	// prepare, unless it is nil, runs when the first page has arrived, and may end the read.
 	prepare func() *protocol.Error
 	// visit may be nil.
 	visit entryVisitor
+}
+
+// readPage returns the next page of loaded once the historyQueue permits decoding it.
+func (h *Handler) readPage(ctx context.Context, options historyRead, loaded *storedHistory, read *wire.Read) (*wire.Page, *protocol.Error) {
+	for {
+		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read.CloneVT()}}
+		response, failure := h.submitRequest(ctx, options.documentID, request)
+		if failure != nil {
+			return nil, failure
+		}
+		dataBytes := pagememo.CountDataBytes(response.Page)
+		if loaded.storedBytes+dataBytes > maxDeadlineBytes {
+			disableDeadline(ctx)
+		}
+		if options.memory.requestShare(loaded.document.MemoryBytes() + decodedSizeFactor*dataBytes) {
+			return response.Page, nil
+		}
+		if dataBytes <= largeInputBytes {
+			return response.Page, options.memory.waitForShare(ctx)
+		}
+		// Nothing accounts for a page that the cache has evicted, so a large one is read again after the wait.
+		if failure := options.memory.waitForShare(ctx); failure != nil {
+			return nil, failure
+		}
+	}
 }
 
 // loadHistory reads at least the edits that exist now, unless the document turns out to be opaque.
@@ -136,15 +161,13 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 	worker := h.config.Gate.NewWorker(admission.Background)
 	loaded.document.Yield, loaded.document.KeepsDeleted = worker.Yield, options.keepsDeleted
 	for read := options.first; ; read = (&wire.Read{After: loaded.seq}) {
-		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read}}
-		response, failure := h.submitRequest(ctx, options.documentID, request)
+		page, failure := h.readPage(ctx, options, loaded, read)
 		if failure == nil && read == options.first && options.prepare != nil {
 			failure = options.prepare()
 		}
 		if failure != nil {
 			return nil, failure
 		}
-		page := response.Page
 		if read == options.first {
 			loaded.lastSeq, loaded.historyID, loaded.source.Flags = page.Seq, page.HistoryId, page.Flags
 		}
@@ -160,11 +183,12 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 		if read.SkipOpaque && loaded.seq == 0 && loaded.lastSeq > 0 {
 			loaded.format = formatOpaque
 		}
+		options.memory.recordShare(loaded.document.MemoryBytes())
 		// The number of round trips is unknown once a page without a limit has ended below lastSeq.
 		if loaded.storedBytes > maxDeadlineBytes || read.Limit == nil && loaded.seq < loaded.lastSeq {
 			disableDeadline(ctx)
 		}
-		if failure := resizeBeforeDeadline(ctx, options.memory, otherBytes+loaded.document.MemoryBytes()); failure != nil {
+		if failure := resizeBeforeDeadline(ctx, options.memory.Reservation, otherBytes+loaded.document.MemoryBytes()); failure != nil {
 			return nil, failure
 		}
 		if loaded.seq >= loaded.lastSeq || loaded.format == formatOpaque {

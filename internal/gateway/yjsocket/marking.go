@@ -5,7 +5,6 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -37,7 +36,7 @@ func (h *Handler) markYjsDocument(documentID string, head *wire.Page) {
 		return
 	}
 	h.markings.DoChan(documentID, func() (any, error) {
-		memory := h.config.Gate.NewReservation(admission.Background)
+		memory := h.newHistoryMemory()
 		defer memory.Release()
 		loaded, failure := h.loadHistory(h.ctx, historyRead{
 			documentID: documentID, historyID: head.HistoryId, first: &wire.Read{SkipOpaque: true}, memory: memory,

@@ -9,7 +9,6 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
-	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // PrepareSnapshot implements httpapi.Yjs. It refuses an application's snapshot that lacks part of a
@@ -37,7 +36,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		missingSeq uint64
 		hasYjsEdit bool
 	)
-	memory := h.config.Gate.NewReservation(admission.Background)
+	memory := h.newHistoryMemory()
 	defer memory.Release()
 	loaded, failure := h.loadHistory(ctx, historyRead{
 		documentID: target.DocumentID, historyID: target.HistoryID, first: &wire.Read{Limit: new(uint32(1)), SkipOpaque: true},

@@ -8,9 +8,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
-	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
-	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -33,7 +31,7 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	if err != nil {
 		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
 	}
-	memory := h.config.Gate.NewReservation(admission.Background)
+	memory := h.newHistoryMemory()
 	defer memory.Release()
 	// The request has reserved data itself.
 	if failure := memory.TryResize(max(0, update.MemoryBytes()-len(data))); failure != nil {
@@ -57,6 +55,9 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	}
 	storedBytes, hasCompactedSize := loaded.storedBytes+len(request.Edits[0]), request.CompactedSize != nil
 	seq, failure = h.submitAppend(ctx, target, loaded, request)
+	// compactFullDocument would otherwise wait for the memory of this request.
+	loaded.document = yjs.Document{}
+	memory.Release()
 	// The plan has every deletion that follows from the update, unless another edit precedes the append.
 	if hasDeletions || hasMapWrites && seq != loaded.seq+1 {
 		h.compactor.addWriter(target.DocumentID)
@@ -78,7 +79,7 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 // loadForUpdate refuses an update that Yjs would apply in part. It creates a missing document only for an
 // update that an empty one accepts.
 func (h *Handler) loadForUpdate(
-	ctx context.Context, target httpapi.Target, update *yjs.Update, memory *capacity.Reservation,
+	ctx context.Context, target httpapi.Target, update *yjs.Update, memory *historyMemory,
 ) (*storedHistory, *protocol.Error) {
 	empty := history{document: yjs.Document{KeepsDeleted: target.KeepsDeleted}}
 	refusal := empty.checkDependencies(target, update)
