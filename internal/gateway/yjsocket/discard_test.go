@@ -14,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/gateway/yjsocket"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -71,6 +72,38 @@ func TestChangeThatArrivesWithoutMemoryIsRetriedAfterItsClientHasLeft(t *testing
 		symptom = errors.New("the update was discarded before Limits.RetryTimeout")
 	}
 	knownbug.AllowFailure(t, symptom)
+}
+
+func TestUnreservedChangeOfAClosedConnectionIsNotHeldUntilTheRetryTimeout(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: 2 * testTimeout}})
+	f.postEdits(storedEdit)
+	defer f.holdWithoutMemory(loop, laterChanges["replacement"])()
+	f.requireStored(storedEdit)
+}
+
+func TestUnreservedChangeOfAClosedConnectionIsReservedOnceMemoryIsFree(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{Gate: loop.Gate})
+	f.postEdits(storedEdit)
+	release := f.holdWithoutMemory(loop, laterChanges["replacement"])
+	release()
+	f.waitUntilHeld(loop)
+	time.Sleep(service.RequestTimeout + 4*settleDelay)
+	f.appendWithoutGateway(offlineEdit)
+	f.requireStored(storedEdit, offlineEdit, laterChanges["replacement"])
+}
+
+// holdWithoutMemory sends change, which follows offlineEdit, after exhaustMemory.
+func (f *fixture) holdWithoutMemory(loop *capacitytest.Loop, change []byte) (release func()) {
+	author := f.dialClient()
+	author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 4}.Encode())
+	author.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+	author.expectMessage(yjs.MessageSyncStep2, emptyUpdate)
+	release = exhaustMemory(loop)
+	author.sendMessage(yjs.MessageUpdate, change)
+	author.expectClose(websocket.StatusTryAgainLater, "overloaded")
+	return release
 }
 
 // isolatedService fails the first isolatedRoomCount subscriptions.

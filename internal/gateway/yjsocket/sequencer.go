@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // heldCheckInterval is the time between the checks of held updates whose sync step 2 has not arrived.
@@ -88,7 +89,7 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 		s.isAnswerDue = true
 		c.sendMessage(yjs.MessageSyncStep1, s.room.getStateVector().Encode())
 	}
-	return s.memory.TryResize(s.memory.GetSizeBytes() + len(data) + capacity.OperationBytes)
+	return s.memory.TryResize(s.memory.GetSizeBytes() + computeHeldBytes(data))
 }
 
 func (s *sequencer) checkHeld() {
@@ -115,9 +116,13 @@ func (s *sequencer) retryHeld() {
 	h := s.connection.handler
 	ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
 	defer cancel()
+	reservationDeadline := time.Now().Add(service.RequestTimeout)
 	releaseReplacement := func() {}
 	defer func() { releaseReplacement() }()
 	for delay := retryDelay; !s.acceptHeldIfComplete(); delay = min(2*delay, heldCheckInterval) {
+		if s.reserveHeld(reservationDeadline); len(s.held) == 0 {
+			return
+		}
 		switch failure := s.room.failure.Load(); {
 		case failure == nil:
 			s.room.inbox.updateEvents(func(pending *events) { pending.mayBeCreated = true })
@@ -134,6 +139,28 @@ func (s *sequencer) retryHeld() {
 			return
 		}
 	}
+}
+
+// reserveHeld repeats a reservation that has failed in handleUpdate. After deadline it discards the last
+// updates instead, until the reservation covers the rest, because nothing else bounds the memory of closed connections.
+func (s *sequencer) reserveHeld(deadline time.Time) {
+	sizeBytes := computeHeldBytes(s.held...)
+	if s.memory.TryResize(sizeBytes) == nil || time.Now().Before(deadline) {
+		return
+	}
+	count := len(s.held)
+	for ; sizeBytes > s.memory.GetSizeBytes(); count-- {
+		sizeBytes -= computeHeldBytes(s.held[count-1])
+	}
+	if count == 0 {
+		s.clearHeld()
+	} else {
+		s.held = slices.Delete(s.held, count, len(s.held))
+	}
+}
+
+func computeHeldBytes(updates ...[]byte) int {
+	return sumLengths(updates) + len(updates)*capacity.OperationBytes
 }
 
 // acceptHeldIfComplete stops waiting for a sync step 2 if that could not add an element. It reports whether
@@ -196,7 +223,7 @@ func (s *sequencer) acceptPrefix(count int, vector yjs.StateVector) {
 		s.clearHeld()
 	} else {
 		s.held = slices.Clone(s.held[count:])
-		s.memory.Resize(sumLengths(s.held) + len(s.held)*capacity.OperationBytes)
+		s.memory.Resize(min(computeHeldBytes(s.held...), reservedBytes))
 	}
 	s.enqueueEdits(reservedBytes-s.getReservedBytes(), prefix...)
 }
