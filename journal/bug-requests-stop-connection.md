@@ -2,9 +2,9 @@
 
 **Found by** a model acting as an independent tester. The previous release has the bug too. It is **open**.
 
-**Symptom.** A native connection sent 3,000 reads of a document without a quorum, and then an edit of a healthy one. The ack took 22.5 s.
+**Symptom.** A native connection sent 3,000 reads of a document without a quorum, and then an edit of a healthy one. The ack took 22.5 s. Four `StoreYjsUpdate` requests of 17 MiB delay it to 13.8 s.
 
-**Cause.** A connection may have 508 unanswered requests, and the node then stops reading it. Each batch of 508 waits for its own timeout, and everything behind it waits too.
+**Cause.** A connection may have 508 unanswered requests or 32 MiB of unanswered data, and the node then stops reading it. Each batch of 508 waits for its own timeout, and everything behind it waits too.
 
 **Attempts.** To reach the edit, the node must refuse or hold the requests before it. Both were built, and undone after model testers had found worse bugs in them.
 

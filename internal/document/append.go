@@ -82,7 +82,11 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 		return seq, failure
 	}
 	if clientSeq < nextClientSeq {
-		return findRetriedSeq(author, clientSeq, data)
+		seq, failure := findRetriedSeq(author, clientSeq, data)
+		if failure == nil && s.hasOtherSize(seq, data) {
+			return 0, newReusedError(clientSeq)
+		}
+		return seq, failure
 	}
 	if failure := s.checkNewEdit(author, clientSeq, request); failure != nil {
 		return 0, failure
@@ -142,9 +146,13 @@ func findRetriedSeq(author *client, clientSeq uint64, data []byte) (uint64, *wir
 	}
 	// A restore and disk format 2 store a large edit whole.
 	if !first.matchesData(getLoggedData(data)) && !first.matchesData(data) {
-		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, "client_seq %d was applied with other bytes", clientSeq)
+		return 0, newReusedError(clientSeq)
 	}
 	return first.seq, nil
+}
+
+func newReusedError(clientSeq uint64) *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, "client_seq %d was applied with other bytes", clientSeq)
 }
 
 // completeAcks names the epoch and owner of runs of applied edits. It splits a run that spans epochs.

@@ -2,6 +2,7 @@ package document
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,6 +37,17 @@ func getEditBytes(command *wire.DocumentCommand, edit *wire.Edit) uint64 {
 		return command.LargeEdit.SizeBytes
 	}
 	return uint64(len(edit.Data))
+}
+
+// hasOtherSize distinguishes a large edit from a small one that equals its digest, which has the same receipt. It reports
+// false if neither data nor the edit seq is large, or if that edit is not in the applied log.
+func (s *Split) hasOtherSize(seq uint64, data []byte) bool {
+	hasSeq := func(large *wire.LargeEdit) bool { return large.Seq == seq }
+	if seq <= s.state.SnapshotSeq || seq > s.state.Seq || !isLargeEdit(data) && !slices.ContainsFunc(s.state.LargeEdits, hasSeq) {
+		return false
+	}
+	_, command := s.readCommand(s.findIndex(seq - 1))
+	return getEditBytes(command, command.Edits[seq-command.PreviousSeq-1]) != uint64(len(data))
 }
 
 // appendStagedEdit ignores reservations, because a snapshot could remove the parts of a held edit.

@@ -1,0 +1,43 @@
+package fabric_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+)
+
+func createLargeEditAndDigest() (large, digest string) {
+	large = strings.Repeat("x", 200_000)
+	return large, string(binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(large)))
+}
+
+func TestLargeEditAndItsDigestAreNotRetriesOfEachOther(t *testing.T) {
+	large, digest := createLargeEditAndDigest()
+	c := newCluster(t)
+	c.appendEdits(0, 1, large)
+	c.appendEdits(0, 2, digest)
+	for index, edits := range []struct{ stored, other string }{{large, digest}, {digest, large}} {
+		clientSeq := uint64(index + 1)
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, c.submitAppend(0, newAppend(clientSeq, edits.other)).Error.GetCode())
+		require.Equal(t, clientSeq, c.appendEdits(0, clientSeq, edits.stored)[0].FirstSeq)
+	}
+}
+
+func TestDigestIsNotARetryOfACompactedLargeEdit(t *testing.T) {
+	large, digest := createLargeEditAndDigest()
+	c := newCluster(t)
+	c.appendEdits(0, 1, large)
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1}}}).Error)
+	var symptom error
+	if c.submitAppend(0, newAppend(1, digest)).Error == nil {
+		symptom = errors.New("client_seq 1 was acknowledged again with other bytes")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
