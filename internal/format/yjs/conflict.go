@@ -68,9 +68,50 @@ func isSameItem(first, second *item, isDeleted bool) bool {
 		return true
 	case first.kind == kindString:
 		return bytes.Equal(replaceSurrogatePairs(first.payload), replaceSurrogatePairs(second.payload))
+	case first.kind == kindType:
+		return false
 	default:
-		return isDeleted && first.kind != kindType
+		return isDeleted || haveSameValues(first, second)
 	}
+}
+
+// haveSameValues compares the decoded payloads of two items of one kind and length.
+func haveSameValues(firstItem, secondItem *item) bool {
+	first, second := &decoder{data: firstItem.payload}, &decoder{data: secondItem.payload}
+	hashValue := (*decoder).hashJSON
+	switch firstItem.kind {
+	case kindDocument:
+		return bytes.Equal(first.readBytes(), second.readBytes()) && haveSameOptions(first, second)
+	case kindFormat:
+		return bytes.Equal(first.readBytes(), second.readBytes()) && first.hashJSON() == second.hashJSON()
+	case kindAny:
+		hashValue = (*decoder).hashAny
+	case kindJSON, kindEmbed:
+	default:
+		return false
+	}
+	for range firstItem.getLength() {
+		if hashValue(first) != hashValue(second) {
+			return false
+		}
+	}
+	return true
+}
+
+// haveSameOptions compares the options of two subdocuments. Yjs omits defaults and the options of yrs, and
+// yrs omits "meta".
+func haveSameOptions(first, second *decoder) bool {
+	readOptions := func(d *decoder) (flags [2]bool, meta valueHash, hasMeta bool) {
+		d.readUint8()
+		fields := d.hashFields()
+		keepsDeleted := fields[hashString("gc")] == hashConstant(tagFalse)
+		isAutoLoaded := fields[hashString("autoLoad")] == hashConstant(tagTrue)
+		meta, hasMeta = fields[hashString("meta")]
+		return [2]bool{keepsDeleted, isAutoLoaded}, meta, hasMeta
+	}
+	firstFlags, firstMeta, firstHasMeta := readOptions(first)
+	secondFlags, secondMeta, secondHasMeta := readOptions(second)
+	return firstFlags == secondFlags && (!firstHasMeta || !secondHasMeta || firstMeta == secondMeta)
 }
 
 // replaceSurrogatePairs returns text as it is once every pair in it has been divided.

@@ -1,6 +1,8 @@
 package yjs
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 
@@ -54,6 +56,76 @@ func TestHasConflict(t *testing.T) {
 			update, err := ParseClientSequence(c.data)
 			require.NoError(t, err, name)
 			require.Equal(t, c.expected, document.HasConflict(update), "%s, isCompacted %t", name, isCompacted)
+		}
+	}
+}
+
+func TestHasConflictComparesDecodedValues(t *testing.T) {
+	const (
+		object, array, integer = byte(tagObject), byte(tagArray), byte(tagInteger)
+		trueTag, falseTag      = byte(tagTrue), byte(tagFalse)
+	)
+	encode := yjstest.Encode
+	encodeFloat32 := func(number float32) []byte {
+		return binary.BigEndian.AppendUint32([]byte{1, tagFloat32}, math.Float32bits(number))
+	}
+	encodeFloat64 := func(number float64) []byte {
+		return binary.BigEndian.AppendUint64([]byte{1, tagFloat64}, math.Float64bits(number))
+	}
+	encodeBigInteger := func(number int64) []byte {
+		return binary.BigEndian.AppendUint64([]byte{1, tagBigInteger}, uint64(number))
+	}
+	// The contents of a group are equal, and differ from those of every other group.
+	groupsByKind := map[contentKind][][][]byte{
+		kindAny: {
+			{
+				encode(1, object, 2, "2", trueTag, "1", falseTag), encode(1, object, 2, "1", falseTag, "2", trueTag),
+				encode(1, object, 4, "1", trueTag, "1", falseTag, "2", trueTag, "__proto__", trueTag),
+			},
+			{encode(1, object, 2, "1", trueTag, "2", falseTag)},
+			{encode(1, integer, byte(0xC1), 1), encodeFloat32(-65), encodeFloat64(-65), encodeBigInteger(-65)},
+			{encode(1, integer, byte(0x81), 1), encodeFloat64(65)},
+			{encode(1, integer, 0), encode(1, integer, 0x40)},
+			{encodeFloat32(float32(math.NaN())), encodeFloat64(math.NaN())},
+			{encodeBigInteger(1 << 60)}, {encodeBigInteger(1<<60 + 1)},
+			{encode(1, array, 2, trueTag, falseTag)}, {encode(1, array, 2, falseTag, trueTag)},
+			{encode(1, array, 0)}, {encode(1, object, 0)},
+			{encode(1, byte(tagString), "a")}, {encode(1, byte(tagBytes), "a")},
+			{encode(2, trueTag, trueTag)}, {encode(2, trueTag, falseTag)},
+		},
+		kindEmbed: {
+			{encode(`{"a":[1,{}],"b":"é"}`), encode(`{"b": "\u00e9", "a": [1.0, {}]}`)},
+			{encode(`{"a":[1,{}],"b":"e"}`)}, {encode(`{"a":[{},1],"b":"é"}`)},
+			{encode("null"), encode("1e999")}, {encode("true")}, {encode("false")},
+		},
+		kindJSON:   {{encode(2, "undefined", "10"), encode(2, "undefined", "1e1")}, {encode(2, "undefined", "1")}, {encode(1, "null")}},
+		kindFormat: {{encode("a", "1"), encode("a", "1.0")}, {encode("a", "2")}, {encode("b", "1")}},
+		kindBinary: {{encode("1")}, {encode("1.0")}},
+		kindType:   {{encode(typeXMLElement, "a")}, {encode(typeXMLElement, "b")}},
+		kindDocument: {
+			{
+				encode("a", object, 0), encode("a", object, 1, "meta", trueTag),
+				encode("a", object, 4, "gc", trueTag, "encoding", integer, 1, "autoLoad", falseTag, "shouldLoad", falseTag),
+			},
+			{encode("a", object, 1, "gc", falseTag)}, {encode("a", object, 1, "autoLoad", trueTag)},
+			{encode("b", object, 1, "meta", trueTag)}, {encode("b", object, 1, "meta", falseTag)},
+		},
+	}
+	for kind, groups := range groupsByKind {
+		groupIndexes := map[*Update]int{}
+		for index, group := range groups {
+			for _, content := range group {
+				update, err := ParseClientSequence(encode(1, 1, 1, 0, byte(kind), 1, "root", content, 0))
+				require.NoError(t, err, "%q", content)
+				groupIndexes[update] = index
+			}
+		}
+		for stored, storedIndex := range groupIndexes {
+			var document Document
+			document.Apply(ParseValidUpdate(stored.Encode()))
+			for added, addedIndex := range groupIndexes {
+				require.Equal(t, storedIndex != addedIndex, document.HasConflict(added), "%q and %q", stored.Encode(), added.Encode())
+			}
 		}
 	}
 }

@@ -153,7 +153,7 @@ func (d *decoder) skipAny(depth int) (tag byte) {
 	switch tag = d.readUint8(); tag {
 	case tagUndefined, tagNull, tagTrue, tagFalse:
 	case tagInteger:
-		d.skipSignedInteger()
+		d.readSignedInteger()
 	case tagFloat32:
 		d.readFixed(4)
 	case tagFloat64, tagBigInteger:
@@ -175,14 +175,20 @@ func (d *decoder) skipAny(depth int) (tag byte) {
 	return tag
 }
 
-// skipSignedInteger validates a varint whose first byte also holds a sign bit.
-func (d *decoder) skipSignedInteger() {
+// readSignedInteger reads a varint whose first byte also holds a sign bit.
+func (d *decoder) readSignedInteger() int64 {
+	const signBit = 0x40
 	value, byteCount := binary.Uvarint(d.data[d.offset:])
 	if byteCount <= 0 || value>>1 > maxSafeInteger {
 		d.fail("signed integer is truncated or above 2^53-1")
-		return
+		return 0
 	}
 	d.offset += byteCount
+	magnitude := int64(value>>7<<6 | value&(signBit-1))
+	if value&signBit != 0 {
+		return -magnitude
+	}
+	return magnitude
 }
 
 func appendUints(buffer []byte, values ...uint64) []byte {
