@@ -1,13 +1,10 @@
 /** Finds IDs that name different content in a Y.Doc and in an update. Yjs ignores the second content. */
-import { equalFlat } from "lib0/array";
 import { setIfUndefined } from "lib0/map";
 import * as Y from "yjs";
 import { BivaneError } from "../errors.ts";
+import { haveSameContent, reencodeName } from "./content-equality.ts";
 import { IdSet } from "./id-set.ts";
 import { iterateStructs, type Update } from "./updates.ts";
-
-/** Yjs and UTF-8 both turn half of a surrogate pair into U+FFFD. */
-const SURROGATES = /[\ud800-\udfff]/g;
 
 const knownValuesByDoc = new WeakMap<Y.Doc, Map<string, IdSet>>();
 
@@ -92,32 +89,12 @@ function haveSamePosition(local: Y.Item, remote: Y.Item, start: number): boolean
   return !!(getOrigin(remote) ?? remote.rightOrigin) || haveSameParent(local, remote);
 }
 
-function haveSameContent(local: Y.Item, remote: Y.Item, start: number, end: number): boolean {
-  if ([local, remote].some(({ content }) => content instanceof Y.ContentDeleted)) return true;
-  return (
-    local.content.getRef() === remote.content.getRef() &&
-    equalFlat<unknown>(sliceContent(local, start, end), sliceContent(remote, start, end))
-  );
-}
-
 /** A decoded item names its parent by an ID, or by the key of a root type. */
 function haveSameParent(local: Y.Item, remote: Y.Item): boolean {
-  if (local.parentSub !== remote.parentSub) return false;
+  if (reencodeName(local.parentSub) !== remote.parentSub) return false;
   const type = local.parent as Y.AbstractType<unknown>;
   const parent = remote.parent as Y.ID | string;
-  if (typeof parent === "string") return type.doc!.share.get(parent) === type;
-  return Y.compareIDs(type._item?.id ?? null, parent);
-}
-
-/** Returns the text or the encoding of the clocks from `start` to `end` of `item`. */
-function sliceContent({ id, content }: Y.Item, start: number, end: number): string | Uint8Array {
-  const range = [start - id.clock, end - id.clock] as const;
-  if (content instanceof Y.ContentString) {
-    return content.str.slice(...range).replace(SURROGATES, "\ufffd");
-  }
-  const encoder = new Y.UpdateEncoderV1();
-  const isList = content instanceof Y.ContentAny || content instanceof Y.ContentJSON;
-  if (isList) encoder.writeAny(content.arr.slice(...range));
-  else content.write(encoder, 0);
-  return encoder.toUint8Array();
+  if (typeof parent !== "string") return Y.compareIDs(type._item?.id ?? null, parent);
+  if (type.doc!.share.get(parent) === type) return true;
+  return !type._item && reencodeName(Y.findRootTypeKey(type)) === parent;
 }

@@ -104,6 +104,7 @@ export class DocumentSync {
     session.on("ack", ({ seq }) => this.compaction.recordAck(seq));
     session.on("state", () => this.processChanges());
     session.on("warning", reportWarning);
+    doc.on("beforeTransaction", this.surrogateRepair.prepareTransaction);
     // An observer of the Y.Doc must already see its transaction as unsaved.
     doc.on("beforeObserverCalls", this.recordTransaction);
     doc.on("afterTransactionCleanup", this.finishTransaction);
@@ -134,6 +135,7 @@ export class DocumentSync {
   }
 
   destroy(): void {
+    this.doc.off("beforeTransaction", this.surrogateRepair.prepareTransaction);
     this.doc.off("beforeObserverCalls", this.recordTransaction);
     this.doc.off("afterTransactionCleanup", this.finishTransaction);
     this.doc.off("afterAllTransactions", this.queueTransactions);

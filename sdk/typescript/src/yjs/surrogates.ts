@@ -1,7 +1,9 @@
 import { setIfUndefined } from "lib0/map";
 import * as Y from "yjs";
 import { BivaneError } from "../errors.ts";
-import { countBelow, type Changes, type IdSet } from "./id-set.ts";
+import { countBelow, type Changes, IdSet } from "./id-set.ts";
+import { JoinHistory } from "./join-history.ts";
+import { getContent, replaceText } from "./text-items.ts";
 import { iterateStructs } from "./updates.ts";
 
 const SURROGATE_RUNS = /[\ud800-\udfff]+/g;
@@ -22,18 +24,29 @@ interface Runs {
 export class SurrogateRepair {
   /** Every run of surrogates that was inserted, by client. */
   private readonly runs = new Map<number, Runs>();
+  private readonly joins: JoinHistory;
 
   constructor(
     private readonly doc: Y.Doc,
     private readonly reportWarning: (error: BivaneError) => void,
-  ) {}
+  ) {
+    this.joins = new JoinHistory(doc);
+  }
+
+  /** Lets an undo or a redo find the pairs that have been inserted again. */
+  readonly prepareTransaction = (transaction: Y.Transaction): void => {
+    const origin: unknown = transaction.origin;
+    if (!(origin instanceof Y.UndoManager) || this.doc._transactionCleanups.length > 1) return;
+    const stack = origin.undoing ? origin.undoStack : origin.redoStack;
+    this.restoreDeletedText(this.joins.prepareUndo(transaction, stack));
+  };
 
   /** Remembers the surrogates among `insertions`, and returns the IDs of the unpaired ones. */
   recordInsertions(insertions: IdSet): Y.ID[] {
     const unpairedIds: Y.ID[] = [];
     for (const [struct, start, end] of iterateStructs(this.doc, insertions)) {
       const { id } = struct;
-      const inserted = getContent(struct)?.str.slice(start - id.clock, end - id.clock) ?? "";
+      const inserted = sliceText(struct, start, end);
       for (const { 0: text, index: offset } of inserted.matchAll(SURROGATE_RUNS)) {
         const clock = start + offset;
         const runs = setIfUndefined(this.runs, id.client, (): Runs => ({ clocks: [], texts: [] }));
@@ -59,13 +72,17 @@ export class SurrogateRepair {
       }
     }
     if (ids.length === 0) return;
+    const restoredIds = origin instanceof Y.UndoManager ? insertions : new IdSet();
     // The editor already shows these pairs, and ignores a transaction with its own origin.
-    this.doc.transact(() => ids.forEach((id) => this.joinPair(id)), origin);
+    this.doc.transact(() => {
+      ids.forEach((id) => this.joinPair(id, restoredIds));
+      if (!restoredIds.isEmpty) this.joinSeparatedPairs(ids, restoredIds);
+    }, origin);
     // It must show U+FFFD for what is left, but cannot take a change while it is making one.
     queueMicrotask(() => this.doc.transact(() => ids.forEach((id) => this.replaceHalf(id)), this));
   }
 
-  private joinPair(id: Y.ID): void {
+  private joinPair(id: Y.ID, restoredIds: IdSet): void {
     const { text, index = 0 } = this.locateCodeUnit(id) ?? {};
     if (!text) return;
     for (const start of [index, Math.max(0, index - 1)]) {
@@ -73,15 +90,35 @@ export class SurrogateRepair {
       const halves = [getId(start), getId(start + 1)].filter((half) => half !== null);
       const pair = this.getOriginalPair(halves);
       if (!pair) continue;
-      replaceText(text, start, pair);
+      this.joins.recordJoin(halves, replaceText(text, start, halves, pair), restoredIds);
       return halves.forEach((half) => this.restoreCodeUnit(half));
+    }
+  }
+
+  /**
+   * An undo restores the halves of a pair under consecutive IDs, but another author may have inserted text
+   * between them. An editor's difference keeps the common prefix, so the low half has the pair's position.
+   */
+  private joinSeparatedPairs(unpairedIds: Y.ID[], restoredIds: IdSet): void {
+    for (const [index, lowId] of unpairedIds.entries()) {
+      const highId = Y.createID(lowId.client, lowId.clock - 1);
+      const halves = [highId, lowId];
+      const pair = this.getOriginalPair(halves);
+      if (!pair || !Y.compareIDs(unpairedIds[index - 1] ?? null, highId)) continue;
+      const high = this.locateCodeUnit(highId);
+      if (!high || this.locateCodeUnit(lowId)?.text !== high.text) continue;
+      high.text.delete(high.index, 1);
+      const low = this.locateCodeUnit(lowId)!;
+      this.joins.recordJoin(halves, replaceText(low.text, low.index, [lowId], pair), restoredIds);
     }
   }
 
   private replaceHalf(id: Y.ID): void {
     const { text, index = 0 } = this.locateCodeUnit(id) ?? {};
     if (!text) return;
-    replaceText(text, index, "\ufffd");
+    // A split after a high surrogate would turn the next code unit into U+FFFD too.
+    this.setCodeUnit(id, "\ufffd");
+    replaceText(text, index, [id], "\ufffd");
     const message = `replaced an unpaired surrogate at index ${index} with U+FFFD`;
     this.reportWarning(new BivaneError("invalid_text", message));
   }
@@ -95,14 +132,28 @@ export class SurrogateRepair {
     return { text: parent, index };
   }
 
+  /** Yjs merges deleted items, and writes U+FFFD when it splits them again after a high surrogate. */
+  private restoreDeletedText(deletions: IdSet): void {
+    for (const [struct, start, end] of iterateStructs(this.doc, deletions)) {
+      for (const { index } of sliceText(struct, start, end).matchAll(/\ufffd/g)) {
+        const id = Y.createID(struct.id.client, start + index);
+        if (this.getOriginal(id)) this.restoreCodeUnit(id);
+      }
+    }
+  }
+
   /** An undo inserts a copy of deleted content, so a deleted half must not stay U+FFFD. */
   private restoreCodeUnit(id: Y.ID): void {
+    this.setCodeUnit(id, this.getOriginal(id));
+  }
+
+  private setCodeUnit(id: Y.ID, codeUnit: string): void {
     const item = Y.getItem(this.doc.store, id);
     const content = getContent(item);
     if (!content) return;
     const { str } = content;
     const offset = id.clock - item.id.clock;
-    content.str = str.slice(0, offset) + this.getOriginal(id) + str.slice(offset + 1);
+    content.str = str.slice(0, offset) + codeUnit + str.slice(offset + 1);
   }
 
   /** Returns the surrogate pair that the code units `ids` were inserted as, if they form one. */
@@ -119,13 +170,6 @@ export class SurrogateRepair {
   }
 }
 
-/** Overwrites as many code units as `replacement` has, and keeps their formatting. */
-function replaceText(text: Y.Text, index: number, replacement: string): void {
-  text.insert(index + replacement.length, replacement);
-  text.delete(index, replacement.length);
-}
-
-function getContent(struct: Y.Item | Y.GC): Y.ContentString | undefined {
-  const { content } = struct as Partial<Y.Item>;
-  return content instanceof Y.ContentString ? content : undefined;
+function sliceText(struct: Y.Item | Y.GC, start: number, end: number): string {
+  return getContent(struct)?.str.slice(start - struct.id.clock, end - struct.id.clock) ?? "";
 }

@@ -7,6 +7,8 @@ import * as Y from "yjs";
 import { Changes, IdSet } from "./id-set.ts";
 
 type Struct = Y.Item | Y.GC;
+/** The set of IDs of Yjs, which also uses it for insertions. */
+type DeleteSet = Y.Transaction["deleteSet"];
 
 /** An encoded Yjs v1 update, and what it contains. */
 export interface Update {
@@ -24,7 +26,7 @@ export function parseUpdate(source: Uint8Array): Update | undefined {
     for (const struct of structs) {
       if (struct instanceof Y.Item || struct instanceof Y.GC) addStruct(changes, struct);
     }
-    addDeleteSet(changes, ds);
+    changes.deletions.addAll(convertFromDeleteSet(ds));
     return { data, changes };
   } catch {
     return undefined;
@@ -71,7 +73,7 @@ export function getTransactionChanges(transaction: Y.Transaction): Changes {
   for (const [client, end] of transaction.afterState) {
     changes.insertions.addRange(client, transaction.beforeState.get(client) ?? 0, end);
   }
-  addDeleteSet(changes, transaction.deleteSet);
+  changes.deletions.addAll(convertFromDeleteSet(transaction.deleteSet));
   return changes;
 }
 
@@ -176,8 +178,19 @@ function addStruct({ insertions, deletions }: Changes, struct: Struct): void {
   }
 }
 
-function addDeleteSet({ deletions }: Changes, deleteSet: Y.Transaction["deleteSet"]): void {
+export function convertFromDeleteSet(deleteSet: DeleteSet): IdSet {
+  const ids = new IdSet();
   for (const [client, ranges] of deleteSet.clients) {
-    for (const { clock, len } of ranges) deletions.addRange(client, clock, clock + len);
+    for (const { clock, len } of ranges) ids.addRange(client, clock, clock + len);
   }
+  return ids;
+}
+
+export function convertToDeleteSet(ids: IdSet): DeleteSet {
+  const deleteSet = Y.createDeleteSet();
+  for (const [client, ranges] of groupByClient(ids)) {
+    const items = ranges.map(([start, end]) => ({ clock: start, len: end - start }));
+    deleteSet.clients.set(client, items);
+  }
+  return deleteSet;
 }
