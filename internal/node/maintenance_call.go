@@ -1,8 +1,10 @@
 package node
 
 import (
+	"errors"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -18,6 +20,22 @@ import (
 
 // callCopyCount copies of a call are in memory at a time: its body, its decoded form and its frame to the owner.
 const callCopyCount = 3
+
+// callIdleTimeout releases the memory of a stalled upload before a command that waits for it times out.
+const callIdleTimeout = time.Minute
+
+// idleTimeoutReader reads a request's body. The server clears the last deadline at the body's end.
+type idleTimeoutReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	if err := r.controller.SetReadDeadline(time.Now().Add(callIdleTimeout)); err != nil {
+		return 0, err
+	}
+	return r.body.Read(buffer)
+}
 
 func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 	if refusal := n.state.readinessRefusal.Load(); refusal.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED {
@@ -39,7 +57,11 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 	}
 	defer controller.Release(admission.Background, sizeBytes)
 	call, encoded := &wire.MaintenanceCall{}, make([]byte, r.ContentLength)
-	_, err := io.ReadFull(r.Body, encoded)
+	_, err := io.ReadFull(idleTimeoutReader{r.Body, http.NewResponseController(w)}, encoded)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		problem.Write(w, protocol.NewError(protocol.CodeUploadTimeout, "no byte of the body arrived for %s", callIdleTimeout))
+		return
+	}
 	if err == nil {
 		err = call.UnmarshalVT(encoded)
 	}
