@@ -144,6 +144,16 @@ func (m *Migrator) CanMove(replica *replication.Replica) bool {
 	return replica.CanReconfigure() && m.moves[replica] == nil && !location.IsMoving(replica.Configuration())
 }
 
+// IsLeavingSite reports whether a move in progress, which an earlier owner may have started, has its target at another site.
+func (m *Migrator) IsLeavingSite(replica *replication.Replica) bool {
+	if own := m.moves[replica]; own != nil {
+		return own.plan.Voters[0].Site != m.env.Self.Site
+	}
+	configuration := replica.Configuration()
+	return location.IsMoving(configuration) &&
+		location.FindMember(configuration, configuration.TargetOwnerId).GetNode().GetSite() != m.env.Self.Site
+}
+
 // Move starts a move. It calls done once, when this node's part has ended; done must not use replica.
 func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error)) {
 	// Moves that could only wait for their home shards would otherwise use up maxMoveCount.

@@ -34,6 +34,16 @@ func TestMoveIsNotRefusedWhileItsEarlierAttemptRuns(t *testing.T) {
 	}
 }
 
+func TestMoveInProgressDoesNotUndoAMoveToTheCurrentSite(t *testing.T) {
+	c, _ := startTransferCluster(t, 256<<10, 3, 1<<20)
+	require.True(t, c.submitRequest(0, newFencedMove(targetSiteIndex, 0, false)).Error.IsRetryable())
+	deadline := c.Now() + 2*time.Minute
+	for c.submitRequest(0, newFencedMove(0, c.readFenceCount(), true)).Error != nil {
+		require.Less(t, c.Now(), deadline)
+	}
+	require.False(t, c.RunUntil(time.Minute, c.hasMoved))
+}
+
 func TestOwnerWithoutAQuorumRefusesNoMove(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "first")

@@ -60,10 +60,14 @@ func (w wiring) serveDocument(
 	case *wire.Request_Create:
 		replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{} })
 	case *wire.Request_Locate, *wire.Request_Move:
-		if move := request.GetMove(); move != nil && move.Site != w.env.Self.Site {
+		switch move := request.GetMove(); {
+		case move != nil && move.Site != w.env.Self.Site:
 			// A redirect during another move would make the router resend every pending request of the document.
 			w.migrator.AwaitMoveEnd(replica, func() { w.moveDocument(replica, split, request, reply) })
-		} else {
+		case move != nil && w.migrator.IsLeavingSite(replica):
+			// The move in progress would undo a success (I11).
+			w.migrator.AwaitMoveEnd(replica, func() { reply(replication.NewRedirect()) })
+		default:
 			found := &wire.Location{Reason: w.placer.DescribeReason(replica), SizeBytes: split.ContentBytes(), FenceCount: split.SnapshotFenceCount()}
 			w.locateGroup(replica, found, reply)
 		}
