@@ -143,6 +143,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Sessions and requests outlived client.close()](bug-close-waits-for-token.md)
 - [Concurrent cold reads filled a link and never finished](bug-cold-read-collapse.md)
 - [A Yjs snapshot with every update was refused](bug-complete-yjs-snapshot-refused.md)
+- [Concurrent Yjs requests took a node to 3.4 times its `memory_mb`](bug-concurrent-yjs-requests-exceed-memory.md)
 - [No open finishes on very slow uplinks](bug-congestion-collapse.md)
 - [The console stayed green while its node was paused](bug-console-of-paused-node.md)
 - [A second offline reload with an outdated cache deleted a saved paragraph](bug-copied-cache-releases-deletion.md)
@@ -150,6 +151,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bug-deletion-and-creation-answers.md)
 - [A deletion from between disconnect and connect was not stored until the sync](bug-deletion-while-disconnected-not-stored.md)
 - [The demo showed a stopped cluster as live](bug-demo-of-stopped-cluster.md)
+- [A large edit and its digest counted as retries of each other](bug-digest-matches-large-edit.md)
 - [The runbook for original disks lost quorums, and then edits](bug-disks-return-after-revival.md)
 - [A divided Yjs update showed half of a change](bug-divided-yjs-update.md)
 - [Three `bivane doc` commands did something other than what they reported](bug-doc-command-reports.md)
@@ -160,8 +162,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit without a subject was applied twice](bug-edit-without-subject-applied-twice.md)
 - [A forgotten client's edit was applied twice](bug-expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bug-failed-token-shows-previous-draft.md)
+- [A node reported an ID conflict between two encodings of one value](bug-false-id-conflict-for-yrs-content.md)
+- [A provider reported an ID conflict with its own map key](bug-false-id-conflict-on-own-key.md)
 - [A modified map value from a cache was reported as an ID conflict](bug-false-yjs-id-conflict.md)
 - [A fault with pauses above 40 s moved its documents each time](bug-fault-with-long-pauses.md)
+- [A move in progress undid a later move to the current site](bug-fenced-move-undoes-later-move.md)
 - [A fenced snapshot overwrote its successful retry](bug-fenced-snapshot-overwrites-retry.md)
 - [An edit that the first release stored was applied again under the next user](bug-first-release-edit-applied-twice.md)
 - [A revival by the first release did not supersede a longer log](bug-first-release-revival-lowers-index.md)
@@ -253,6 +258,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One invalid edit kept a snapshot's content from connected clients](bug-snapshot-content-misses-clients.md)
 - [A small snapshot was refused only after 5.7 s](bug-snapshot-refused-late.md)
 - [A token with only `snapshot` appended edits](bug-snapshot-token-appends.md)
+- [A stalled upload blocked the next restore](bug-stalled-restore-upload.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bug-status-after-rollbacks.md)
 - [A stopping node delayed creations at other sites](bug-stop-delays-creations.md)
 - [Two voters that stopped together passed the ownership back and forth](bug-stopping-voters-exchange-ownership.md)
@@ -273,7 +279,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A trimmed window acknowledged other bytes](bug-trimmed-window-acks-other-bytes.md)
 - [The TypeScript library took already_applied as proof for other bytes](bug-typescript-already-applied-without-proof.md)
 - [The TypeScript library reported an applied edit as refused](bug-typescript-applied-edit-reported-refused.md)
+- [An undo turned a saved emoji into U+FFFD](bug-undo-corrupts-saved-emoji.md)
 - [A change that Yjs cannot encode ended the process](bug-unencodable-yjs-change.md)
+- [A closed y-websocket connection held an update outside the memory budget](bug-unreserved-held-yjs-update.md)
 - [An unused claim made a token invalid](bug-unused-claims.md)
 - [Queued native requests took a node's memory budget](bug-waiting-requests-take-memory.md)
 - [Checks of load and failovers had been weakened](bug-weakened-load-checks.md)
@@ -285,3 +293,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A tab's stored Yjs edit waited behind another tab's refused paste](bug-yjs-queue-waits-behind-other-tab.md)
 - [A Yjs queue of the first release deleted saved text after a restore](bug-yjs-queue-without-metadata.md)
 - [A read of a large Yjs document was silent for over 5 s](bug-yjs-read-waits-for-erasure.md)
+- [After a revival, a node stored half of a y-websocket change](bug-yjs-update-stored-in-another-history.md)
