@@ -26,7 +26,7 @@ leftovers after the replay of the log, so the node reported its full disk 300 ms
 
 ## Cost and limits
 
-One `statfs` for each flush and for each MiB of a compaction. On a nearly full disk, level 0 grows and erasures wait. A node still fills the
+One `statfs` for each flush and for each MiB of a compaction. On a nearly full disk, level 0 grows and [deleted ranges keep their space](bug-deletion-on-low-disk.md). A node still fills the
 disk again if the edits that it has missed exceed the freed space, as they did in some runs of the tester's script. With more than 256 MiB of unflushed log, it needs the space of one memtable to start, and logs that figure.
 
 ## Tests

@@ -14,9 +14,11 @@ import (
 const (
 	// minErasureDelay lets erasures share a pass.
 	minErasureDelay = time.Second
-	// maxPatchBytes is the largest range that is erased in place. The compaction of a larger one costs
-	// not much more than the range's own size, and frees its space at once.
-	maxPatchBytes          = 8 << 20
+	// maxPatchBytes is the largest range that is erased in place while compactions fit on the disk. The compaction of a
+	// larger one costs not much more than the range's own size, and frees its space at once.
+	maxPatchBytes = 8 << 20
+	// patchFileBytes of blocks are overwritten at a time, so that the patch file fits in flushMarginBytes.
+	patchFileBytes         = 1 << 20
 	compactionPollInterval = 10 * time.Millisecond
 )
 
@@ -25,10 +27,11 @@ const (
 // A compaction of a range rewrites tens of megabytes around it, however small it is. The eraser instead
 // overwrites only the blocks that hold the range, with blocks of the same length that lack it.
 type eraser struct {
-	db         *pebble.DB
-	quarantine *quarantine
-	patcher    patcher
-	pacer      pacer
+	db          *pebble.DB
+	quarantine  *quarantine
+	compactions *compactionLimitFS
+	patcher     patcher
+	pacer       pacer
 	// releaseCache empties the block cache.
 	releaseCache func()
 	// requestCommit makes the store's goroutine receive from results and barriers soon.
@@ -64,23 +67,40 @@ func (e *eraser) runPass(ctx context.Context, batch []*erasure) error {
 		if sizeBytes, err := e.db.EstimateDiskUsage(current.Start, current.End); err != nil {
 			return err
 		} else if sizeBytes > maxPatchBytes {
-			current.needsCompaction.Store(true)
+			current.isLarge = true
 		}
-		if !current.needsCompaction.Load() {
+		if !current.prefersCompaction() {
 			inPlace = append(inPlace, current)
 		}
 	}
 	if err := e.eraseInPlace(ctx, inPlace); err != nil {
 		return err
 	}
+	var compactable []*erasure
 	for _, current := range batch {
-		current.isFinished = !current.needsCompaction.Load()
+		current.isFinished = !current.prefersCompaction()
 		if !current.isFinished && current.isFlushed {
-			if err := compactRange(ctx, e.db, current.KeyRange); err != nil {
-				return err
-			}
-			current.isFinished, current.isCompacted = true, true
+			compactable = append(compactable, current)
 		}
+	}
+	for index, current := range compactable {
+		if err := e.compactions.compactUntilAbort(ctx, e.db, current.KeyRange); errors.Is(err, errCompactionAborted) {
+			return e.deferCompactions(ctx, compactable[index:])
+		} else if err != nil {
+			return err
+		}
+		current.isFinished, current.isCompacted = true, true
+	}
+	return nil
+}
+
+// deferCompactions leaves the compactions of erasures to the reclaimer, and patches those without needsCompaction.
+func (e *eraser) deferCompactions(ctx context.Context, erasures []*erasure) error {
+	if err := e.eraseInPlace(ctx, erasures); err != nil {
+		return err
+	}
+	for _, current := range erasures {
+		current.isFinished, current.isCompactionDeferred = true, true
 	}
 	return nil
 }
@@ -147,7 +167,7 @@ func (e *eraser) patchTable(table *liveTable, erasures []*erasure) (wasAffected 
 			}
 			e.pacer.pauseIfDue()
 		}
-		if len(patches) >= maxPatchBytes || len(patches) > 0 && index == len(reader.blocks)-1 {
+		if len(patches) >= patchFileBytes || len(patches) > 0 && index == len(reader.blocks)-1 {
 			if err := e.patcher.applyPatches(patches); err != nil {
 				return false, err
 			}

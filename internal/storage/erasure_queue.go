@@ -29,7 +29,11 @@ type erasure struct {
 	needsCompaction atomic.Bool
 	// isFlushed is set if Pebble has the deletion.
 	isFlushed, isFinished, isCompacted bool
+	// isLarge is set above maxPatchBytes, and isCompactionDeferred if the compaction did not fit on the disk.
+	isLarge, isCompactionDeferred bool
 }
+
+func (e *erasure) prefersCompaction() bool { return e.isLarge || e.needsCompaction.Load() }
 
 func requireCompaction(erasures []*erasure, bounds disk.KeyRange) {
 	for _, current := range erasures {
@@ -113,8 +117,11 @@ func (s *Store) serveEraser() {
 		close(barrier)
 	case batch := <-s.eraser.results:
 		for _, current := range batch {
-			if current.isFinished && !current.isCompacted {
-				s.Set(makePurgeKey(), encodeRange(current.KeyRange))
+			if current.isCompactionDeferred {
+				s.Set(makePurgeKey(time.Unix(0, 0)), encodeRange(current.KeyRange))
+				s.scheduleFlush(maxErasureFlushDelay)
+			} else if current.isFinished && !current.isCompacted {
+				s.Set(makePurgeKey(getNextPurgeTime()), encodeRange(current.KeyRange))
 				s.scheduleFlush(maxDeletionFlushDelay)
 			}
 			if current.isFinished {
@@ -139,7 +146,7 @@ func (s *Store) startErasures() {
 		return
 	case s.active.countBytes() > maxRewriteBytes:
 		flushDelay = maxErasureFlushDelay
-	case !slices.ContainsFunc(s.erasures.waiting, func(e *erasure) bool { return e.needsCompaction.Load() }):
+	case !slices.ContainsFunc(s.erasures.waiting, (*erasure).prefersCompaction):
 		batch := s.erasures.takeBatch(false)
 		s.log.replaceSegment(s.segment, s.active.encodeRecords(), func() { s.eraser.batches <- batch })
 		return

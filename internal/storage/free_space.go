@@ -1,12 +1,18 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/bivane/fabric/internal/format/disk"
 )
 
 const (
@@ -22,6 +28,7 @@ const (
 	spaceCheckBytes = 1 << 20
 	// compactionRetryDelay follows an aborted compaction. Pebble would repeat one of level 0 at once.
 	compactionRetryDelay = 5 * time.Second
+	abortWarningInterval = time.Minute
 )
 
 // errCompactionAborted is no failure of the store. Pebble deletes the compaction's output and keeps its input.
@@ -59,6 +66,8 @@ type compactionLimitFS struct {
 	vfs.FS
 	directory string
 	draining  <-chan struct{}
+	logger    *slog.Logger
+	warnings  rate.Sometimes
 	// abortedAt is the time of the last abort, or nil.
 	abortedAt atomic.Pointer[time.Time]
 	// isReclaiming lowers the limit to flushMarginBytes, because only compactions can then free space.
@@ -71,6 +80,26 @@ func (f *compactionLimitFS) isShortOfSpace() bool {
 	return abortedAt != nil && time.Since(*abortedAt) < 2*compactionRetryDelay
 }
 
+// compactUntilAbort is compactRange, but returns errCompactionAborted after the abort of any compaction. Pebble
+// repeats an aborted compaction of its own before it starts a requested one, which may thus wait without end.
+func (f *compactionLimitFS) compactUntilAbort(ctx context.Context, db *pebble.DB, bounds disk.KeyRange) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	previousAbort := f.abortedAt.Load()
+	go func() {
+		for sleepFor(ctx, spacePollInterval) {
+			if f.abortedAt.Load() != previousAbort {
+				cancel(errCompactionAborted)
+			}
+		}
+	}()
+	err := compactRange(ctx, db, bounds)
+	if errors.Is(err, context.Canceled) {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
 func (f *compactionLimitFS) checkSpace() error {
 	reservedBytes := uint64(minFreeBytes)
 	if f.isReclaiming.Load() {
@@ -79,6 +108,9 @@ func (f *compactionLimitFS) checkSpace() error {
 	err := checkFreeSpace(f.FS, f.directory, reservedBytes+spaceCheckBytes)
 	if errors.Is(err, ErrDiskFull) {
 		f.abortedAt.Store(new(time.Now()))
+		f.warnings.Do(func() {
+			f.logger.Warn("aborted a compaction that does not fit on the disk; deleted data keeps its space until more is free", "data_dir", f.directory)
+		})
 		return errCompactionAborted
 	}
 	return err

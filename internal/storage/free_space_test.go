@@ -24,6 +24,7 @@ type quotaFS struct {
 	vfs.FS
 	directory     string
 	capacityBytes atomic.Int64
+	logOutput     strings.Builder
 }
 
 func newQuotaFS(t *testing.T) *quotaFS {
@@ -72,7 +73,7 @@ func (fs *quotaFS) openStore(t *testing.T, cacheBytes int64) *pebbleStore {
 	s := &pebbleStore{t: t, syncIDs: make(chan uint64, 1<<12)}
 	var err error
 	s.Store, err = storage.Open(storage.Config{
-		Directory: fs.directory, FS: fs, CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler),
+		Directory: fs.directory, FS: fs, CacheBytes: cacheBytes, Logger: slog.New(slog.NewTextHandler(&fs.logOutput, nil)),
 		OnFailure: func(err error) { panic(err) },
 		OnSync: func(syncID uint64, _ time.Duration) {
 			if syncID != 0 {

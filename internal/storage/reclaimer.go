@@ -17,7 +17,9 @@ import (
 const (
 	// maxDeletionFlushDelay is how long a range deletion stays in the memtable, where it frees nothing.
 	maxDeletionFlushDelay = time.Minute
-	reclaimInterval       = 15 * time.Second
+	// The interval between passes doubles up to maxReclaimInterval while their compactions are aborted.
+	reclaimInterval    = 15 * time.Second
+	maxReclaimInterval = time.Minute
 	// The store is compacted when its garbage exceeds minGarbageBytes and 1/garbageDivisor of its tables.
 	// That writes at most two bytes for each one that it frees.
 	minGarbageBytes = 24 << 20
@@ -33,9 +35,10 @@ const (
 // Each range that awaits its purge has a record here. Its key continues with the deadline in Unix seconds.
 var purgeKeys = disk.KeyRange{Start: []byte("\x00p"), End: []byte("\x00q")}
 
-// makePurgeKey gives all ranges of one period the same deadline, so that no table is rewritten twice for them.
-func makePurgeKey() []byte {
-	deadline := time.Now().Truncate(purgeDelay).Add(purgeDelay)
+// getNextPurgeTime gives all ranges of one period the same deadline, so that no table is rewritten twice for them.
+func getNextPurgeTime() time.Time { return time.Now().Truncate(purgeDelay).Add(purgeDelay) }
+
+func makePurgeKey(deadline time.Time) []byte {
 	return append(binary.BigEndian.AppendUint64(slices.Clone(purgeKeys.Start), uint64(deadline.Unix())), rand.Text()...)
 }
 
@@ -44,27 +47,51 @@ type reclaimer struct {
 	quarantine  *quarantine
 	compactions *compactionLimitFS
 	// garbageBytes estimates what the range deletions since the last pass have covered. Pebble's own
-	// estimate survives a restart, but omits level 0.
+	// estimate survives a restart, but omits level 0, so recountGarbage restores this one.
 	garbageBytes atomic.Uint64
 }
 
 // countGarbage precedes the flush of deleted.
-func (r *reclaimer) countGarbage(deleted rangeSet) {
+func (r *reclaimer) countGarbage(deleted rangeSet) { r.garbageBytes.Add(r.estimateBytes(deleted)) }
+
+// recountGarbage counts the deletions that earlier runs have flushed to level 0.
+func (r *reclaimer) recountGarbage() {
+	// The flushes of Open have counted some of the same deletions.
+	countedBytes, deleted := r.garbageBytes.Load(), newRangeSet()
+	levels, _ := r.quarantine.db.SSTables() // Only its options can make it fail.
+	for _, info := range levels[0] {
+		// A compaction may have deleted the table, and the scrub reports any damage.
+		_ = r.quarantine.tables.readDeletedRanges(uint64(info.BackingSSTNum), deleted)
+	}
+	r.garbageBytes.Add(max(r.estimateBytes(deleted), countedBytes) - countedBytes)
+}
+
+func (r *reclaimer) estimateBytes(deleted rangeSet) (byteCount uint64) {
 	step := 1 + deleted.Len()/maxSampledRanges
 	for index := 0; index < deleted.Len(); index += step {
 		bounds, _ := deleted.GetAt(index)
 		// An estimate includes one block of each table even for an empty range. The flush reports any damage.
 		withEdges, _ := r.quarantine.db.EstimateDiskUsage(bounds.Start, bounds.End)
 		edges, _ := r.quarantine.db.EstimateDiskUsage(bounds.Start, bounds.Start)
-		r.garbageBytes.Add(uint64(step) * (withEdges - min(edges, withEdges)))
+		byteCount += uint64(step) * (withEdges - min(edges, withEdges))
 	}
+	return byteCount
 }
 
-func (r *reclaimer) runPasses(ctx context.Context) (err error) {
-	for err == nil && sleepFor(ctx, reclaimInterval) {
-		err = r.quarantine.retryOperation(func() error { return errors.Join(r.reclaimSpace(ctx), r.purgeRanges(ctx)) })
+func (r *reclaimer) runPasses(ctx context.Context) error {
+	r.recountGarbage()
+	for interval := reclaimInterval; sleepFor(ctx, interval); {
+		nextInterval := reclaimInterval
+		for _, runStep := range []func(context.Context) error{r.reclaimSpace, r.purgeRanges} {
+			if err := r.quarantine.retryOperation(func() error { return runStep(ctx) }); errors.Is(err, errCompactionAborted) {
+				nextInterval = min(2*interval, maxReclaimInterval)
+			} else if err != nil {
+				return err
+			}
+		}
+		interval = nextInterval
 	}
-	return err
+	return nil
 }
 
 func (r *reclaimer) reclaimSpace(ctx context.Context) error {
@@ -100,7 +127,7 @@ func (r *reclaimer) purgeRanges(ctx context.Context) error {
 	for _, due := range []disk.KeyRange{{Start: purgeKeys.Start, End: makeBound(now)}, {Start: makeBound(now.Add(purgeDelay)), End: purgeKeys.End}} {
 		keys, ranges, err := readRangeRecords(db, due)
 		for index := 0; index < len(ranges) && err == nil; index++ {
-			if err = compactRange(ctx, db, ranges[index]); err == nil {
+			if err = r.compactions.compactUntilAbort(ctx, db, ranges[index]); err == nil {
 				err = db.Delete(keys[index], pebble.NoSync)
 			}
 		}
@@ -113,7 +140,7 @@ func (r *reclaimer) purgeRanges(ctx context.Context) error {
 
 func compactRange(ctx context.Context, db *pebble.DB, bounds disk.KeyRange) error {
 	for string(bounds.Start) < string(bounds.End) {
-		if err := db.Compact(ctx, bounds.Start, bounds.End, false); !isCompactionRetryable(err) || ctx.Err() != nil {
+		if err := db.Compact(ctx, bounds.Start, bounds.End, false); !errors.Is(err, pebble.ErrCancelledCompaction) || ctx.Err() != nil {
 			return err
 		}
 	}

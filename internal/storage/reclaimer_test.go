@@ -67,3 +67,32 @@ func TestKeysOfARangeThatWasErasedInPlaceArePurged(t *testing.T) {
 		require.False(t, bytes.Contains(readTables(t, fs), clientID))
 	})
 }
+
+// fillLastLevel flushes a table that overlaps all later ones, which Pebble therefore ingests into level 0.
+func (s *pebbleStore) fillLastLevel() {
+	s.DeleteRange([]byte("y"), []byte("z"))
+	s.runIdleTurns(2 * time.Minute)
+}
+
+func TestRestartedStoreFreesTheSpaceOfEarlierDeletions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const documentCount, documentBytes = 400, 100_000
+		fs := vfs.NewMem()
+		store := openSizedStore(t, fs, 32<<20)
+		store.fillLastLevel()
+		for index := range documentCount {
+			store.fill(fmt.Sprintf("d%04d/", index), 1, documentBytes)
+		}
+		store.runIdleTurns(time.Minute)
+		// Each run deletes 16 MB, which is below the threshold.
+		for _, bounds := range [][2]string{{"d0010", "d0170"}, {"d0200", "d0360"}} {
+			store.DeleteRange([]byte(bounds[0]), []byte(bounds[1]))
+			store.runIdleTurns(2 * time.Minute)
+			store.close()
+			store = openSizedStore(t, fs, 32<<20)
+		}
+		defer store.close()
+		require.Less(t, len(readTables(t, fs)), 100*documentBytes)
+		require.Len(t, readContents(store), 80)
+	})
+}

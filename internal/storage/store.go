@@ -100,13 +100,14 @@ func Open(config Config) (*Store, error) {
 	defer s.cache.Unref()
 	ctx, cancel := context.WithCancel(context.Background())
 	s.opened, s.draining, s.stopGoroutines = make(chan struct{}), ctx.Done(), cancel
-	s.compactions = &compactionLimitFS{FS: s.checksums, directory: config.Directory, draining: s.draining}
+	s.compactions = &compactionLimitFS{FS: s.checksums, directory: config.Directory, draining: s.draining, logger: config.Logger}
+	s.compactions.warnings.Interval = abortWarningInterval
 	fs, backgroundDamage := &yieldingFS{FS: s.compactions, getCompactionInterval: s.getCompactionInterval}, make(chan *blockError, 1)
 	options := buildOptions(config, fs, backgroundDamage, fail)
 	options.Cache, options.Lock = s.cache, lock
 	s.eraser = &eraser{
 		patcher: patcher{s.checksums, config.Directory}, pacer: pacer{getInterval: config.GetInterval},
-		releaseCache: s.emptyCache, requestCommit: s.requestCommit,
+		compactions: s.compactions, releaseCache: s.emptyCache, requestCommit: s.requestCommit,
 		batches: make(chan []*erasure, 1), results: make(chan []*erasure, 1), barriers: make(chan chan struct{}, 1),
 	}
 	options.EventListener.CompactionBegin = func(info pebble.CompactionInfo) { s.eraser.runningCompactions.Store(info.JobID, nil) }

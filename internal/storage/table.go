@@ -26,6 +26,10 @@ type tableDirectory struct {
 
 func (d tableDirectory) getPath(name string) string { return d.options.FS.PathJoin(d.path, name) }
 
+func (d tableDirectory) getTablePath(number uint64) string {
+	return d.getPath(fmt.Sprintf("%06d%s", number, tableExtension))
+}
+
 // liveTable is a file of which Pebble uses some or all keys.
 type liveTable struct {
 	path      string
@@ -54,7 +58,7 @@ func (d tableDirectory) listLiveTables(db *pebble.DB) map[uint64]*liveTable {
 	for _, info := range slices.Concat(levels...) {
 		number := uint64(info.BackingSSTNum)
 		if tables[number] == nil {
-			tables[number] = &liveTable{path: d.getPath(fmt.Sprintf("%06d%s", number, tableExtension)), isCut: info.Virtual}
+			tables[number] = &liveTable{path: d.getTablePath(number), isCut: info.Virtual}
 		}
 		part := disk.KeyRange{Start: info.Smallest.UserKey, End: info.Largest.UserKey}
 		if !info.Largest.IsExclusiveSentinel() {
@@ -116,6 +120,25 @@ func (d tableDirectory) openTable(path string) (_ *tableReader, err error) {
 		return nil, errors.Join(err, table.Close())
 	}
 	return table, nil
+}
+
+// readDeletedRanges adds the range deletions of the table with number to deleted.
+func (d tableDirectory) readDeletedRanges(number uint64, deleted rangeSet) error {
+	table, err := d.openTable(d.getTablePath(number))
+	if err != nil {
+		return err
+	}
+	defer table.Close()
+	iterator, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if err != nil || iterator == nil {
+		return err
+	}
+	defer iterator.Close()
+	span, err := iterator.First()
+	for ; span != nil; span, err = iterator.Next() {
+		deleted.addRange(disk.KeyRange{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	}
+	return err
 }
 
 func (t *tableReader) readLayout() error {

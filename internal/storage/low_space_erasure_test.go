@@ -1,0 +1,107 @@
+package storage_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/knownbug"
+)
+
+// writeOverlappingTables spreads 12 MiB under each of the prefixes "a", "m" and "z" over tableCount tables in level 0, and
+// leaves too little space for their compaction. It returns the start of each value under "m".
+func writeOverlappingTables(t *testing.T, fs *quotaFS, tableCount int) (store *pebbleStore, secrets [][]byte) {
+	const valueCount, valueBytes = 96, mebibyte / 8
+	store = fs.openStore(t, int64(3*valueCount*valueBytes/tableCount/2))
+	for tableIndex := range tableCount {
+		fs.setFreeBytes(int64(20+72/tableCount) * mebibyte) // quotaFS counts both links to an ingested table.
+		for index := range valueCount / tableCount {
+			for _, prefix := range []string{"a", "m", "z"} {
+				value := makeRandomBytes(valueBytes)
+				store.Set(fmt.Appendf(nil, "%s%02d-%02d", prefix, tableIndex, index), value)
+				if prefix == "m" {
+					secrets = append(secrets, value[:32])
+				}
+			}
+		}
+		store.commitAndSync()
+		store.commitUntil(t, func() bool { return fs.sumFileBytes(".wal") < mebibyte })
+	}
+	fs.setFreeBytes(7 * mebibyte)
+	return store, secrets
+}
+
+func (s *pebbleStore) finishErasures(t *testing.T) {
+	s.commitUntil(t, func() bool { return s.countKeysWithPrefix("\x00e") == 0 })
+}
+
+func TestLargeRangeIsErasedWithoutSpaceForItsCompaction(t *testing.T) {
+	// With 24 tables, Pebble repeats a compaction of its own, and never starts that of the erasure.
+	for _, tableCount := range []int{3, 24} {
+		t.Run(fmt.Sprint(tableCount, " tables"), func(t *testing.T) {
+			t.Parallel()
+			fs := newQuotaFS(t)
+			store, secrets := writeOverlappingTables(t, fs, tableCount)
+			store.EraseRange([]byte("m"), []byte("n"))
+			store.finishErasures(t)
+			require.Empty(t, listFilesContaining(fs.directory, secrets))
+			store.close()
+
+			fs.setFreeBytes(1 << 30)
+			store = fs.openStore(t, 0)
+			defer store.close()
+			store.commitUntil(t, func() bool { return fs.sumFileBytes(".sst") < 26*mebibyte })
+			require.Len(t, readContents(store), 2*len(secrets))
+			require.Empty(t, store.ListDamage())
+		})
+	}
+}
+
+func TestErasureThatNeedsSpaceKeepsNewValuesAndBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	fs := newQuotaFS(t)
+	store, secrets := writeOverlappingTables(t, fs, 3)
+	defer store.close()
+	store.EraseRange([]byte("m"), []byte("n"))
+	store.Set([]byte("m-new"), []byte("value"))
+	store.finishErasures(t)
+
+	secret := makeRandomBytes(1000)
+	store.Set([]byte("s"), secret)
+	store.commitAndSync()
+	store.EraseRange([]byte("s"), []byte("t"))
+	store.finishErasures(t)
+	require.Empty(t, listFilesContaining(fs.directory, [][]byte{secret}))
+
+	fs.setFreeBytes(1 << 30)
+	store.commitUntil(t, func() bool { return fs.sumFileBytes(".sst") < 26*mebibyte })
+	require.Empty(t, listFilesContaining(fs.directory, secrets))
+	require.Equal(t, "value", readContents(store)["m-new"])
+}
+
+func TestSpaceReturnsWhenLevel0HasMoreLiveDataThanTheFreeSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newQuotaFS(t)
+		store := fs.openStore(t, 32*mebibyte)
+		store.fillLastLevel()
+		store.fill("a", 10, mebibyte)
+		store.fill("m", 30, mebibyte)
+		store.runIdleTurns(time.Minute)
+		fs.setFreeBytes(10 * mebibyte)
+		store.DeleteRange([]byte("m"), []byte("n"))
+		store.runIdleTurns(10 * time.Minute)
+		require.Len(t, readContents(store), 10)
+		require.Less(t, store.Metrics().Compact.FailedCount, int64(20))
+		store.close()
+		require.Contains(t, fs.logOutput.String(), "aborted a compaction")
+
+		var symptom error
+		if tableBytes := fs.sumFileBytes(".sst"); tableBytes > 20*mebibyte {
+			symptom = fmt.Errorf("the tables still have %d bytes", tableBytes)
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
+}
