@@ -25,6 +25,8 @@ type descriptorBudget struct {
 	storeFiles, peerHandshakes, adminConnections, clientConnections int
 	// webSockets is a part of clientConnections. The rest serves HTTP, and refuses upgrades with 429.
 	webSockets int
+	// Peers have peerConnections, and the part of clientConnections that clients are not using.
+	peerConnections int
 }
 
 func divideDescriptors(limit int) descriptorBudget {
@@ -32,9 +34,8 @@ func divideDescriptors(limit int) descriptorBudget {
 	sockets := limit - processDescriptors - budget.storeFiles
 	budget.peerHandshakes = min(maxPeerHandshakes, sockets/8)
 	budget.adminConnections = min(maxAdminConnections, sockets/8)
-	// Authenticated peers are never refused, so their share is only a reserve.
-	peerConnections := min(maxPeerConnections, sockets/4)
-	budget.clientConnections = sockets - budget.peerHandshakes - budget.adminConnections - peerConnections
+	budget.peerConnections = min(maxPeerConnections, sockets/4)
+	budget.clientConnections = sockets - budget.peerHandshakes - budget.adminConnections - budget.peerConnections
 	budget.webSockets = budget.clientConnections - budget.clientConnections/16
 	return budget
 }

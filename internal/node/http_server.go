@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
@@ -30,19 +29,20 @@ type httpServer struct {
 	listener net.Listener
 }
 
-// listenHTTP binds address, which is the value of the configuration key. gate may be nil.
-func (n *node) listenHTTP(key, address string, hasTLS bool, maxConnections int, gate *capacity.Gate) (*httpServer, error) {
+// listenHTTP binds address, which is the value of the configuration key. It sets limits.OnRefusal.
+func (n *node) listenHTTP(key, address string, hasTLS bool, limits socket.ListenerConfig) (*httpServer, error) {
 	listener, err := listenWhenFree(context.Background(), net.ListenConfig{}, address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}
 	warnings := rate.Sometimes{Interval: refusalWarningInterval}
-	listener = socket.NewListener(listener, socket.ListenerConfig{MaxConnections: maxConnections, Gate: gate, OnRefusal: func() {
+	limits.OnRefusal = func() {
 		n.metrics.refusedConnections.Inc()
 		warnings.Do(func() {
-			n.logger.Warn("refused a connection above the limit that RLIMIT_NOFILE allows, or above memory_mb", "port", key, "limit", maxConnections)
+			n.logger.Warn("refused a connection above the limit that RLIMIT_NOFILE allows, or above memory_mb", "port", key, "limit", limits.MaxConnections)
 		})
-	}})
+	}
+	listener = socket.NewListener(listener, limits)
 	if hasTLS {
 		listener = socket.NewTLSListener(listener, socket.TLSConfig{HandshakeTimeout: readHeaderTimeout, Logger: n.logger, Config: &tls.Config{
 			NextProtos:     []string{"http/1.1"},

@@ -153,7 +153,9 @@ func (n *node) bindPorts(ctx context.Context) (err error) {
 		return fmt.Errorf("client_listen: %w", err)
 	}
 	probe.Close()
-	n.adminServer, err = n.listenHTTP("admin_listen", n.config.AdminListen, n.config.HasAdminTLS(), n.descriptors.adminConnections, nil)
+	n.adminServer, err = n.listenHTTP("admin_listen", n.config.AdminListen, n.config.HasAdminTLS(), socket.ListenerConfig{
+		MaxConnections: n.descriptors.adminConnections,
+	})
 	return err
 }
 
@@ -180,7 +182,10 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
 	n.gate = capacity.NewGate(n.loop.Admission())
-	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), n.descriptors.clientConnections, n.gate)
+	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), socket.ListenerConfig{
+		MaxConnections: n.descriptors.clientConnections, Gate: n.gate,
+		OnCountChange: func(delta int) { n.transport.AdjustConnectionLimit(-delta) },
+	})
 	if err != nil {
 		return err
 	}
@@ -206,6 +211,7 @@ func (n *node) buildTransportConfig() transport.Config {
 		Listener: n.platform.WrapListener(n.peerListener), Credentials: n.secrets.credentials,
 		Now: n.loop.Now, Logger: n.logger, Admission: n.loop.Admission(),
 		Dial: n.platform.Dial, MaxInboundHandshakes: n.descriptors.peerHandshakes,
+		MaxConnections: n.descriptors.peerConnections + n.descriptors.clientConnections,
 	}
 }
 

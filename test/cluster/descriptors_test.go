@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
+	"github.com/bivane/fabric/internal/security/pki"
 )
 
 func openIdleConnections(t *testing.T, address string, count int) (connections []net.Conn) {
@@ -26,15 +28,20 @@ func openIdleConnections(t *testing.T, address string, count int) (connections [
 	return connections
 }
 
+func startWithDescriptorLimit(t *testing.T, directory string, descriptorLimit int, argv []string) *process {
+	script := fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit)
+	limited := startProcess(t, directory, append([]string{"/bin/sh", "-c", script, "sh"}, argv...)...)
+	limited.waitForOutput(t, "ready=true")
+	return limited
+}
+
 func TestConnectionsLeaveFileDescriptorsForTheStore(t *testing.T) {
 	t.Parallel()
 	const descriptorLimit = 512
 	cluster := launchertest.Start(t, launcher.Config{})
 	node := cluster.Nodes()[0]
 	require.NoError(t, node.Kill())
-	script := fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit)
-	limited := startProcess(t, t.TempDir(), append([]string{"/bin/sh", "-c", script, "sh"}, node.Argv()...)...)
-	limited.waitForOutput(t, "ready=true")
+	limited := startWithDescriptorLimit(t, t.TempDir(), descriptorLimit, node.Argv())
 	editor, err := client.New(client.Config{Sites: []client.Site{{Name: node.Site, URLs: []string{node.ClientURL}}}})
 	require.NoError(t, err)
 	defer editor.Close()
@@ -62,4 +69,24 @@ func TestConnectionsLeaveFileDescriptorsForTheStore(t *testing.T) {
 	}
 	(&document{id: "notes"}).appendEdit(t, node.ClientURL)
 	retryRequest(t, http.MethodGet, node.AdminURL+"/readyz", "", nil)
+}
+
+func TestPeerConnectionsLeaveFileDescriptorsForTheStore(t *testing.T) {
+	const descriptorLimit, machine = 256, 3
+	d := prepareDeployment(t)
+	d.startCluster(0)
+	limited := startWithDescriptorLimit(t, d.directory, descriptorLimit, append([]string{launchertest.GetBinary(t)}, d.buildNodeArguments(machine, 0)...))
+	credentials, err := pki.LoadCredentials(d.getPath("ca.crt"), d.getPath("node-4.crt"), d.getPath("node-4.key"))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+
+	dialer := tls.Dialer{Config: credentials.PeerConfig()}
+	for count := 0; count < descriptorLimit || !strings.Contains(limited.readOutput(), "least recently used peer connection"); count++ {
+		connection, err := dialer.DialContext(ctx, "tcp", d.getAddress(machine, peerPort))
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		require.NotContains(t, limited.readOutput(), "too many open files")
+	}
+	d.waitUntilWritable(machine)
 }

@@ -21,6 +21,8 @@ type ListenerConfig struct {
 	// OnRefusal runs when a new connection is closed, because MaxConnections are open or the memory budget
 	// is exceeded. Leaving it in the accept queue would delay its failover.
 	OnRefusal func()
+	// OnCountChange, if set, receives each change in the number of open connections, on any goroutine.
+	OnCountChange func(delta int)
 }
 
 // NewListener applies WrapStream to the connections of a TCP listener.
@@ -55,7 +57,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			l.config.OnRefusal()
 			continue
 		}
-		l.openCount.Add(1)
+		l.adjustOpenCount(1)
 		l.httpCount.Add(1)
 		accepted := &backlogConn{Stream: conn.(Stream), handshakeGate: gate, listener: l}
 		if gate != nil {
@@ -80,4 +82,12 @@ func (l *listener) hasRoom() bool {
 	gate := l.config.Gate
 	hasMemory := gate == nil || l.httpCount.Load() < minHTTPConnections || gate.GetFreeBytes(admission.Control) > 0
 	return hasMemory && l.openCount.Load() < int64(l.config.MaxConnections)
+}
+
+// adjustOpenCount calls OnCountChange first, so that the sum of its deltas never exceeds MaxConnections.
+func (l *listener) adjustOpenCount(delta int) {
+	if l.config.OnCountChange != nil {
+		l.config.OnCountChange(delta)
+	}
+	l.openCount.Add(int64(delta))
 }

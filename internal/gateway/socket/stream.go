@@ -74,7 +74,7 @@ func (c *backlogConn) endHTTP() {
 func (c *backlogConn) Close() error {
 	if !c.isClosed.Swap(true) {
 		c.endHTTP()
-		defer c.listener.openCount.Add(-1)
+		defer c.listener.adjustOpenCount(-1)
 	}
 	return c.Stream.Close()
 }

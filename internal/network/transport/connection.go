@@ -50,6 +50,8 @@ type connection struct {
 	peer atomic.Pointer[pki.PeerVerification]
 	// checkedAt is the start of the last AnswerUnread that has reached the connection.
 	checkedAt atomic.Int64
+	// lastUse orders connections by their admission or last Send. It is 0 during an inbound handshake.
+	lastUse atomic.Uint64
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex             sync.Mutex

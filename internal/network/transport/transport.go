@@ -17,6 +17,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,6 +42,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	// MaxInboundHandshakes bounds the resources that unauthenticated connections hold.
 	MaxInboundHandshakes int
+	// MaxConnections bounds all other connections, including unfinished dials. AdjustConnectionLimit changes it.
+	MaxConnections int
 	// Now returns the current time on the scale of host.Clock. It is safe for concurrent use.
 	Now       func() time.Duration
 	Admission *admission.Controller
@@ -57,10 +60,13 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	handshakes inboundHandshakes
 	warnings   rate.Sometimes
+	// useCount is the source of connection.lastUse.
+	useCount atomic.Uint64
 
-	mutex       sync.Mutex
-	connections map[host.ConnectionID]*connection
-	lastID      host.ConnectionID
+	mutex           sync.Mutex
+	connections     map[host.ConnectionID]*connection
+	lastID          host.ConnectionID
+	connectionLimit int
 
 	// encodeBuffer belongs to the event loop.
 	encodeBuffer [maxInlineBytes]byte
@@ -73,7 +79,7 @@ func New(config Config) *Transport {
 		config: config, ctx: ctx, cancel: cancel,
 		handshakes:  inboundHandshakes{limit: config.MaxInboundHandshakes, countsByHost: map[string]int{}},
 		warnings:    rate.Sometimes{Interval: warningInterval},
-		connections: map[host.ConnectionID]*connection{},
+		connections: map[host.ConnectionID]*connection{}, connectionLimit: config.MaxConnections,
 	}
 }
 
@@ -95,6 +101,7 @@ func (t *Transport) Shutdown() {
 // Dial implements host.Network.
 func (t *Transport) Dial(address string) host.ConnectionID {
 	return t.startConnection(func(c *connection) error {
+		t.admitConnection(c)
 		ctx, cancel := context.WithTimeout(c.ctx, timeouts.Handshake)
 		defer cancel()
 		raw, err := t.config.Dial(ctx, address)
@@ -109,6 +116,7 @@ func (t *Transport) Dial(address string) host.ConnectionID {
 func (t *Transport) Send(id host.ConnectionID, frame *wire.Frame) int {
 	size := headerBytes + frame.SizeVT()
 	if c := t.findConnection(id); c != nil {
+		t.markUsed(c)
 		if err := c.sendFrame(frame, size, t.encodeBuffer[:]); err != nil {
 			c.cancel(err)
 		}
@@ -251,7 +259,11 @@ func (t *Transport) acceptConnections() {
 		handshake := t.handshakes.addHandshake(raw)
 		t.startConnection(func(c *connection) error {
 			defer t.handshakes.removeHandshake(handshake)
-			return c.runHandshake(raw, handshake.newServer)
+			err := c.runHandshake(raw, handshake.newServer)
+			if err == nil {
+				t.admitConnection(c)
+			}
+			return err
 		})
 	}
 }

@@ -39,6 +39,7 @@ type endpoint struct {
 	clockStep, elapsed atomic.Int64
 
 	lastID        host.ConnectionID
+	closedID      host.ConnectionID
 	handshake     host.Handshake
 	frame         *wire.Frame
 	cause         error
@@ -55,8 +56,8 @@ func (e *endpoint) HandleFrame(_ host.ConnectionID, frame *wire.Frame) {
 
 func (e *endpoint) HandleProgress(host.ConnectionID) { e.progressCount++ }
 
-func (e *endpoint) HandleClose(_ host.ConnectionID, cause error) {
-	e.events = append(e.events, func() { e.cause = cause })
+func (e *endpoint) HandleClose(id host.ConnectionID, cause error) {
+	e.events = append(e.events, func() { e.closedID, e.cause = id, cause })
 }
 
 func (e *endpoint) runEvent() {
@@ -97,8 +98,8 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 	})
 	e.Transport = transport.New(transport.Config{
 		Listener: nonblocking.Listener{Listener: listener}, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
-		MaxInboundHandshakes: 2048,
-		Now:                  func() time.Duration { return time.Second + time.Duration(e.elapsed.Add(e.clockStep.Load())) },
+		MaxInboundHandshakes: 2048, MaxConnections: maxConnections,
+		Now: func() time.Duration { return time.Second + time.Duration(e.elapsed.Add(e.clockStep.Load())) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if e.hidesSocket {
