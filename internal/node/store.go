@@ -18,6 +18,8 @@ const (
 	// A disk is low when its free space is below both lowDiskFraction of its size and lowDiskBytes.
 	lowDiskFraction = 0.05
 	lowDiskBytes    = 1 << 30
+	// The log's queue may take 1/logQueueDivisor of the memory. Memtables and replicas hold more copies of its writes.
+	logQueueDivisor = 14
 )
 
 var identityKey = disk.TableNode.Key("identity")
@@ -26,6 +28,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	n.store, err = storage.Open(storage.Config{
 		Directory: n.config.DataDirectory, FS: n.platform.FS, CacheBytes: int64(n.config.CacheMB) << 20,
 		MaxOpenFiles: n.descriptors.storeFiles, OnSync: n.handleSync, OnFailure: n.reportFailure, Logger: n.logger,
+		MaxLogQueueBytes: n.config.GetRuntimeBytes() / logQueueDivisor,
 		GetInterval: func(cost time.Duration) time.Duration {
 			return n.loop.Admission().GetInterval(admission.Background, cost)
 		},

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ const (
 	// Commits that need no sync wait for one that does, up to maxIdleBytes and maxIdleDelay.
 	maxIdleBytes = 256 << 10
 	maxIdleDelay = time.Second
+	// minQueueLimitBytes is the lower bound of Config.MaxLogQueueBytes. It exceeds maxIdleBytes, so a full queue is due.
+	minQueueLimitBytes     = 16 << 20
+	defaultQueueLimitBytes = 64 << 20
 	// maxInlineWriteBytes is the largest frame that is copied to the page cache without a goroutine.
 	maxInlineWriteBytes = 16 << 10
 	// maxSpareBufferBytes is the capacity of the largest buffer that is reused.
@@ -67,9 +71,12 @@ func newLogWriter(config Config, fail failureHandler) *logWriter {
 	return w
 }
 
-// appendCommit copies records to the end of target. onSealed is not nil if they are its last.
+// appendCommit copies records to the end of target. onSealed is not nil if they are its last. It waits while the queue is full.
 func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, onSealed func()) {
 	w.mutex.Lock()
+	for w.isQueueFull() {
+		w.isIdle.Wait()
+	}
 	if len(w.queue) == 0 || w.queue[len(w.queue)-1].segment != target || w.queue[len(w.queue)-1].onReplaced != nil {
 		w.queue = append(w.queue, frame{segment: target, data: append(w.spareBuffer, make([]byte, frameHeaderBytes)...)})
 		w.spareBuffer = nil
@@ -84,6 +91,14 @@ func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, 
 		time.AfterFunc(maxIdleDelay, w.expireIdleDelay)
 	}
 	w.unlockAndWrite()
+}
+
+func (w *logWriter) isQueueFull() bool {
+	queuedBytes := 0
+	for _, queued := range w.queue {
+		queuedBytes += len(queued.data)
+	}
+	return queuedBytes > max(minQueueLimitBytes, cmp.Or(w.config.MaxLogQueueBytes, defaultQueueLimitBytes))
 }
 
 // replaceSegment replaces the commits of target so far with records, which must have the same effect.
@@ -190,7 +205,7 @@ func (w *logWriter) reportFrame(duration time.Duration) {
 	w.spareBuffer = resetBuffer(w.current.data)
 	w.current = frame{}
 	w.isWriting = false
-	w.isIdle.Signal()
+	w.isIdle.Broadcast()
 	w.unlockAndWrite()
 }
 

@@ -32,6 +32,8 @@ type Config struct {
 	CacheBytes int64
 	// MaxOpenFiles bounds the tables that are open for reading. 0 selects Pebble's default.
 	MaxOpenFiles int
+	// MaxLogQueueBytes bounds the commits that wait for a running sync. 0 selects defaultQueueLimitBytes.
+	MaxLogQueueBytes int
 	// OnSync runs after each sync, on any goroutine or inside Commit, and must not block. syncID is the
 	// highest one that the sync covers, or 0 if no Commit requested it. duration is 0 if there was nothing
 	// to write. Both are 0 after background work that the next Commit continues.
@@ -204,7 +206,7 @@ func (s *Store) addWrite(kind recordKind, key, value []byte) {
 	s.active.applyRecord(record{kind, key, value})
 }
 
-// Commit implements host.Store. It blocks only while maxSealedBytes wait for the disk.
+// Commit implements host.Store. It blocks only while maxSealedBytes or Config.MaxLogQueueBytes wait for the disk.
 func (s *Store) Commit(syncID uint64) {
 	s.fail.check(s.base.closeSpareIterator())
 	s.releaseFlushedMemtables()
