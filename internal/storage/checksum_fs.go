@@ -110,15 +110,25 @@ type checksumFile struct {
 	size int64
 }
 
-// ReadAt relies on Pebble reading either one whole block of a local table, or the footer at its end.
-func (f *checksumFile) ReadAt(data []byte, offset int64) (int, error) {
+// readBlock relies on Pebble reading either one whole block of a local table, or the footer at its end.
+func (f *checksumFile) readBlock(data []byte, offset int64) (int, error) {
 	overwriteCount := f.fs.overwriteCount.Load()
 	byteCount, err := f.File.ReadAt(data, offset)
 	if isFooter := offset+int64(len(data)) == f.size; err == nil && !isFooter && !hasValidChecksum(data) {
 		if f.fs.countFinishedOverwrites() != overwriteCount {
-			return f.ReadAt(data, offset)
+			return f.readBlock(data, offset)
 		}
 		err = errChecksumMismatch
+	}
+	return byteCount, err
+}
+
+// ReadAt returns a blockError only if two reads fail. It counts one error even if the second succeeds.
+func (f *checksumFile) ReadAt(data []byte, offset int64) (int, error) {
+	byteCount, err := f.readBlock(data, offset)
+	if err != nil {
+		f.fs.errorCount.Add(1)
+		byteCount, err = f.readBlock(data, offset)
 	}
 	if retained, id := f.fs.retained.Load(), (blockID{f.path, offset, len(data)}); retained != nil {
 		if err == nil {
@@ -129,7 +139,6 @@ func (f *checksumFile) ReadAt(data []byte, offset int64) (int, error) {
 		}
 	}
 	if err != nil {
-		f.fs.errorCount.Add(1)
 		return 0, &blockError{f.path, offset, err}
 	}
 	return byteCount, nil

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -130,7 +131,7 @@ func TestDamagedManifestLosesNoTable(t *testing.T) {
 }
 
 func TestReadErrorLosesOnlyItsBlockAndOnlyIfItPersists(t *testing.T) {
-	for _, failureCount := range []int64{1, 2, 1 << 30} {
+	for _, failureCount := range []int64{1, 2, 4, 1 << 30} {
 		h, fs := writeClosedHistory(t)
 		key := h.chooseKey()
 		path, offset := findInTables(t, fs, h.expected[string(key)])
@@ -142,7 +143,7 @@ func TestReadErrorLosesOnlyItsBlockAndOnlyIfItPersists(t *testing.T) {
 			}
 			return nil
 		})))
-		if failedKeys := h.acknowledgeDamage(t); failureCount <= 2 {
+		if failedKeys := h.acknowledgeDamage(t); failureCount <= 4 {
 			require.Empty(t, failedKeys)
 		} else {
 			require.Contains(t, failedKeys, key)
@@ -252,4 +253,22 @@ func TestScrubIsPacedAndResumesAfterRestarts(t *testing.T) {
 		require.Len(t, store.ListDamage(), 2)
 		store.close()
 	})
+}
+
+func TestBlocksThatEachFailOneReadAreNotQuarantined(t *testing.T) {
+	h, fs := writeClosedHistory(t)
+	var failedBlocks sync.Map
+	store := openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+			if _, hasFailed := failedBlocks.LoadOrStore(operation, true); !hasFailed {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})))
+	defer store.close()
+	h.store = store
+	require.Empty(t, h.checkReads(t))
+	require.Empty(t, store.ListDamage())
+	require.Positive(t, store.CountReadErrors())
 }
