@@ -68,6 +68,9 @@ func describeFinding(finding backup.Finding) string {
 		}
 		return lost + "; none survives: remove those nodes, and then restore it from a backup or delete it"
 	case backup.ConditionRevivable:
+		if finding.Reason != "" {
+			return fmt.Sprintf("%s; %s, so --accept-data-loss erases it from %s", lost, finding.Reason, finding.Survivor)
+		}
 		return fmt.Sprintf("%s; --accept-data-loss revives it from %s", lost, finding.Survivor)
 	}
 	missing := "the last creations and deletions before the loss"

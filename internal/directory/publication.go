@@ -64,6 +64,19 @@ func (d *Directory) HandleOwnerChange(replica *replication.Replica) {
 	}
 }
 
+// PublishTombstone publishes the committed deletion of a group that has no owner. done receives the record
+// that is registered afterwards, which is another one if tombstone has been superseded.
+func (d *Directory) PublishTombstone(key string, tombstone *wire.Record, done func(*wire.Record, *wire.Error)) {
+	command := &wire.ShardCommand{Updates: []*wire.KeyedRecord{{Key: key, Record: tombstone}}}
+	d.writeHomeShard(key, command, func(_ *wire.Record, failure *wire.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			d.ReadHomeShard(key, done)
+		}
+	})
+}
+
 // DeferPublication publishes a record whose configuration is not new, when the node has CPU to spare.
 // Until then the previous record still leads to this replica. If only the epoch is new, it renews the hints.
 func (d *Directory) DeferPublication(replica *replication.Replica) {

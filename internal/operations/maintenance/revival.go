@@ -46,6 +46,8 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 	}
 	i.Router.Submit(i.key, wire.NewLocateRequest(), func(response *wire.Response, _ *link.Peer) {
 		switch {
+		case response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_DELETED && survivor != nil:
+			i.concludeDeletion(answers, diagnosis, shouldRevive, done)
 		case !response.Error.IsRetryable():
 			done(&wire.Diagnosis{})
 		case isUndecided:

@@ -25,6 +25,14 @@ type deletedAnswer struct {
 	generation uint64
 }
 
+// FindTombstone returns the newest record that this node has for key if it is a tombstone, and otherwise nil.
+func (r *Router) FindTombstone(key string) *wire.Record {
+	if record := r.findRecord(key); record.GetConfiguration().GetDeleted() {
+		return record
+	}
+	return nil
+}
+
 // finishRequest answers a request that the route has removed.
 func (t *route) finishRequest(pending *pendingRequest, response *wire.Response, responder *link.Peer) {
 	if response.Error.GetCode() != wire.ErrorCode_ERROR_CODE_DELETED {
