@@ -147,8 +147,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [No open finishes on very slow uplinks](bug-congestion-collapse.md)
 - [The console stayed green while its node was paused](bug-console-of-paused-node.md)
 - [A second offline reload with an outdated cache deleted a saved paragraph](bug-copied-cache-releases-deletion.md)
+- [A deleted document without a quorum was never erased](bug-deleted-document-without-quorum.md)
 - [Deleted Yjs text stayed readable](bug-deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bug-deletion-and-creation-answers.md)
+- [A compaction that did not fit blocked every erasure](bug-deletion-on-low-disk.md)
 - [A deletion from between disconnect and connect was not stored until the sync](bug-deletion-while-disconnected-not-stored.md)
 - [The demo showed a stopped cluster as live](bug-demo-of-stopped-cluster.md)
 - [A large edit and its digest counted as retries of each other](bug-digest-matches-large-edit.md)
@@ -213,6 +215,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
+- [Peer connections took the store's file descriptors](bug-peers-take-store-descriptors.md)
 - [`PendingEdits` left out the edits of a resumed checkpoint](bug-pending-edits-omit-checkpoint.md)
 - [A replacement was accepted behind a pending Yjs update](bug-pending-yjs-element-counts-as-dependency.md)
 - [Presence above 16 MiB was dropped without a refusal](bug-presence-overflow.md)
@@ -232,6 +235,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
 - [A restore that was repeated after a shard revival gave a document two owners](bug-repeated-restore-gives-two-owners.md)
 - [Waiting requests stop the edits of their connection](bug-requests-stop-connection.md)
+- [A restarted idle node kept the space of deleted ranges](bug-restart-forgets-garbage.md)
 - [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
 - [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
@@ -250,6 +254,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node that started on a slow disk accepted connections and was silent](bug-silent-starting-node.md)
 - [A subscriber heard nothing while a slow link delayed its edits](bug-silent-subscriber.md)
 - [A starting node with a slow clock accepted expired tokens](bug-slow-clock-at-start.md)
+- [A follower with a slow disk exceeded `memory_mb`](bug-slow-disk-exceeds-memory.md)
 - [Slow downloads make a node refuse another large document](bug-slow-downloads.md)
 - [A read that was slower than the snapshots never succeeded](bug-slow-read-never-succeeds.md)
 - [Writing every stored document after a restart takes more than 10 s (open)](bug-slow-recovery-of-stored-documents.md)
@@ -276,6 +281,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A synced y-websocket client stayed behind](bug-synced-client-stays-behind.md)
 - [A terminal error of getToken was ignored at a refresh](bug-terminal-token-error-ignored.md)
 - [`remove --lost` removed a running node whose certificate was rejected](bug-tls-rejected-node-removed-as-lost.md)
+- [A block that failed one read was quarantined](bug-transient-read-error-quarantines.md)
 - [A trimmed window acknowledged other bytes](bug-trimmed-window-acks-other-bytes.md)
 - [The TypeScript library took already_applied as proof for other bytes](bug-typescript-already-applied-without-proof.md)
 - [The TypeScript library reported an applied edit as refused](bug-typescript-applied-edit-reported-refused.md)
