@@ -143,6 +143,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Sessions and requests outlived client.close()](bug-close-waits-for-token.md)
 - [Concurrent cold reads filled a link and never finished](bug-cold-read-collapse.md)
 - [A Yjs snapshot with every update was refused](bug-complete-yjs-snapshot-refused.md)
+- [Concurrent edits doubled a saved emoji, or cancelled its deletion](bug-concurrent-edits-double-saved-emoji.md)
 - [Concurrent Yjs requests took a node to 3.4 times its `memory_mb`](bug-concurrent-yjs-requests-exceed-memory.md)
 - [No open finishes on very slow uplinks](bug-congestion-collapse.md)
 - [The console stayed green while its node was paused](bug-console-of-paused-node.md)
