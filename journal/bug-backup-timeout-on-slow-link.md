@@ -9,6 +9,8 @@
 **Fix.** The timeout starts again whenever any call receives a byte. The command cannot see an upload's progress behind the buffers of sockets and proxies,
 so it adds 1 s for each 100 kB of unanswered requests. Interim responses from the node would show that progress, but not every proxy passes them on.
 
-**Cost.** A restore notices a frozen node later: after 8 minutes with 32 MiB in progress, and after 25 with one document of 128 MiB.
+A second model tester found that a slow restore gave up a document at its first retryable error, because the upload had used the 15 s for retries. As for a read, that time no longer counts.
 
-**Tests.** `TestBulkCallOutlastsASlowDownload`, `TestBulkCallOutlastsABufferedUpload` and `TestBulkCallEndsWhenTheNodeIsSilent`.
+**Cost.** A restore notices a frozen node later: after 8 minutes with 32 MiB in progress, and after 25 with one document of 128 MiB. Below 0.8 Mbit/s, it needs a lower `--concurrency`.
+
+**Tests.** `TestRestoreIsRepeatedAfterALongUploadFails`, `TestBulkCallOutlastsASlowDownload`, `TestBulkCallOutlastsABufferedUpload` and `TestBulkCallEndsWhenTheNodeIsSilent`.

@@ -51,6 +51,14 @@ func TestLargeDocumentsAreReadWithinTheLimitAndOutlastAnOverload(t *testing.T) {
 }
 
 func TestReadIsRepeatedAfterALongTransferFails(t *testing.T) {
+	checkRetriesAfterLongTransfers(t, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}})
+}
+
+func TestRestoreIsRepeatedAfterALongUploadFails(t *testing.T) {
+	checkRetriesAfterLongTransfers(t, &wire.Request{Operation: &wire.Request_Restore{}})
+}
+
+func checkRetriesAfterLongTransfers(t *testing.T, request *wire.Request) {
 	for failureCount, isSuccessExpected := range map[int]bool{2: true, 4: false} {
 		synctest.Test(t, func(t *testing.T) {
 			callCount := 0
@@ -61,7 +69,7 @@ func TestReadIsRepeatedAfterALongTransferFails(t *testing.T) {
 				}
 				return &wire.MaintenanceResult{Response: &wire.Response{}}, nil
 			}}
-			_, err := cluster.submitRequest(t.Context(), "", location.DocumentKey("d"), &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}})
+			_, err := cluster.submitRequest(t.Context(), "", location.DocumentKey("d"), request)
 			assert.Equal(t, isSuccessExpected, err == nil, "failureCount %d: %v", failureCount, err)
 		})
 	}

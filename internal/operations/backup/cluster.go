@@ -81,8 +81,8 @@ func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, requ
 		if err != nil {
 			return nil, callError{err}
 		}
-		// A read outlasts its timeout only while its transfer makes progress, and that time is no outage.
-		if transferDuration := time.Since(startedAt) - timeouts.Request; transferDuration > 0 && request.GetRead() != nil {
+		// A request outlasts its timeout only while its transfer makes progress, and that time is no outage.
+		if transferDuration := time.Since(startedAt) - timeouts.Request; transferDuration > 0 {
 			deadline, overloadDeadline = deadline.Add(transferDuration), overloadDeadline.Add(transferDuration)
 		}
 		failure := result.Response.GetError()
