@@ -25,7 +25,7 @@ const (
 // historyQueue bounds the total size of the large histories that requests have decoded or are decoding.
 //
 // A history grows page by page, so requests that each hold a part of the limit could all wait for more.
-// The oldest request therefore never waits, whatever its size.
+// The oldest request therefore never waits, whatever its size, and does not count toward the limit.
 type historyQueue struct {
 	gate *capacity.Gate
 
@@ -108,7 +108,7 @@ func (q *historyQueue) grantWaiting() {
 	limitBytes := q.gate.GetCapacityBytes() / historyShare
 	for index, request := range q.requests {
 		addedBytes := request.requestedBytes - request.grantedBytes
-		if addedBytes > 0 && (index == 0 || q.grantedBytes+addedBytes <= limitBytes) {
+		if addedBytes > 0 && (index == 0 || q.grantedBytes-q.requests[0].grantedBytes+addedBytes <= limitBytes) {
 			q.grantRequest(request)
 		}
 	}
