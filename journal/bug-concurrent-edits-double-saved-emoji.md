@@ -1,4 +1,4 @@
-# Concurrent edits doubled a saved emoji, or cancelled its deletion
+# Concurrent edits doubled a saved emoji, or cancelled its deletion (open)
 
 ## Who found it
 
@@ -14,16 +14,10 @@ If one of them deleted the `👍` instead, it stayed.
 These emoji have one high surrogate, so the editor's shortest difference lies between the halves of `👍`. The provider inserted both
 resulting pairs again, and each window gave the untouched `👍` new IDs.
 
-## Fix
+## The attempt
 
-Before anything observes or encodes a local transaction, `change-shifting.ts` moves such an insertion or deletion one code unit to the left.
-The text is the same, no pair is divided, and the neighbour keeps its IDs.
+Before anything observed a local transaction, the provider moved such an insertion or deletion one code unit to the left, so that the neighbour kept its IDs.
+That fixed these cases, but a second model tester found two worse bugs in it, and it was undone:
 
-## Cost
-
-One more pass over each local transaction of a `Y.Doc` that has surrogates. A transaction that an observer starts is not moved, because
-a pending one may refer to its items. Its pairs are still inserted again.
-
-## Test
-
-"concurrent changes" in `sdk/typescript/test/yjs-undo.test.ts`, and the seeded histories there.
+- Each new ID then named the previous code unit. Lexical had already taken its selection from those IDs, so the caret moved into an emoji, and the next key destroyed it.
+- If the same transaction also inserted before the emoji, the moved item referred to a later one. No node or `Y.Doc` could decode that update.

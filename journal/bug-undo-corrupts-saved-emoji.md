@@ -35,7 +35,7 @@ A seeded comparison with Yjs 13.6.33 ran 8,000 histories of 30 steps for each ro
 | With edits that the undo manager does not track | 192 | 0 | not checked | not checked |
 | The same, with `captureTimeout: 0` | 4,414 | 0 | not checked | not checked |
 
-Until a change divides a pair, the provider leaves `Y.UndoManager` alone. That makes errors of the remaining kind with ASCII text too.
+Until its first join the provider leaves `Y.UndoManager` alone. That makes errors of the remaining kind with ASCII text too.
 
 ## Cost
 

@@ -146,7 +146,6 @@ export class DocumentSync {
   }
 
   private readonly recordTransaction = (transaction: Y.Transaction): void => {
-    this.surrogateRepair.preservePairs(transaction);
     const changes = getTransactionChanges(transaction);
     if (changes.isEmpty) return;
     if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);

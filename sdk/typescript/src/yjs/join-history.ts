@@ -35,6 +35,7 @@ export class JoinHistory {
   /** Must run before an undo manager pops `stack` in `transaction`. Returns the IDs that it may restore. */
   prepareUndo(transaction: Y.Transaction, stack: StackItem[]): IdSet {
     const restoredIds = new IdSet();
+    if (this.joins.length === 0) return restoredIds;
     for (const item of this.correctStack(stack)) {
       const { insertions, deletions } = getChanges(item);
       restoredIds.addAll(deletions.subtract(insertions));

@@ -1,7 +1,6 @@
 import { setIfUndefined } from "lib0/map";
 import * as Y from "yjs";
 import { BivaneError } from "../errors.ts";
-import { shiftChanges } from "./change-shifting.ts";
 import { countBelow, type Changes, IdSet } from "./id-set.ts";
 import { JoinHistory } from "./join-history.ts";
 import { getContent, replaceText } from "./text-items.ts";
@@ -26,8 +25,6 @@ export class SurrogateRepair {
   /** Every run of surrogates that was inserted, by client. */
   private readonly runs = new Map<number, Runs>();
   private readonly joins: JoinHistory;
-  /** Until a local change has divided a pair, undo managers are left alone. */
-  private hasDividedPair = false;
 
   constructor(
     private readonly doc: Y.Doc,
@@ -38,25 +35,11 @@ export class SurrogateRepair {
 
   /** Lets an undo or a redo find the pairs that have been inserted again. */
   readonly prepareTransaction = (transaction: Y.Transaction): void => {
-    if (!this.hasDividedPair) return;
     const origin: unknown = transaction.origin;
     if (!(origin instanceof Y.UndoManager) || this.doc._transactionCleanups.length > 1) return;
     const stack = origin.undoing ? origin.undoStack : origin.redoStack;
     this.restoreDeletedText(this.joins.prepareUndo(transaction, stack));
   };
-
-  /** Keeps the pairs whole that `transaction` need not divide. It must run before the observers. */
-  preservePairs(transaction: Y.Transaction): void {
-    const { local, doc } = transaction;
-    // Another pending transaction may refer to the items of this one.
-    if (!local || this.runs.size === 0 || doc._transactionCleanups.length > 1) return;
-    if (!(transaction.origin instanceof Y.UndoManager)) shiftChanges(transaction, this);
-  }
-
-  restorePairs(halves: Y.ID[]): void {
-    this.hasDividedPair = true;
-    for (const id of halves) this.restoreCodeUnit(id);
-  }
 
   /** Remembers the surrogates among `insertions`, and returns the IDs of the unpaired ones. */
   recordInsertions(insertions: IdSet): Y.ID[] {
@@ -89,7 +72,6 @@ export class SurrogateRepair {
       }
     }
     if (ids.length === 0) return;
-    this.hasDividedPair = true;
     const restoredIds = origin instanceof Y.UndoManager ? insertions : new IdSet();
     // The editor already shows these pairs, and ignores a transaction with its own origin.
     this.doc.transact(() => {
@@ -175,7 +157,7 @@ export class SurrogateRepair {
   }
 
   /** Returns the surrogate pair that the code units `ids` were inserted as, if they form one. */
-  getOriginalPair(ids: Y.ID[]): string | undefined {
+  private getOriginalPair(ids: Y.ID[]): string | undefined {
     const pair = ids.map((id) => this.getOriginal(id)).join("");
     return pair.codePointAt(0)! > 0xffff ? pair : undefined;
   }
