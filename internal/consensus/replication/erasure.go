@@ -14,16 +14,24 @@ const formerHolderPrefix = "\x00"
 
 // Erase removes every replica of a deleted document. The home shard must have committed the deletion.
 func (r *Replica) Erase() {
-	members := slices.Clone(r.Configuration().Members)
-	addHolder := func(_, value []byte) bool {
-		members = append(members, &wire.Member{Node: disk.Decode[wire.Node](value)})
-		return true
-	}
-	if !r.TryRead(func() { r.Values().Scan(formerHolderPrefix, formerHolderPrefix+"\xff", addHolder) }) {
-		return
-	}
-	for _, member := range members {
+	for _, member := range r.Configuration().Members {
 		r.engine.announceRemoval(r.key, r.state.Record, member)
+	}
+}
+
+// eraseAtFormerHolders sends tombstone to the former holders that the storage with id lists. Every replica does so
+// before its own erasure, because all of them may read tombstone from the home shard before an owner calls Erase.
+func (e *Engine) eraseAtFormerHolders(key string, tombstone *wire.Record, id storageID) {
+	var holders []*wire.Node
+	// If the list is damaged, the other replicas have it too.
+	id.catchDamage(func() {
+		Values{store: e.env.Disk, id: id}.Scan(formerHolderPrefix, formerHolderPrefix+"\xff", func(_, value []byte) bool {
+			holders = append(holders, disk.Decode[wire.Node](value))
+			return true
+		})
+	})
+	for _, holder := range holders {
+		e.EraseAtNode(key, tombstone, holder)
 	}
 }
 

@@ -51,6 +51,9 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	if state == nil || !excludesReplica(configuration, state) {
 		return false
 	}
+	if configuration.Deleted && configuration.GroupId == state.Record.Configuration.GroupId {
+		e.eraseAtFormerHolders(key, record, storageID(state.StorageId))
+	}
 	replica := e.replicas[key]
 	e.deleteState(key, state)
 	e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
