@@ -17,7 +17,7 @@ A restore into an empty document still adds 1. The group's own quorum commits it
 
 **Cost.** None in speed or format.
 
-**Limits**, from reading the code. The order relies on *n*, which repeats if no mounted disk knows of the previous revival. Generations that release 6312968 issued after a revival stay low.
+**Limits**, from reading the code. The order relies on *n*, which repeats if no mounted disk knows of the previous revival. Generations that release 6312968 issued after a revival [stay low](bug-equal-generations-after-upgrade.md).
 
 **Tests.** `TestRestoreSupersedesARestoreThatTheHomeShardMissed`, `TestDeletionOfALostDocumentSupersedesARestoreThatTheHomeShardMissed`,
 `TestRevivalSupersedesARevivalThatTheHomeShardMissed`, `TestRevivedHomeShardRefusesAReplacementWithAnEarlierGeneration`.

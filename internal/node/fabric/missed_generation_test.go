@@ -31,17 +31,21 @@ func (m missedDisks) mountDisks(diskCount int) {
 	m.cluster.RunFor(time.Minute)
 }
 
+func (c *cluster) syncDisks(nodes []*world.Node) {
+	for _, node := range nodes {
+		// The erasure of a replica waits for no sync, so a crash would undo it.
+		node.Do(func() { getFabric(node).Maintenance().Env.Disk.AfterSync(func() {}) })
+	}
+	c.RunFor(time.Second)
+}
+
 // reviveShardWithout runs change, which returns the document's nodes. It then empties their disks, and revives
 // the home shard from a survivor that has missed change.
 func (c *cluster) reviveShardWithout(change func() []*world.Node) missedDisks {
 	rollBack := c.prepareShardRollback()
 	missed := missedDisks{cluster: c, nodes: change()}
 	c.RunFor(time.Minute)
-	for _, node := range missed.nodes {
-		// The erasure of a replica waits for no sync, so the crash would undo it.
-		node.Do(func() { getFabric(node).Maintenance().Env.Disk.AfterSync(func() {}) })
-	}
-	c.RunFor(time.Second)
+	c.syncDisks(missed.nodes)
 	for _, node := range missed.nodes {
 		node.Crash()
 		missed.images = append(missed.images, node.Disk.CopyImage())

@@ -21,8 +21,7 @@ type deletedAnswer struct {
 	pending   *pendingRequest
 	response  *wire.Response
 	responder *link.Peer
-	// generation is that of the tombstone.
-	generation uint64
+	tombstone *wire.Record
 }
 
 // FindTombstone returns the newest record that this node has for key if it is a tombstone, and otherwise nil.
@@ -48,8 +47,7 @@ func (t *route) finishRequest(pending *pendingRequest, response *wire.Response, 
 		router.handler.ReadHomeShard(t.key, func(registered *wire.Record, _ *wire.Error) { check.releaseAnswers(registered) })
 	}
 	router.statistics.PendingRequests++
-	generation := cmp.Or(response.Record, t.record).GetConfiguration().GetGeneration()
-	check.answers = append(check.answers, deletedAnswer{pending, response, responder, generation})
+	check.answers = append(check.answers, deletedAnswer{pending, response, responder, cmp.Or(response.Record, t.record)})
 	check.timer.RunWithin(max(0, min(router.getLookupTimeout(), pending.deadline-router.env.Clock.Now())))
 }
 
@@ -62,9 +60,10 @@ func (c *deletionCheck) releaseAnswers(registered *wire.Record) {
 	delete(router.deletionChecks, c.key)
 	c.timer.Stop()
 	for _, answer := range c.answers {
-		if configuration := registered.GetConfiguration(); configuration.GetGeneration() > answer.generation && !configuration.Deleted {
+		if supersedesTombstone(registered, answer.tombstone) {
 			router.engine.UpdateForwardingPointer(c.key, registered)
 			router.learnRecord(c.key, registered)
+			router.replaceCachedTombstones(c.key, registered)
 			router.routeRequest(c.key, answer.pending)
 			continue
 		}
@@ -74,5 +73,28 @@ func (c *deletionCheck) releaseAnswers(registered *wire.Record) {
 		}
 		router.statistics.PendingRequests--
 		answer.pending.finish(answer.response, answer.responder)
+	}
+}
+
+// supersedesTombstone reports whether registered, which the home shard has returned, is a live record that tombstone does not
+// delete. After a revival of the shard, release 6312968 created an ID again with the generation of its deleted group.
+func supersedesTombstone(registered, tombstone *wire.Record) bool {
+	live, deleted := registered.GetConfiguration(), tombstone.GetConfiguration()
+	if live == nil || live.Deleted {
+		return false
+	}
+	return live.Generation > deleted.GetGeneration() ||
+		deleted.GetDeleted() && live.Generation == deleted.Generation && live.GroupId != deleted.GroupId
+}
+
+// replaceCachedTombstones covers the tombstones that learnRecord keeps, because versions do not order two groups of one generation.
+func (r *Router) replaceCachedTombstones(key string, registered *wire.Record) {
+	for _, records := range []*recordCache{r.cache.routes, r.cache.hints} {
+		if cached := records.findRecord(key); cached != nil && supersedesTombstone(registered, cached) {
+			records.setRecord(key, registered)
+		}
+	}
+	if active := r.routes[key]; active != nil && supersedesTombstone(registered, active.record) {
+		active.followRecord(registered)
 	}
 }

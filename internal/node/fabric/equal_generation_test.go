@@ -1,0 +1,86 @@
+package fabric_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+// loseRegistration creates a document, deletes it if shouldDelete is set, and detaches its disks. The home shard loses the
+// registration and keeps its generation, as in a revival by 4039bb0, so the next creation of the ID has generation 0 too.
+func (c *cluster) loseRegistration(siteIndex int, shouldDelete bool) (mountOriginalDisks func()) {
+	shardHolders := c.listShardHolders(location.HomeShardKey(location.DocumentKey(documentID)))
+	var images []world.Image
+	for _, node := range shardHolders {
+		images = append(images, node.Disk.CopyImage())
+	}
+	c.appendEdits(siteIndex, 1, "old")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	if shouldDelete {
+		require.Nil(c.t, c.submitRequest(siteIndex, newDeleteRequest()).Error)
+		c.RunFor(time.Minute)
+		c.syncDisks(holders)
+	}
+	mountOriginalDisks = c.detachDisks(holders)
+	for index, node := range shardHolders {
+		node.Crash()
+		node.Disk.RollBack(images[index])
+	}
+	c.restartAllNodes()
+	return mountOriginalDisks
+}
+
+// recreateWithEqualGeneration builds the state that 6312968 leaves if an ID is created again after one revival of its
+// home shard, and then mounts the disks of the first document.
+func recreateWithEqualGeneration(t *testing.T, isFirstDeleted bool) *cluster {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	mountOriginalDisks := c.loseRegistration(areas[0], isFirstDeleted)
+	c.appendEdits(areas[1], 1, "new")
+	c.RunFor(time.Minute)
+	c.prepareShardRollback()()
+	c.reviveHomeShard()
+	require.Zero(t, c.listHomeShard()[0].Record.Configuration.Generation)
+	mountOriginalDisks()
+	return c
+}
+
+func TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument(t *testing.T) {
+	c := recreateWithEqualGeneration(t, true)
+	c.requireEditsAtAllNodes("new")
+	c.restartAllNodes()
+	c.requireEditsAtAllNodes("new")
+	c.requireDeletionIsFinal(c.listAreasWithoutShard()[0])
+	c.requireDeletedAtAllNodes()
+}
+
+func TestDocumentsOfAnEqualGenerationHaveOneOwner(t *testing.T) {
+	c := recreateWithEqualGeneration(t, false)
+	var symptom error
+	for _, node := range c.Nodes() {
+		response := c.Submit(node, documentID, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}})
+		if response.Error == nil && slices.Contains(listContents(response.Page), "old") {
+			symptom = fmt.Errorf("node %q serves the unregistered document", node.Self.Name)
+		}
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	mountOlderDisks := c.loseRegistration(areas[0], false)
+	newer := c.missCreation(areas[1], "new")
+	mountOlderDisks()
+	newer.mountDisks(3)
+	require.Subset(t, listNames(c.listHolders()), listNames(newer.nodes))
+}
