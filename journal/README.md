@@ -143,7 +143,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Sessions and requests outlived client.close()](bug-close-waits-for-token.md)
 - [Concurrent cold reads filled a link and never finished](bug-cold-read-collapse.md)
 - [A Yjs snapshot with every update was refused](bug-complete-yjs-snapshot-refused.md)
-- [Concurrent edits doubled a saved emoji, or cancelled its deletion](bug-concurrent-edits-double-saved-emoji.md)
+- [Concurrent edits doubled a saved emoji, or cancelled its deletion (open)](bug-concurrent-edits-double-saved-emoji.md)
 - [Concurrent Yjs requests took a node to 3.4 times its `memory_mb`](bug-concurrent-yjs-requests-exceed-memory.md)
 - [No open finishes on very slow uplinks](bug-congestion-collapse.md)
 - [The console stayed green while its node was paused](bug-console-of-paused-node.md)
@@ -163,6 +163,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit from a pagehide listener that was older than the client was lost](bug-early-pagehide-listener.md)
 - [An edit submitted while the page unloaded was lost](bug-edit-at-unload.md)
 - [An edit without a subject was applied twice](bug-edit-without-subject-applied-twice.md)
+- [An ID that 6312968 created again after a shard revival has two groups of one generation (partly open)](bug-equal-generations-after-upgrade.md)
 - [A forgotten client's edit was applied twice](bug-expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bug-failed-token-shows-previous-draft.md)
 - [A node reported an ID conflict between two encodings of one value](bug-false-id-conflict-for-yrs-content.md)
@@ -175,6 +176,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A revival by the first release did not supersede a longer log](bug-first-release-revival-lowers-index.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
 - [A node that could not start still raised the disk format](bug-format-raised-before-lock.md)
+- [A deletion before a shard revival left the document's bytes at a former holder](bug-former-holder-not-erased-after-revival.md)
 - [A node with a full disk stayed down after space was freed](bug-full-disk-stays-full.md)
 - [A full document refused a deletion by PATCH](bug-full-document-refuses-patch-deletion.md)
 - [The library's own copies filled localStorage, and the next edit was lost](bug-full-local-storage.md)
