@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/golang/snappy"
+	"github.com/klauspost/compress/s2"
 )
 
 // errNeedsCompaction means that only a compaction can erase a range from some table.
@@ -40,7 +41,12 @@ func (d tableDirectory) eraseFromBlock(stored []byte, erased rangeSet) ([]byte, 
 	if kind := padding.key.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
 		padding.value = make([]byte, max(0, length-len(d.encodeBlock(rows))))
 	}
-	replacement := compressToLength(d.encodeBlock(rows), length)
+	data := d.encodeBlock(rows)
+	replacement := compressToLength(data, length, snappy.Encode)
+	if replacement == nil {
+		// snappy.Encode skips matches, so its output can grow when rows are removed. This encoder is much slower.
+		replacement = compressToLength(data, length, s2.EncodeSnappyBest)
+	}
 	if replacement == nil {
 		return nil, errNeedsCompaction
 	}
@@ -89,11 +95,11 @@ func (d tableDirectory) encodeBlock(rows []*blockRow) []byte {
 //
 // It compresses only as long a suffix as it must, and stores the prefix as literals. The format allows
 // 1 to 5 bytes for the header of a short literal, so the headers take up the last few bytes.
-func compressToLength(data []byte, length int) []byte {
+func compressToLength(data []byte, length int, encodeSnappy func(buffer, data []byte) []byte) []byte {
 	const maxHeaderBytes, lastShortTag = 5, 59
 	output := binary.AppendUvarint(nil, uint64(len(data)))
 	compressSuffix := func(start int) (elements []byte, headerBytes int) {
-		elements = snappy.Encode(nil, data[start:])
+		elements = encodeSnappy(nil, data[start:])
 		_, lengthBytes := binary.Uvarint(elements)
 		return elements[lengthBytes:], length - len(output) - start - len(elements[lengthBytes:])
 	}
