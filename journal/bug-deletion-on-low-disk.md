@@ -1,6 +1,7 @@
 # A compaction that did not fit blocked every erasure
 
-Found by a model acting as an independent tester. The erasures are fixed. **The return of the space is open.**
+Found by a model acting as an independent tester. A compaction no longer blocks erasures. **The return of the space is open.**
+A [waiting flush](bug-flush-space-check-blocks-erasures.md) and a [block that could not be patched](bug-unpatchable-block.md) were two further causes of the symptom.
 
 ## Symptom
 

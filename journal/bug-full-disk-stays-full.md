@@ -17,7 +17,7 @@ A node on a 1,400 MiB file system filled it. After 64 MiB were freed it started,
 - A compaction is aborted before it takes the last 32 MiB. That error does not stop the store, and Pebble deletes the output.
 - Flushes no longer wait for level 0 to shrink while compactions are being aborted, or the node would have hung with free space.
 - A start deletes its leftovers first. It syncs the manifest before that, because the record that makes a table obsolete may be only in the page cache.
-- A flush waits until its table fits. At a start, a segment that does not fit is sealed on disk and served from memory.
+- A flush waits until [its table fits](bug-flush-space-check-blocks-erasures.md). At a start, a segment that does not fit is sealed on disk and served from memory.
 
 A reserve file for the flush was not built: it would cost every busy node 64 MiB, and cannot be taken when the disk is already full.
 

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -32,9 +33,20 @@ func (f *flusher) flushMemtable(table *memtable, source segment) error {
 	return f.tables.options.FS.Remove(f.tables.getPath(source.getName()))
 }
 
-// checkSpace returns an error that wraps ErrDiskFull if the flush of table may not fit on the disk.
+// checkSpace returns an error that wraps ErrDiskFull if the flush of the sealed table does not fit on the disk.
 func (f *flusher) checkSpace(table *memtable) error {
-	return checkFreeSpace(f.tables.options.FS, f.tables.path, uint64(table.countBytes()+flushMarginBytes))
+	err := checkFreeSpace(f.tables.options.FS, f.tables.path, uint64(table.countBytes()+flushMarginBytes))
+	if !errors.Is(err, ErrDiskFull) {
+		return err
+	}
+	// The file can be much smaller than table: it is compressed, and lacks the overwritten and deleted values.
+	if table.fileBytes == 0 {
+		table.fileBytes, err = f.tables.measureTable(func(writer *sstable.Writer) error { return writeMemtable(writer, table) })
+		if err != nil {
+			return err
+		}
+	}
+	return checkFreeSpace(f.tables.options.FS, f.tables.path, table.fileBytes+flushMarginBytes)
 }
 
 // sealMemtable makes table ready for its flush. source is the segment with its writes.

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,6 +102,61 @@ func TestSpaceReturnsWhenLevel0HasMoreLiveDataThanTheFreeSpace(t *testing.T) {
 		var symptom error
 		if tableBytes := fs.sumFileBytes(".sst"); tableBytes > 20*mebibyte {
 			symptom = fmt.Errorf("the tables still have %d bytes", tableBytes)
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
+}
+
+// eraseBehindLargeMemtable erases a value of a memtable of 25 MiB that writeValues fills, with 20 MiB free. It
+// returns the extensions of the files that still have the value.
+func eraseBehindLargeMemtable(t *testing.T, writeValues func(*pebbleStore)) (extensions []string) {
+	fs, secret := newQuotaFS(t), makeRandomBytes(1000)
+	store := fs.openStore(t, 0)
+	store.Set([]byte("s"), secret)
+	writeValues(store)
+	store.commitAndSync()
+	fs.setFreeBytes(20 * mebibyte)
+	store.EraseRange([]byte("s"), []byte("t"))
+	expected := readContents(store)
+	store.runIdleTurns(time.Minute)
+	store.close()
+	extensions = listFilesContaining(fs.directory, [][]byte{secret})
+
+	fs.setFreeBytes(1 << 30)
+	store = fs.openStore(t, 0)
+	defer store.close()
+	require.True(t, maps.Equal(expected, readContents(store)), "the contents differ after the restart")
+	return extensions
+}
+
+func TestFlushNeedsOnlyTheSpaceOfItsTable(t *testing.T) {
+	for name, writeValues := range map[string]func(*pebbleStore){
+		"erased values": func(store *pebbleStore) {
+			store.fill("m", 25, mebibyte)
+			store.EraseRange([]byte("m"), []byte("n"))
+		},
+		"overwritten values": func(store *pebbleStore) {
+			for range 25 {
+				store.fill("m", 1, mebibyte)
+			}
+		},
+		"compressible values": func(store *pebbleStore) {
+			for index := range 25 {
+				store.Set(fmt.Append(nil, "m", index), make([]byte, mebibyte))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { require.Empty(t, eraseBehindLargeMemtable(t, writeValues)) })
+		})
+	}
+}
+
+func TestErasureEndsBehindAFlushThatDoesNotFit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var symptom error
+		if extensions := eraseBehindLargeMemtable(t, func(store *pebbleStore) { store.fill("m", 25, mebibyte) }); len(extensions) > 0 {
+			symptom = fmt.Errorf("files with the extensions %v still have the erased value", extensions)
 		}
 		knownbug.ExpectFailure(t, symptom)
 	})

@@ -29,6 +29,8 @@ type memtable struct {
 	unindexedKeys keyFilter
 	// deleted hides keys of older memtables and of Pebble.
 	deleted rangeSet
+	// fileBytes is the size of the sealed memtable as a table, or 0 until the flusher has measured it.
+	fileBytes uint64
 }
 
 func newMemtable() *memtable {

@@ -76,13 +76,15 @@ func writeAndSync(fs vfs.FS, path string, data []byte, offset int) error {
 // recoverSegments flushes the segments that the previous run left. Those that the disk has no space
 // for become sealed memtables, whose flushes wait for it.
 func (s *Store) recoverSegments(segments []replayedSegment) error {
+	for _, replayed := range segments {
+		sealMemtable(replayed.table, replayed.segment)
+	}
 	for index, replayed := range segments {
 		if err := s.flusher.checkSpace(replayed.table); errors.Is(err, ErrDiskFull) {
 			return s.deferFlushes(segments[index:], err)
 		} else if err != nil {
 			return err
 		}
-		sealMemtable(replayed.table, replayed.segment)
 		if err := s.flusher.flushMemtable(replayed.table, replayed.segment); err != nil {
 			return err
 		}
@@ -106,7 +108,6 @@ func (s *Store) deferFlushes(segments []replayedSegment, shortage error) error {
 		return err
 	}
 	for _, replayed := range segments {
-		sealMemtable(replayed.table, replayed.segment)
 		s.memtables = append([]*memtable{replayed.table}, s.memtables...)
 		s.startFlush(replayed.table, replayed.segment, s.opened, nil)
 	}

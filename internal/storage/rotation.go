@@ -101,11 +101,14 @@ func (s *Store) isLevel0Full() bool {
 
 // waitForFlushSpace returns false if the store is draining. The store fails with ErrDiskFull if Commit waits too.
 func (s *Store) waitForFlushSpace(table *memtable) bool {
-	for {
+	for isFirstCheck := true; ; isFirstCheck = false {
 		err := s.flusher.checkSpace(table)
 		if !errors.Is(err, ErrDiskFull) || s.isCommitBlocked.Load() {
 			s.fail.check(err)
 			return true
+		}
+		if isFirstCheck {
+			s.log.config.Logger.Warn("a flush does not fit on the disk; erasures wait until more space is free", "data_dir", s.log.config.Directory, "error", err)
 		}
 		select {
 		case <-time.After(spacePollInterval):

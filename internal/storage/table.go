@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -76,12 +77,37 @@ func (d tableDirectory) writeTable(name string, addKeys func(*sstable.Writer) er
 	if err != nil {
 		return err
 	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	return d.encodeTable(objstorageprovider.NewFileWritable(file), addKeys)
+}
+
+// measureTable returns the size of the file that writeTable creates for addKeys, without writing to the disk.
+func (d tableDirectory) measureTable(addKeys func(*sstable.Writer) error) (uint64, error) {
+	var output countingWritable
+	if err := d.encodeTable(&output, addKeys); err != nil {
+		return 0, err
+	}
+	return output.byteCount, nil
+}
+
+func (d tableDirectory) encodeTable(output objstorage.Writable, addKeys func(*sstable.Writer) error) error {
 	options := d.options.MakeWriterOptions(0, d.options.FormatMajorVersion.MaxTableFormat())
 	options.DisableValueBlocks = true
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	writer := sstable.NewWriter(output, options)
 	return errors.Join(addKeys(writer), writer.Close())
 }
+
+// countingWritable is an objstorage.Writable that discards its data.
+type countingWritable struct{ byteCount uint64 }
+
+func (w *countingWritable) Write(data []byte) error {
+	w.byteCount += uint64(len(data))
+	return nil
+}
+
+func (*countingWritable) Finish() error { return nil }
+
+func (*countingWritable) Abort() {}
 
 // tableReader is an open table. The caller closes it.
 type tableReader struct {
