@@ -2,6 +2,7 @@ package yjs
 
 import (
 	"bytes"
+	"slices"
 	"unicode/utf16"
 	"unicode/utf8"
 )
@@ -67,7 +68,7 @@ func isSameItem(first, second *item, isDeleted bool) bool {
 	case bytes.Equal(first.payload, second.payload):
 		return true
 	case first.kind == kindString:
-		return bytes.Equal(replaceSurrogatePairs(first.payload), replaceSurrogatePairs(second.payload))
+		return slices.EqualFunc(encodeUTF16(first.payload), encodeUTF16(second.payload), isSameCodeUnit)
 	case first.kind == kindType:
 		return false
 	default:
@@ -114,15 +115,15 @@ func haveSameOptions(first, second *decoder) bool {
 	return firstFlags == secondFlags && (!firstHasMeta || !secondHasMeta || firstMeta == secondMeta)
 }
 
-// replaceSurrogatePairs returns text as it is once every pair in it has been divided.
-func replaceSurrogatePairs(text []byte) []byte {
-	replaced := make([]byte, 0, len(text))
+// isSameCodeUnit accepts U+FFFD for a surrogate, because Yjs replaces both halves of a divided pair with it.
+func isSameCodeUnit(first, second uint16) bool {
+	return first == second || max(first, second) == utf8.RuneError && utf16.IsSurrogate(rune(min(first, second)))
+}
+
+func encodeUTF16(text []byte) []uint16 {
+	codeUnits := make([]uint16, 0, countUTF16Units(text))
 	for _, character := range string(text) {
-		if utf16.RuneLen(character) == 2 {
-			character = utf8.RuneError
-			replaced = utf8.AppendRune(replaced, character)
-		}
-		replaced = utf8.AppendRune(replaced, character)
+		codeUnits = utf16.AppendRune(codeUnits, character)
 	}
-	return replaced
+	return codeUnits
 }

@@ -2,6 +2,7 @@ package yjs
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func TestHasConflict(t *testing.T) {
@@ -29,6 +31,8 @@ func TestHasConflict(t *testing.T) {
 		"longer run":            {yjstest.EncodeInsertion(1, 0, "abcd😀fg"), false},
 		"part of a run":         {yjstest.EncodeInsertion(1, 2, "cd"), false},
 		"divided pair":          {yjstest.EncodeInsertion(1, 3, "d\ufffd\ufffdf"), false},
+		"high half":             {yjstest.EncodeInsertion(1, 3, "d\ufffd"), false},
+		"low half":              {yjstest.EncodeInsertion(1, 5, "\ufffdf"), false},
 		"tombstone":             {yjstest.Encode(1, 1, 1, 0, byte(kindDeleted), 1, "text", 7, 0), false},
 		"collected content":     {yjstest.Encode(1, 1, 1, 0, byte(kindGC), 7, 0), false},
 		"same value":            {encodeValue(2, "kept", 1), false},
@@ -36,6 +40,9 @@ func TestHasConflict(t *testing.T) {
 		"value that it deletes": {slices.Concat(encodeValue(2, "kept", 2), yjstest.EncodeDeletion(2, 0, 1)), false},
 		"first character":       {yjstest.EncodeInsertion(1, 0, "xbc"), true},
 		"last character":        {yjstest.EncodeInsertion(1, 0, "abcd😀x"), true},
+		"low surrogate":         {yjstest.EncodeInsertion(1, 3, "d😁f"), true},
+		"high surrogate":        {yjstest.EncodeInsertion(1, 3, "d\U0001F200f"), true},
+		"U+FFFD for a letter":   {yjstest.EncodeInsertion(1, 3, "d😀\ufffd"), true},
 		"root type":             {yjstest.Encode(1, 1, 1, 0, byte(kindString), 1, "title", "a", 0), true},
 		"origin":                {yjstest.Encode(1, 1, 1, 2, byte(kindString)|flagOrigin, 1, 0, "c", 0), true},
 		"right origin":          {yjstest.Encode(1, 1, 1, 2, byte(kindString)|flagOrigin|flagRightOrigin, 1, 1, 0, 0, "c", 0), true},
@@ -127,5 +134,29 @@ func TestHasConflictComparesDecodedValues(t *testing.T) {
 				require.Equal(t, storedIndex != addedIndex, document.HasConflict(added), "%q and %q", stored.Encode(), added.Encode())
 			}
 		}
+	}
+}
+
+func TestHasConflictFindsSmallDifferences(t *testing.T) {
+	encode := yjstest.Encode
+	cases := map[string]struct {
+		kind          contentKind
+		stored, added []byte
+	}{
+		"subdocument without meta":       {kindDocument, encode("a", byte(tagObject), 1, "meta", byte(tagTrue)), encode("a", byte(tagObject), 0)},
+		"unpaired surrogate in an embed": {kindEmbed, encode(`"\ud83d"`), encode(`"\ud83e"`)},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			var document Document
+			document.Apply(ParseValidUpdate(encode(1, 1, 1, 0, byte(c.kind), 1, "root", c.stored, 0)))
+			update, err := ParseClientSequence(encode(1, 1, 1, 0, byte(c.kind), 1, "root", c.added, 0))
+			require.NoError(t, err)
+			var symptom error
+			if !document.HasConflict(update) {
+				symptom = errors.New("HasConflict is false for different content under one ID")
+			}
+			knownbug.ExpectFailure(t, symptom)
+		})
 	}
 }

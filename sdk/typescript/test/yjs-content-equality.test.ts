@@ -78,3 +78,25 @@ function testGroups<Value>(writes: Record<string, Write<Value>>, groups: unknown
 testGroups(NAME_WRITES, NAME_GROUPS);
 testGroups(JSON_WRITES, JSON_GROUPS);
 testGroups(ANY_WRITES, ANY_GROUPS);
+
+test.each([
+  ["vote 👍", "vote 👎", true],
+  ["😀", "\u{1f200}", true],
+  ["\ufffd\ufffd👍", "😀👎", true],
+  ["a", "\ufffd", true],
+  ["😀👍", "\ufffd\ufffd👍", false],
+  ["😀\ufffd\ufffd", "\ufffd\ufffd👍", false],
+  ["a😀", "a\ud83d", false],
+  ["\ude00a", "\ufffda", false],
+])("the texts %j and %j under one ID conflict: %s", (first, second, expected) => {
+  const docs = [first, second].map((text) => {
+    const doc = new Y.Doc();
+    doc.clientID = 1;
+    doc.getText().insert(0, text);
+    return doc;
+  });
+  for (const [index, doc] of docs.entries()) {
+    const update = parseUpdate(Y.encodeStateAsUpdate(docs[1 - index]!))!;
+    expect(!!new ConflictDetector(doc, "id").findConflict(update)).toBe(expected);
+  }
+});

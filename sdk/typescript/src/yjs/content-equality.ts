@@ -4,8 +4,7 @@ import { createDecoder } from "lib0/decoding";
 import { decodeUtf8, encodeUtf8 } from "lib0/string";
 import * as Y from "yjs";
 
-/** Yjs and UTF-8 both turn half of a surrogate pair into U+FFFD. */
-const SURROGATES = /[\ud800-\udfff]/g;
+const SURROGATE = /[\ud800-\udfff]/;
 
 /** Compares the clocks from `start` to `end` of two items. */
 export function haveSameContent(
@@ -23,7 +22,19 @@ export function haveSameContent(
   );
   if (!metas.includes(undefined) && !areEqual(reencodeAny(metas[0]), reencodeAny(metas[1])))
     return false;
-  return areEqual(sliceContent(local, start, end), sliceContent(remote, start, end));
+  const slices = [sliceContent(local, start, end), sliceContent(remote, start, end)] as const;
+  if (areEqual(...slices)) return true;
+  return first instanceof Y.ContentString && haveSameCodeUnits(...(slices as [string, string]));
+}
+
+/** Compares texts of one length. Yjs and UTF-8 both turn half of a surrogate pair into U+FFFD. */
+function haveSameCodeUnits(first: string, second: string): boolean {
+  for (let index = 0; index < first.length; index++) {
+    if (first[index] === second[index]) continue;
+    const [lower, higher] = [first[index], second[index]].sort();
+    if (higher !== "\ufffd" || !SURROGATE.test(lower!)) return false;
+  }
+  return true;
 }
 
 /** Returns what a reader gets for a key or a name. JavaScript also lets an application pass a number. */
@@ -34,9 +45,7 @@ export function reencodeName(name: string | null): string | null {
 /** Returns the text, the values or the encoding of the clocks from `start` to `end` of an item. */
 function sliceContent({ id, content }: Y.Item, start: number, end: number): unknown {
   const range = [start - id.clock, end - id.clock] as const;
-  if (content instanceof Y.ContentString) {
-    return content.str.slice(...range).replace(SURROGATES, "\ufffd");
-  }
+  if (content instanceof Y.ContentString) return content.str.slice(...range);
   if (content instanceof Y.ContentAny) return reencodeAny(content.arr.slice(...range));
   if (content instanceof Y.ContentJSON) return content.arr.slice(...range).map(reencodeJson);
   if (content instanceof Y.ContentEmbed) return reencodeJson(content.embed);
