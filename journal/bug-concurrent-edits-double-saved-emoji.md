@@ -21,3 +21,7 @@ That fixed these cases, but a second model tester found two worse bugs in it, an
 
 - Each new ID then named the previous code unit. Lexical had already taken its selection from those IDs, so the caret moved into an emoji, and the next key destroyed it.
 - If the same transaction also inserted before the emoji, the moved item referred to a later one. No node or `Y.Doc` could decode that update.
+
+## Test
+
+"concurrent changes of …" in `sdk/typescript/test/yjs-undo.test.ts` has four cases, which are expected to fail.

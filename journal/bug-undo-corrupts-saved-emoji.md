@@ -40,8 +40,16 @@ Until its first join the provider leaves `Y.UndoManager` alone. That makes error
 ## Cost
 
 After a join, each undo scans the `Y.Doc`: 25 ms instead of 17 ms with 100,000 items. An observer that encodes the `Y.Doc` during such an undo may
-get U+FFFD for a pair, which Yjs merges again before the `update` event. An undo within another transaction or an observer is not corrected.
+get U+FFFD for a pair, which Yjs merges again before the `update` event.
+
+## Still open
+
+An undo within another transaction or an observer is not corrected. In the case above, a second undo within `doc.transact` still leaves `😁` between
+two U+FFFD, and one in an observer leaves an extra `😁`.
+
+An attempt also corrected the stack for transactions that start during another one's cleanup. It fixed the observer's case, but the seeded histories
+then failed, so it was dropped. Within another transaction, Yjs emits no event before the undo.
 
 ## Test
 
-`sdk/typescript/test/yjs-undo.test.ts`.
+`sdk/typescript/test/yjs-undo.test.ts`. Both cases of "a nested undo restores emoji" are expected to fail.

@@ -12,6 +12,7 @@ const DELETED = "(no paragraph)";
 
 function openEditor(savedText: string, { gc = true, captureTimeout = Infinity } = {}) {
   const [doc, replica] = [new Y.Doc({ gc }), new Y.Doc()];
+  replica.clientID = 1;
   new YjsProvider(createClient({ sites: [] }), "id", doc);
   onTestFinished(() => doc.destroy());
   replica.getArray().push([new Y.Text(savedText)]);
@@ -52,7 +53,7 @@ function openEditor(savedText: string, { gc = true, captureTimeout = Infinity } 
     doc.transact(() => paragraphs.delete(0), "editor");
     undoManager.stopCapturing();
   };
-  return { undoManager, deleteParagraph, setText, expectText };
+  return { doc, undoManager, deleteParagraph, setText, expectText };
 }
 
 test.each([
@@ -73,6 +74,67 @@ test("an undo restores a pair between whose deleted halves another author has ty
   await expectText("x👍");
   undoManager.redo();
   await expectText("x😁👍");
+});
+
+// journal/bug-concurrent-edits-double-saved-emoji.md
+test.fails.each([
+  ["👍", "😁👍", "😁👍", "😁😁👍"],
+  ["👍", "😁👍", "", "😁"],
+  ["😁👍", "👍", "👍", "👍"],
+  ["😁👍", "👍", "😁", ""],
+])(
+  "concurrent changes of '%s' to '%s' and '%s' give '%s'",
+  async (saved, firstText, secondText, expected) => {
+    const [first, second] = [openEditor(saved), openEditor(saved)];
+    first.setText(firstText);
+    second.setText(secondText);
+    Y.applyUpdate(first.doc, Y.encodeStateAsUpdate(second.doc), "peer");
+    await first.expectText(expected);
+  },
+);
+
+test("an undo restores the pairs that one transaction has divided and then deleted", async () => {
+  const { doc, undoManager, setText, expectText } = openEditor("👍😀😁");
+  doc.transact(() => ["👍😁", "👍"].forEach((text) => setText(text)), "editor");
+  await expectText("👍");
+  undoManager.undo();
+  await expectText("👍😀😁");
+});
+
+// journal/bug-batched-differences-corrupt-emoji.md
+test.fails("one transaction inserts a pair and replaces its low half", async () => {
+  const { doc, setText, expectText } = openEditor("ok ");
+  doc.transact(() => ["ok 😁", "ok 😀"].forEach((text) => setText(text)), "editor");
+  await expectText("ok 😀");
+});
+
+// journal/bug-undo-corrupts-saved-emoji.md
+test.fails.each(["transaction", "observer"])("a nested undo restores emoji: %s", async (caller) => {
+  const { doc, undoManager, setText, expectText } = openEditor("👍 ok");
+  setText("😁😁👍 ok");
+  setText("😀😁😁👍 ok");
+  undoManager.undo();
+  const commands = doc.getArray("commands");
+  commands.observe(() => undoManager.undo());
+  if (caller === "observer") commands.push(["undo"]);
+  else doc.transact(() => undoManager.undo());
+  await expectText("👍 ok");
+});
+
+// journal/bug-insertion-inside-pair-diverges-editor.md
+test.fails("an editor shows the stored text after a newline within a pair is deleted", async () => {
+  const { doc, expectText } = openEditor("😁 ok");
+  const text = doc.getArray<Y.Text>().get(0);
+  let editorText = "\ud83d\n\ude01 ok";
+  text.observe((_, { origin }) => {
+    if (origin !== "editor") editorText = text.toJSON();
+  });
+  doc.transact(() => text.insert(1, "\n"), "editor");
+  await Promise.resolve();
+  editorText = editorText.replace("\n", "");
+  doc.transact(() => text.delete(1, 1), "editor");
+  await Promise.resolve();
+  await expectText(editorText);
 });
 
 test("an unpaired high surrogate leaves the next character unchanged", async () => {

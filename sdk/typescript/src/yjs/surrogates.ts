@@ -63,6 +63,7 @@ export class SurrogateRepair {
   /** Records and repairs the changes of a local transaction with `origin`. */
   repairChanges({ insertions, deletions }: Changes, origin: unknown): void {
     const ids = this.recordInsertions(insertions);
+    this.restoreDeletedPairs(deletions);
     for (const [client, ...boundaries] of deletions) {
       for (const clock of boundaries) {
         const halves = [Y.createID(client, clock - 1), Y.createID(client, clock)];
@@ -134,10 +135,24 @@ export class SurrogateRepair {
 
   /** Yjs merges deleted items, and writes U+FFFD when it splits them again after a high surrogate. */
   private restoreDeletedText(deletions: IdSet): void {
-    for (const [struct, start, end] of iterateStructs(this.doc, deletions)) {
+    for (const id of this.findReplacedHalves(deletions)) this.restoreCodeUnit(id);
+  }
+
+  /** A transaction may divide a pair and then delete both halves, which an undo must restore whole. */
+  private restoreDeletedPairs(deletions: IdSet): void {
+    for (const { client, clock } of this.findReplacedHalves(deletions)) {
+      const halves = [Y.createID(client, clock), Y.createID(client, clock + 1)];
+      if (!deletions.hasRange(client, clock, clock + 2) || !this.getOriginalPair(halves)) continue;
+      for (const id of halves) this.restoreCodeUnit(id);
+    }
+  }
+
+  /** Yields those of `ids` that were inserted as a surrogate, and are now U+FFFD. */
+  private *findReplacedHalves(ids: IdSet): Generator<Y.ID> {
+    for (const [struct, start, end] of iterateStructs(this.doc, ids)) {
       for (const { index } of sliceText(struct, start, end).matchAll(/\ufffd/g)) {
         const id = Y.createID(struct.id.client, start + index);
-        if (this.getOriginal(id)) this.restoreCodeUnit(id);
+        if (this.getOriginal(id)) yield id;
       }
     }
   }
