@@ -1,12 +1,14 @@
 package transport_test
 
 import (
+	"fmt"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 const maxConnections = 1 << 16
@@ -35,4 +37,23 @@ func TestLeastRecentlyUsedConnectionIsClosedAtTheLimit(t *testing.T) {
 			require.Equal(t, idleID, a.closedID)
 		})
 	}
+}
+
+func TestEvictionKeepsAConnectionThatAwaitsAReply(t *testing.T) {
+	directory := createAuthority(t)
+	limited, owner, reader := startEndpoint(t, directory, "a"), startEndpoint(t, directory, "b"), startEndpoint(t, directory, "c")
+	limited.AdjustConnectionLimit(2 - maxConnections)
+	connectEndpoints(limited, owner)
+	requestID := limited.lastID
+	limited.Send(requestID, &wire.Frame{Ping: true})
+	owner.runEvent()
+
+	reader.Dial(limited.address)
+	reader.Dial(limited.address)
+	cause := limited.waitForClose()
+	var symptom error
+	if limited.closedID == requestID {
+		symptom = fmt.Errorf("the connection that awaits a reply has ended: %w", cause)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
