@@ -21,6 +21,8 @@ const (
 	callBytes = 4 << 10
 	// blockedLoopTimeout is the length of a stall from which the fabric's own timeout is not relied on.
 	blockedLoopTimeout = time.Second
+	// maxExcusedStallAtTimeout is the stall that fails a request at its timeout, even if the process has waited for the CPU.
+	maxExcusedStallAtTimeout = service.RequestTimeout - blockedLoopTimeout
 	// discardTimeout is how long the rest of a refused body is read.
 	discardTimeout = 2 * time.Second
 )
@@ -91,7 +93,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 		case <-c.deadline:
 			return nil, protocol.NewError(protocol.CodeUnavailable, "no owner answered in time")
 		case <-timeouts.C:
-			if failure := c.checkEventLoop(); failure != nil {
+			if failure := checkStallDuration(c.config.Gate.GetStallDurationExcusedUpTo(maxExcusedStallAtTimeout)); failure != nil {
 				return nil, failure
 			}
 		}
@@ -99,9 +101,13 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 }
 
 func (c *call) checkEventLoop() *protocol.Error {
-	if duration := c.config.Gate.GetStallDuration(); duration > blockedLoopTimeout {
+	return checkStallDuration(c.config.Gate.GetStallDuration())
+}
+
+func checkStallDuration(stallDuration time.Duration) *protocol.Error {
+	if stallDuration > blockedLoopTimeout {
 		return protocol.NewError(protocol.CodeUnavailable,
-			"the node's event loop has been blocked for %v", duration.Round(time.Millisecond))
+			"the node's event loop has been blocked for %v", stallDuration.Round(time.Millisecond))
 	}
 	return nil
 }

@@ -42,12 +42,17 @@ func (c *Controller) ExcuseStall() { c.progress.excusedAt.Store(int64(c.config.N
 // GetStallDuration returns how long the loop has had work and CPU time without making progress. It tells a
 // hung loop from a busy one.
 func (c *Controller) GetStallDuration() time.Duration {
+	return c.GetStallDurationExcusedUpTo(maxExcusedStall)
+}
+
+// GetStallDurationExcusedUpTo is GetStallDuration, but ignores ExcuseStall once the stall has reached limit.
+func (c *Controller) GetStallDurationExcusedUpTo(limit time.Duration) time.Duration {
 	if c.progress.isIdle.Load() {
 		return 0
 	}
 	now := c.config.Now()
 	stall := now - time.Duration(c.progress.finishedAt.Load())
-	if stall < maxExcusedStall {
+	if stall < limit {
 		stall = min(stall, now-time.Duration(c.progress.excusedAt.Load()))
 	}
 	return max(0, stall)

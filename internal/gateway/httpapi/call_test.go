@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+type blockedService struct{ service.Service }
+
+func (blockedService) Submit(string, *wire.Request, func(*wire.Response)) {}
+
+func newBlockedController() *admission.Controller {
+	startedAt := time.Now()
+	controller := admission.New(admission.Config{
+		Clock: host.NewClock(time.Time{}), Wake: func() {}, Now: func() time.Duration { return time.Since(startedAt) },
+	})
+	controller.Post(admission.Control, func() {})
+	return controller
+}
+
+func TestRequestFailsAtItsTimeoutDuringAnExcusedStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		controller := newBlockedController()
+		time.AfterFunc(service.RequestTimeout-time.Millisecond, controller.ExcuseStall)
+		handler := &Handler{config: Config{Service: blockedService{}, Gate: capacity.NewGate(controller)}}
+		c := &call{Handler: handler, isAbandoned: func() bool { return false }, receivedAt: startedAt}
+
+		_, failure := c.submitRequest(&wire.Request{})
+		require.Equal(t, protocol.CodeUnavailable, failure.Code)
+		require.Equal(t, service.RequestTimeout, time.Since(startedAt))
+	})
+}
+
+func TestNewConnectionProceedsWithinTheTimeoutDuringAnExcusedStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newBlockedController()
+		for delay := time.Duration(0); delay < 2*service.RequestTimeout; delay += 50 * time.Millisecond {
+			time.AfterFunc(delay, controller.ExcuseStall)
+		}
+		var symptom error
+		if arrival := capacity.NewGate(controller).AdmitHandshake(0); arrival.Wait > service.RequestTimeout {
+			symptom = fmt.Errorf("the connection has waited for %v", arrival.Wait)
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
+}
