@@ -110,6 +110,11 @@ func (s *Shard) scanRecords(afterKey string, limit int) (records []*wire.KeyedRe
 
 // Write replies when command has committed. It is for the owner only.
 func (s *Shard) Write(command *wire.ShardCommand, reply func(*wire.Response)) {
+	// Apply never sees an empty entry, so each later proposal would get the result of the next one.
+	if command.SizeVT() == 0 {
+		reply(&wire.Response{})
+		return
+	}
 	if command.IsSpeculative {
 		if registered := s.FindRecord(command.Create.GetKey()); registered != nil {
 			reply(&wire.Response{Registered: registered})

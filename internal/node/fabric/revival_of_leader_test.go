@@ -31,7 +31,8 @@ func TestRevivalAcceptsALogThatHasGrownOnlyIfNoNewEntryHasCommitted(t *testing.T
 			state := engine.FindState(shardKey)
 			inspected, _ := engine.InspectLog(shardKey, state)
 			leader.Do(func() {
-				engine.Find(shardKey).StateMachine().(*directory.Shard).Write(&wire.ShardCommand{}, func(*wire.Response) {})
+				abort := &wire.KeyedRecord{Key: location.DocumentKey("unused"), Record: &wire.Record{Configuration: &wire.Configuration{GroupId: 1}}}
+				engine.Find(shardKey).StateMachine().(*directory.Shard).Write(&wire.ShardCommand{Abort: abort}, func(*wire.Response) {})
 			})
 			c.RunFor(time.Second)
 			last, _ := engine.InspectLog(shardKey, state)
