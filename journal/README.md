@@ -136,6 +136,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A backup of another release's cluster omitted the client windows](bug-backup-omits-client-windows.md)
 - [A backup or restore retried an overloaded document for ever](bug-backup-retries-overload-for-ever.md)
 - [Backups and restores timed out on a slow link](bug-backup-timeout-on-slow-link.md)
+- [Two differences in one transaction turned emoji into U+FFFD (partly open)](bug-batched-differences-corrupt-emoji.md)
+- [A node with a blocked event loop and contended CPUs answers after 10 s](bug-blocked-loop-answers-late.md)
 - [A busy page skipped its stored edits](bug-busy-page-skips-stored-edits.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bug-ca-file-variable.md)
 - [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
@@ -163,7 +165,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit from a pagehide listener that was older than the client was lost](bug-early-pagehide-listener.md)
 - [An edit submitted while the page unloaded was lost](bug-edit-at-unload.md)
 - [An edit without a subject was applied twice](bug-edit-without-subject-applied-twice.md)
+- [An empty command shifted a home shard's replies](bug-empty-shard-command.md)
 - [An ID that 6312968 created again after a shard revival has two groups of one generation (partly open)](bug-equal-generations-after-upgrade.md)
+- [At a low limit on open files, eviction closes peer connections that are in use](bug-eviction-closes-active-connections.md)
 - [A forgotten client's edit was applied twice](bug-expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bug-failed-token-shows-previous-draft.md)
 - [A node reported an ID conflict between two encodings of one value](bug-false-id-conflict-for-yrs-content.md)
@@ -175,6 +179,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit that the first release stored was applied again under the next user](bug-first-release-edit-applied-twice.md)
 - [A revival by the first release did not supersede a longer log](bug-first-release-revival-lowers-index.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
+- [A flush that would have freed space waited for space, and blocked every erasure](bug-flush-space-check-blocks-erasures.md)
 - [A node that could not start still raised the disk format](bug-format-raised-before-lock.md)
 - [A deletion before a shard revival left the document's bytes at a former holder](bug-former-holder-not-erased-after-revival.md)
 - [A node with a full disk stayed down after space was freed](bug-full-disk-stays-full.md)
@@ -194,6 +199,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A report drew an infinite latency as 10 or 100 ms](bug-infinite-latency-in-chart.md)
 - [No `init` succeeded after the arbiter had lost its disk](bug-init-after-arbiter-disk-loss.md)
 - [`init` could place the home shards on a part of the ring](bug-init-on-partial-ring.md)
+- [Text inserted within a surrogate pair left the editor and the document different (open)](bug-insertion-inside-pair-diverges-editor.md)
 - [A y-websocket download that outlasted its token never ended](bug-interrupted-yjs-download.md)
 - [Jitter drove a node's uplink to its lowest rate](bug-jitter-throttles-uplink.md)
 - [A node was safe to stop while another voter still needed a state transfer](bug-lagging-voter.md)
@@ -206,6 +212,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A compaction or a Yjs update was answered after 6 to 9 s](bug-late-yjs-request.md)
 - [Deleting a lost document left its bytes on former holders](bug-lost-document-not-erased.md)
 - [The search for overwritten map values stalled a room and exhausted a node's memory](bug-map-search-stalls-room-and-node.md)
+- [Different content under one Yjs ID counted as saved (partly open)](bug-missed-id-conflicts.md)
 - [The answers to a move were not final](bug-move-answers.md)
 - [A nearly full node never reclaimed deleted data](bug-nearly-full-disk-never-reclaims.md)
 - [One node without token keys turned authorization off](bug-node-without-token-keys.md)
@@ -290,6 +297,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The TypeScript library reported an applied edit as refused](bug-typescript-applied-edit-reported-refused.md)
 - [An undo turned a saved emoji into U+FFFD](bug-undo-corrupts-saved-emoji.md)
 - [A change that Yjs cannot encode ended the process](bug-unencodable-yjs-change.md)
+- [On a nearly full disk, a few small deleted documents kept their edits](bug-unpatchable-block.md)
 - [A closed y-websocket connection held an update outside the memory budget](bug-unreserved-held-yjs-update.md)
 - [An unused claim made a token invalid](bug-unused-claims.md)
 - [Queued native requests took a node's memory budget](bug-waiting-requests-take-memory.md)
