@@ -21,6 +21,8 @@ const (
 	callBytes = 4 << 10
 	// blockedLoopTimeout is the length of a stall from which the fabric's own timeout is not relied on.
 	blockedLoopTimeout = time.Second
+	// stallConfirmationDelay lets the loop run after a pause of the whole process, which looks like a stall until then.
+	stallConfirmationDelay = 100 * time.Millisecond
 	// maxExcusedStallAtTimeout is the stall that fails a request at its timeout, even if the process has waited for the CPU.
 	maxExcusedStallAtTimeout = service.RequestTimeout - blockedLoopTimeout
 	// discardTimeout is how long the rest of a refused body is read.
@@ -101,6 +103,10 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 }
 
 func (c *call) checkEventLoop() *protocol.Error {
+	if c.config.Gate.GetStallDuration() <= blockedLoopTimeout {
+		return nil
+	}
+	time.Sleep(stallConfirmationDelay)
 	return checkStallDuration(c.config.Gate.GetStallDuration())
 }
 

@@ -44,6 +44,18 @@ func TestRequestFailsAtItsTimeoutDuringAnExcusedStall(t *testing.T) {
 	})
 }
 
+func TestResumedNodeDoesNotReportItsPauseAsABlockedLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newBlockedController()
+		c := &call{Handler: &Handler{config: Config{Gate: capacity.NewGate(controller)}}}
+		time.Sleep(2 * blockedLoopTimeout)
+		require.Equal(t, protocol.CodeUnavailable, c.checkEventLoop().GetCode())
+
+		time.AfterFunc(time.Millisecond, controller.ExcuseStall)
+		require.Nil(t, c.checkEventLoop())
+	})
+}
+
 func TestNewConnectionProceedsWithinTheTimeoutDuringAnExcusedStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := newBlockedController()
