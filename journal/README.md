@@ -225,6 +225,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
+- [A resumed node reported its pause as a blocked event loop](bug-pause-reported-as-blocked-loop.md)
 - [Peer connections took the store's file descriptors](bug-peers-take-store-descriptors.md)
 - [`PendingEdits` left out the edits of a resumed checkpoint](bug-pending-edits-omit-checkpoint.md)
 - [A replacement was accepted behind a pending Yjs update](bug-pending-yjs-element-counts-as-dependency.md)
