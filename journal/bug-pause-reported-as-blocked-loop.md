@@ -11,3 +11,6 @@
 **Cost.** A node whose loop is really blocked refuses each request 100 ms later.
 
 **Test.** `TestResumedNodeDoesNotReportItsPauseAsABlockedLoop`.
+
+On a loaded machine the first test then still failed in 12 of 520 runs. All 7 that were examined had a connection reset, because a busy node closes an abandoned connection before
+it reads the request. That is correct, so the test now accepts a reset without a response. It still requires that no request takes effect.

@@ -1,10 +1,12 @@
 package endtoend
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,6 +46,9 @@ func TestResumedNodeDropsARequestWhoseClientHasClosedTheConnection(t *testing.T)
 
 	for _, conn := range conns {
 		response, err := io.ReadAll(conn)
+		if len(response) == 0 && errors.Is(err, syscall.ECONNRESET) {
+			continue // A busy node closes an abandoned connection without reading its request.
+		}
 		require.NoError(t, err)
 		require.Contains(t, string(response), "HTTP/1.1 503 ")
 		require.Contains(t, string(response), "the client closed the connection")
