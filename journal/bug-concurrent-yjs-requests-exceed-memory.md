@@ -18,9 +18,9 @@ histories share a sixth of the budget. The oldest request never waits there, so 
 each hold part of a document cannot block each other. A `PATCH` releases its memory before it compacts a full document.
 
 A second model tester found that the oldest request counted toward that sixth. One compaction of a large document that lost its quorum thus made an idle node
-refuse 123 of 150 requests on documents of 100 KB. It no longer counts. The table was measured before this correction, which permits a sixth of the budget more.
+refuse 123 of 150 requests on documents of 100 KB. Leaving it out let smaller requests starve one on 120 MiB, as a third tester showed. It now counts only while it waits for the memory budget. The table was measured before this correction, which permits a sixth of the budget more.
 
 **Cost.** Requests on large documents run a few at a time, also across documents, and get `overloaded` after a wait of 5 s. That includes the compaction before a read, and
 a snapshot of an opaque document whose first edit exceeds 64 KiB. A request that has waited reads its page again.
 
-**Tests.** `TestRequestsWithoutMemoryDoNotDecodeTheirDocument`, `TestOldestRequestLeavesTheWholeShareToOthers`.
+**Tests.** `TestRequestsWithoutMemoryDoNotDecodeTheirDocument`, `TestOldestRequestLeavesTheWholeShareToOthers`, `TestYoungerRequestsWaitWhileTheOldestWaitsForTheBudget`.

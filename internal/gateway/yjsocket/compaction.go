@@ -73,7 +73,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 		return result, failure
 	}
 	isLarge := loaded.document.MemoryBytes() > maxRecheckedBytes
-	if failure = resizeBeforeDeadline(ctx, memory.Reservation, 2*memory.GetSizeBytes()); failure != nil {
+	if failure = memory.resizeReservation(ctx, 2*memory.GetSizeBytes()); failure != nil {
 		return result, failure
 	}
 	snapshot, failure := loaded.createSnapshot(invalidEntries)

@@ -188,7 +188,7 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 		if loaded.storedBytes > maxDeadlineBytes || read.Limit == nil && loaded.seq < loaded.lastSeq {
 			disableDeadline(ctx)
 		}
-		if failure := resizeBeforeDeadline(ctx, options.memory.Reservation, otherBytes+loaded.document.MemoryBytes()); failure != nil {
+		if failure := options.memory.resizeReservation(ctx, otherBytes+loaded.document.MemoryBytes()); failure != nil {
 			return nil, failure
 		}
 		if loaded.seq >= loaded.lastSeq || loaded.format == formatOpaque {

@@ -25,7 +25,7 @@ const (
 // historyQueue bounds the total size of the large histories that requests have decoded or are decoding.
 //
 // A history grows page by page, so requests that each hold a part of the limit could all wait for more.
-// The oldest request therefore never waits, whatever its size, and does not count toward the limit.
+// The oldest request therefore never waits, whatever its size, and counts toward the limit only while it waits for the memory budget.
 type historyQueue struct {
 	gate *capacity.Gate
 
@@ -43,6 +43,7 @@ type historyMemory struct {
 	granted chan struct{}
 	// historyQueue.mutex guards these fields.
 	requestedBytes, grantedBytes int
+	isResizing                   bool
 }
 
 func (h *Handler) newHistoryMemory() *historyMemory {
@@ -88,6 +89,22 @@ func (m *historyMemory) waitForShare(ctx context.Context) *protocol.Error {
 	return capacity.ErrNoMemory
 }
 
+// resizeReservation is resizeBeforeDeadline. Meanwhile, younger requests cannot keep taking the memory that the oldest one needs.
+func (m *historyMemory) resizeReservation(ctx context.Context, sizeBytes int) *protocol.Error {
+	if m.granted != nil {
+		m.setResizing(true)
+		defer m.setResizing(false)
+	}
+	return resizeBeforeDeadline(ctx, m.Reservation, sizeBytes)
+}
+
+func (m *historyMemory) setResizing(isResizing bool) {
+	m.queue.mutex.Lock()
+	defer m.queue.mutex.Unlock()
+	m.isResizing = isResizing
+	m.queue.grantWaiting()
+}
+
 // Release empties the reservation and leaves the queue. It is idempotent.
 func (m *historyMemory) Release() {
 	m.Reservation.Release()
@@ -108,10 +125,18 @@ func (q *historyQueue) grantWaiting() {
 	limitBytes := q.gate.GetCapacityBytes() / historyShare
 	for index, request := range q.requests {
 		addedBytes := request.requestedBytes - request.grantedBytes
-		if addedBytes > 0 && (index == 0 || q.grantedBytes-q.requests[0].grantedBytes+addedBytes <= limitBytes) {
+		if addedBytes > 0 && (index == 0 || q.countSharedBytes()+addedBytes <= limitBytes) {
 			q.grantRequest(request)
 		}
 	}
+}
+
+// countSharedBytes requires q.mutex and a request.
+func (q *historyQueue) countSharedBytes() int {
+	if oldest := q.requests[0]; !oldest.isResizing {
+		return q.grantedBytes - oldest.grantedBytes
+	}
+	return q.grantedBytes
 }
 
 // grantRequest requires q.mutex.

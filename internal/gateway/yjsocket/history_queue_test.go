@@ -2,10 +2,13 @@ package yjsocket
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 func TestOldestRequestLeavesTheWholeShareToOthers(t *testing.T) {
@@ -19,4 +22,26 @@ func TestOldestRequestLeavesTheWholeShareToOthers(t *testing.T) {
 	require.True(t, requestShare(shareBytes/2))
 	require.True(t, requestShare(shareBytes/2))
 	require.False(t, requestShare(shareBytes/2))
+}
+
+func TestYoungerRequestsWaitWhileTheOldestWaitsForTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shareBytes = 100 << 20
+		loop := capacitytest.NewLoop()
+		loop.SetMemory(historyShare*shareBytes, 0)
+		queue := &historyQueue{gate: loop.Gate}
+		otherMemory := loop.NewReservation(admission.Background)
+		otherMemory.Resize(4 * shareBytes)
+		oldest := &historyMemory{Reservation: loop.NewReservation(admission.Background), queue: queue}
+		require.True(t, oldest.requestShare(2*shareBytes))
+		results := make(chan *protocol.Error, 1)
+		go func() { results <- oldest.resizeReservation(t.Context(), 2*shareBytes) }()
+		synctest.Wait()
+
+		younger := &historyMemory{queue: queue}
+		require.False(t, younger.requestShare(shareBytes/2))
+		otherMemory.Release()
+		require.Nil(t, <-results)
+		require.Nil(t, younger.waitForShare(t.Context()))
+	})
 }
