@@ -11,7 +11,10 @@ Otherwise three nodes served the old content, and both groups acknowledged diffe
 **Fix, for a deleted first document.** A router reads the home shard before it answers `deleted`. It now also follows a registered live group of the tombstone's generation
 if the group IDs differ, and caches that record instead of the tombstone. Nothing is erased.
 
-**Cost.** One read of the home shard whenever the route is not cached. The stored tombstone may stay, and its node then refuses a replica of the new document.
+**Cost.** One read of the home shard whenever the route is not cached.
+
+**Open, for a deleted first document.** The stored tombstone may stay, and its node then refuses a replica of the new document. A second model tester showed that this blocks moves to
+that node and repairs that choose it, and a deletion behind them. No fix was tried.
 
 **Open, for a live first document.** The ID has two owners. Do not return the original disks if an earlier release has created IDs since it revived a home shard.
 
@@ -22,5 +25,5 @@ as in [the case of two revivals](bug-older-document-blocks-registration.md). Tho
 
 Keeping the replica and refusing to serve it was not built. Its record can outrank the registered one in every cache, so that needs changes to both recovery and routing.
 
-**Tests.** `TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument`. `TestDocumentsOfAnEqualGenerationHaveOneOwner` is expected to fail.
+**Tests.** `TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument`. `TestDocumentsOfAnEqualGenerationHaveOneOwner` and `TestTombstoneOfAnEqualGenerationDoesNotBlockAMove` are expected to fail.
 `TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor` fails with the attempt.

@@ -63,6 +63,25 @@ func TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument(t *testing
 	c.requireDeletedAtAllNodes()
 }
 
+func TestTombstoneOfAnEqualGenerationDoesNotBlockAMove(t *testing.T) {
+	c := recreateWithEqualGeneration(t, true)
+	c.requireEditsAtAllNodes("new")
+	index := slices.IndexFunc(c.Nodes(), func(node *world.Node) bool {
+		return getFabric(node).Engine().FindRecord(location.DocumentKey(documentID)).GetConfiguration().GetDeleted()
+	})
+	require.NotEqual(t, -1, index, "no node has the tombstone")
+	target := c.Nodes()[index]
+	var symptom error
+	for range 10 {
+		response := c.Submit(target, documentID, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: target.Self.Site}}})
+		if symptom = nil; response.Error == nil {
+			break
+		}
+		symptom = fmt.Errorf("the move to site %q fails: %s", target.Self.Site, response.Error.Message)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
 func TestDocumentsOfAnEqualGenerationHaveOneOwner(t *testing.T) {
 	c := recreateWithEqualGeneration(t, false)
 	var symptom error

@@ -101,6 +101,14 @@ test("an undo restores the pairs that one transaction has divided and then delet
   await expectText("👍😀😁");
 });
 
+// journal/bug-edit-after-unpaired-surrogate.md
+test.fails("an unpaired high surrogate is inserted and deleted in one task", async () => {
+  const { setText, expectText } = openEditor("");
+  setText("a\ud83db");
+  setText("ab");
+  await expectText("ab");
+});
+
 // journal/bug-batched-differences-corrupt-emoji.md
 test.fails("one transaction inserts a pair and replaces its low half", async () => {
   const { doc, setText, expectText } = openEditor("ok ");
