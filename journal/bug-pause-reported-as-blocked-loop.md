@@ -13,4 +13,7 @@
 **Test.** `TestResumedNodeDoesNotReportItsPauseAsABlockedLoop`.
 
 On a loaded machine the first test then still failed in 12 of 520 runs. All 7 that were examined had a connection reset, because a busy node closes an abandoned connection before
-it reads the request. That is correct, so the test now accepts a reset without a response. It still requires that no request takes effect.
+it reads the request. That is correct. A version of the test that accepted the reset missed planted bugs, as a reviewing model showed. It now repeats a reset request, and also uses
+connections that were accepted before the pause. That version caught six planted bugs in every run, and passed 200 of 200 runs without them.
+
+After a pause of over 5 s, a request that was already submitted can still get that message at its timeout.
