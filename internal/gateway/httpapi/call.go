@@ -77,12 +77,12 @@ func (c *call) readBody(limit int, tooLarge *protocol.Error) (data []byte, failu
 // submitRequest runs request at the document's owner.
 func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.Error) {
 	responses := make(chan *wire.Response, 1)
+	if failure := c.checkEventLoop(); failure != nil {
+		return nil, failure
+	}
 	// The client may have repeated the request at another node, and taken a refusal there as final.
 	if c.isAbandoned() {
 		return nil, protocol.NewError(protocol.CodeUnavailable, "the client closed the connection before the request could start")
-	}
-	if failure := c.checkEventLoop(); failure != nil {
-		return nil, failure
 	}
 	request.HistoryId, request.ElapsedMs = c.target.HistoryID, uint32(time.Since(c.receivedAt).Milliseconds())
 	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) { responses <- response })

@@ -56,6 +56,20 @@ func TestResumedNodeDoesNotReportItsPauseAsABlockedLoop(t *testing.T) {
 	})
 }
 
+func TestRequestThatIsAbandonedWhileAStallIsConfirmedDoesNotStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newBlockedController()
+		time.Sleep(2 * blockedLoopTimeout)
+		time.AfterFunc(time.Millisecond, controller.ExcuseStall)
+		closedAt := time.Now().Add(time.Millisecond)
+		handler := &Handler{config: Config{Service: blockedService{}, Gate: capacity.NewGate(controller)}}
+		c := &call{Handler: handler, isAbandoned: func() bool { return time.Now().After(closedAt) }}
+
+		_, failure := c.submitRequest(&wire.Request{})
+		require.Contains(t, failure.GetMessage(), "the client closed the connection")
+	})
+}
+
 func TestNewConnectionProceedsWithinTheTimeoutDuringAnExcusedStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := newBlockedController()
