@@ -140,6 +140,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node with a blocked event loop and contended CPUs answers after 10 s](bug-blocked-loop-answers-late.md)
 - [A busy page skipped its stored edits](bug-busy-page-skips-stored-edits.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bug-ca-file-variable.md)
+- [Reads of a large Yjs document failed for as long as a job wrote to it](bug-changing-yjs-document-is-never-read.md)
 - [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
 - [Another subject could take a client ID](bug-client-id-ownership-expired.md)
 - [Sessions and requests outlived client.close()](bug-close-waits-for-token.md)

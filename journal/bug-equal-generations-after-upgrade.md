@@ -14,7 +14,8 @@ if the group IDs differ, and caches that record instead of the tombstone. Nothin
 **Cost.** One read of the home shard whenever the route is not cached.
 
 **Open, for a deleted first document.** The stored tombstone may stay, and its node then refuses a replica of the new document. A second model tester showed that this blocks moves to
-that node and repairs that choose it, and a deletion behind them. No fix was tried.
+that node and repairs that choose it, and a deletion behind them. No fix was tried. By reading, `checkInstall` refuses the replica without comparing group IDs, and the move never abandons that learner.
+If the registered owner's node has the tombstone, routers also repeat a request without a delay until the failover: 20 appends caused up to 6,422 requests in 0.6 s.
 
 **Open, for a live first document.** The ID has two owners. Do not return the original disks if an earlier release has created IDs since it revived a home shard.
 

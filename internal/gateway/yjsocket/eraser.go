@@ -19,6 +19,8 @@ const (
 	maxCleanVersions = 1 << 14
 	// erasureTimeout, from the receipt of a read, leaves time to answer it within service.RequestTimeout.
 	erasureTimeout = service.RequestTimeout - time.Second
+	// slowErasureLifetime covers the delay before a refused reader retries.
+	slowErasureLifetime = time.Minute
 )
 
 // eraser is the service.Service of the protocols that return stored edits unchanged. Before it serves a
@@ -31,6 +33,13 @@ type eraser struct {
 	compactions singleflight.Group
 	// cleanVersions are known to have no deleted content.
 	cleanVersions *lru.Cache[documentVersion, struct{}]
+	// slowErasures has the last erasure of each document ID that has outlasted erasureTimeout.
+	slowErasures *lru.Cache[string, slowErasure]
+}
+
+type slowErasure struct {
+	seq       uint64
+	expiresAt time.Time
 }
 
 // documentVersion identifies everything that a document stores.
@@ -41,7 +50,8 @@ type documentVersion struct {
 
 func newEraser(h *Handler) *eraser {
 	cleanVersions, _ := lru.New[documentVersion, struct{}](maxCleanVersions) // Only a size of 0 fails.
-	return &eraser{handler: h, cleanVersions: cleanVersions}
+	slowErasures, _ := lru.New[string, slowErasure](maxCleanVersions)
+	return &eraser{handler: h, cleanVersions: cleanVersions, slowErasures: slowErasures}
 }
 
 // ClientService returns the Service for the other client protocols. It gives a reader no deleted Yjs
@@ -70,7 +80,10 @@ func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wir
 			if failure := e.eraseDeletedContent(version, receivedAt); failure != nil {
 				done(&wire.Response{Error: failure})
 			} else {
-				request.ElapsedMs = uint32(time.Since(receivedAt).Milliseconds())
+				// A read that has waited beyond erasureTimeout needs the time for its transfer again.
+				if elapsed := time.Since(receivedAt); elapsed <= erasureTimeout {
+					request.ElapsedMs = uint32(elapsed.Milliseconds())
+				}
 				fabric.Submit(documentID, request, done)
 			}
 		}()
@@ -109,7 +122,8 @@ func mayDelete(edit *wire.Edit) bool {
 }
 
 // eraseDeletedContent returns only retryable errors. The next read reports a document that is missing or deleted.
-// The erasure continues after the timeout of the read that was received at receivedAt.
+// The erasure continues after the timeout of the read that was received at receivedAt. If the document has changed since
+// a recent timeout, the read has none, because every retry would otherwise need a new erasure and time out too.
 func (e *eraser) eraseDeletedContent(version documentVersion, receivedAt time.Time) *wire.Error {
 	results := e.compactions.DoChan(fmt.Sprint(version), func() (any, error) {
 		target := httpapi.Target{DocumentID: version.documentID}
@@ -119,13 +133,22 @@ func (e *eraser) eraseDeletedContent(version documentVersion, receivedAt time.Ti
 		}
 		return failure, nil
 	})
+	timeout := time.After(erasureTimeout - time.Since(receivedAt))
+	if last, found := e.slowErasures.Get(version.documentID); found && last.seq != version.seq && time.Now().Before(last.expiresAt) {
+		timeout = nil
+	}
+	defer func() {
+		if time.Since(receivedAt) >= erasureTimeout {
+			e.slowErasures.Add(version.documentID, slowErasure{version.seq, time.Now().Add(slowErasureLifetime)})
+		}
+	}()
 	select {
 	case result := <-results:
 		if failure := result.Val.(*protocol.Error); failure.GetRetryable() {
 			return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's deleted content could not be discarded: %v", failure)
 		}
 		return nil
-	case <-time.After(erasureTimeout - time.Since(receivedAt)):
+	case <-timeout:
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's deleted content is still being discarded")
 	}
 }
