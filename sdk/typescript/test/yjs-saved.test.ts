@@ -166,3 +166,14 @@ describe("a change that divides a surrogate pair", () => {
     expect([text.toJSON(), await readStoredText()]).toEqual(["😀 \ufffd", "😀 \ufffd"]);
   });
 });
+
+test("the deletion of an unpaired high surrogate causes no ID conflict", async () => {
+  const { provider, text } = openEditor();
+  await provider.waitSynced();
+  text.insert(0, "a\ud83d…");
+  text.delete(1, 1);
+  await provider.waitSaved();
+  await provider.session.waitForSeq(1);
+  expect([text.toJSON(), await readStoredText()]).toEqual(["a…", "a…"]);
+  expect(provider.state.refusal).toBeUndefined();
+});

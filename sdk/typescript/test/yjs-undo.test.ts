@@ -101,13 +101,58 @@ test("an undo restores the pairs that one transaction has divided and then delet
   await expectText("👍😀😁");
 });
 
-// journal/bug-edit-after-unpaired-surrogate.md
-test.fails("an unpaired high surrogate is inserted and deleted in one task", async () => {
+test("an unpaired high surrogate is inserted and deleted in one task", async () => {
   const { setText, expectText } = openEditor("");
   setText("a\ud83db");
   setText("ab");
   await expectText("ab");
 });
+
+test.each([
+  ["an emoji", ["a\ud83c😀", "a😀"], "a😀"],
+  ["a later insertion", ["a\ud83d", "a\ud83db", "ab"], "ab"],
+  ["the right neighbour of an insertion", ["a\ud83db", "a\ud83dxb"], "a\ufffdxb"],
+  ["the right neighbour of the low half", ["a\ud83db", "a😀b"], "a😀b"],
+])("a split after an unpaired high surrogate preserves %s", async (_, changes, expected) => {
+  const { setText, expectText } = openEditor("");
+  for (const change of changes) setText(change);
+  await expectText(expected);
+});
+
+test("an undo restores the character after a deleted unpaired high surrogate", async () => {
+  const { undoManager, setText, expectText } = openEditor("");
+  for (const change of ["\ud83d", "", "b", ""]) setText(change);
+  undoManager.undo();
+  await expectText("b");
+});
+
+test("a peer deletes an unpaired high surrogate that predates the provider", () => {
+  const [doc, peer] = [new Y.Doc(), new Y.Doc()];
+  const text = doc.getText();
+  text.insert(0, "a\ud83db");
+  new YjsProvider(createClient({ sites: [] }), "id", doc);
+  onTestFinished(() => doc.destroy());
+  const observedTexts: string[] = [];
+  text.observe(() => observedTexts.push(text.toJSON()));
+  Y.applyUpdate(peer, Y.encodeStateAsUpdate(doc));
+  peer.getText().delete(1, 1);
+  Y.applyUpdate(doc, Y.encodeStateAsUpdate(peer), "peer");
+  expect(observedTexts).toEqual(["ab"]);
+});
+
+// journal/bug-edit-after-unpaired-surrogate.md
+test.fails.each(["transaction", "observer"])(
+  "an unpaired high surrogate is deleted before its transaction ends: %s",
+  async (caller) => {
+    const { doc, setText, expectText } = openEditor("");
+    if (caller === "observer") doc.once("afterTransaction", () => setText("ab"));
+    doc.transact(() => {
+      setText("a\ud83db");
+      if (caller === "transaction") setText("ab");
+    }, "editor");
+    await expectText("ab");
+  },
+);
 
 // journal/bug-batched-differences-corrupt-emoji.md
 test.fails("one transaction inserts a pair and replaces its low half", async () => {

@@ -146,6 +146,7 @@ export class DocumentSync {
   }
 
   private readonly recordTransaction = (transaction: Y.Transaction): void => {
+    this.surrogateRepair.restoreSuccessors(transaction);
     const changes = getTransactionChanges(transaction);
     if (changes.isEmpty) return;
     if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);

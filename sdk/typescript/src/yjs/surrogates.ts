@@ -8,6 +8,8 @@ import { iterateStructs } from "./updates.ts";
 
 const SURROGATE_RUNS = /[\ud800-\udfff]+/g;
 const UNPAIRED_SURROGATES = /\p{Surrogate}/gu;
+const HIGH_SURROGATE = /[\ud800-\udbff]/;
+const STARTS_WITH_WHOLE_CHARACTER = /^\P{Surrogate}/u;
 
 /** A client's runs of consecutive surrogates, and the rising clocks at which they start. */
 interface Runs {
@@ -22,7 +24,7 @@ interface Runs {
  * This class remembers the original halves, and inserts each pair that they now form as a whole.
  */
 export class SurrogateRepair {
-  /** Every run of surrogates that was inserted, by client. */
+  /** Every run of surrogates that was inserted, and each code unit after a high one, by client. */
   private readonly runs = new Map<number, Runs>();
   private readonly joins: JoinHistory;
 
@@ -47,17 +49,34 @@ export class SurrogateRepair {
     for (const [struct, start, end] of iterateStructs(this.doc, insertions)) {
       const { id } = struct;
       const inserted = sliceText(struct, start, end);
+      this.recordSuccessor(id.client, start, inserted.charAt(0));
       for (const { 0: text, index: offset } of inserted.matchAll(SURROGATE_RUNS)) {
         const clock = start + offset;
-        const runs = setIfUndefined(this.runs, id.client, (): Runs => ({ clocks: [], texts: [] }));
-        runs.clocks.push(clock);
-        runs.texts.push(text);
+        this.recordRun(id.client, clock, text);
+        this.recordSuccessor(id.client, clock + text.length, inserted.charAt(offset + text.length));
         for (const { index } of text.matchAll(UNPAIRED_SURROGATES)) {
           unpairedIds.push(Y.createID(id.client, clock + index));
         }
       }
     }
     return unpairedIds;
+  }
+
+  /**
+   * When Yjs splits an item after an unpaired high surrogate, it overwrites the next code unit with U+FFFD.
+   * Restores those code units. Must run before anything observes or encodes `transaction`.
+   */
+  restoreSuccessors(transaction: Y.Transaction): void {
+    for (const { id } of transaction._mergeStructs) {
+      const original = this.getOriginal(id);
+      if (!original) continue;
+      this.restoreCharacter(id, original);
+      // An undo has copied the U+FFFD. The update of an earlier transaction includes a nested one's copy.
+      const { redone } = Y.getItem(this.doc.store, id);
+      if (!redone || transaction !== this.doc._transactionCleanups[0]) continue;
+      const isNewCopy = redone.clock >= (transaction.beforeState.get(redone.client) ?? 0);
+      if (isNewCopy) this.restoreCharacter(redone, original);
+    }
   }
 
   /** Records and repairs the changes of a local transaction with `origin`. */
@@ -81,6 +100,25 @@ export class SurrogateRepair {
     }, origin);
     // It must show U+FFFD for what is left, but cannot take a change while it is making one.
     queueMicrotask(() => this.doc.transact(() => ids.forEach((id) => this.replaceHalf(id)), this));
+  }
+
+  private recordRun(client: number, clock: number, text: string): void {
+    const runs = setIfUndefined(this.runs, client, (): Runs => ({ clocks: [], texts: [] }));
+    runs.clocks.push(clock);
+    runs.texts.push(text);
+  }
+
+  /** Remembers `codeUnit` if it is no surrogate, and the code unit before `clock` is a high one. */
+  private recordSuccessor(client: number, clock: number, codeUnit: string): void {
+    const previous = this.getOriginal(Y.createID(client, clock - 1));
+    if (HIGH_SURROGATE.test(previous) && STARTS_WITH_WHOLE_CHARACTER.test(codeUnit))
+      this.recordRun(client, clock, codeUnit);
+  }
+
+  /** Writes `codeUnit` at `id`, unless it would be an unpaired surrogate in its item. */
+  private restoreCharacter(id: Y.ID, codeUnit: string): void {
+    const next = sliceText(Y.getItem(this.doc.store, id), id.clock + 1, id.clock + 2);
+    if (STARTS_WITH_WHOLE_CHARACTER.test(codeUnit + next)) this.setCodeUnit(id, codeUnit);
   }
 
   private joinPair(id: Y.ID, restoredIds: IdSet): void {
@@ -177,7 +215,7 @@ export class SurrogateRepair {
     return pair.codePointAt(0)! > 0xffff ? pair : undefined;
   }
 
-  /** Returns the surrogate that was inserted as `id`, or "" for other content. */
+  /** Returns the code unit that was inserted as `id`, or "" if `runs` does not have it. */
   private getOriginal({ client, clock }: Y.ID): string {
     const { clocks = [], texts = [] } = this.runs.get(client) ?? {};
     const index = countBelow(clocks, clock + 1) - 1;
