@@ -164,7 +164,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Limits that were documented after a failing run (open)](bug-documented-limits.md)
 - [The wait for a drain never ended while replicas could not move](bug-drain-waits-for-ever.md)
 - [An edit from a pagehide listener that was older than the client was lost](bug-early-pagehide-listener.md)
-- [An edit after an unpaired high surrogate damages the next character (open)](bug-edit-after-unpaired-surrogate.md)
+- [An edit after an unpaired high surrogate damaged the next character (partly open)](bug-edit-after-unpaired-surrogate.md)
 - [An edit submitted while the page unloaded was lost](bug-edit-at-unload.md)
 - [An edit without a subject was applied twice](bug-edit-without-subject-applied-twice.md)
 - [An empty command shifted a home shard's replies](bug-empty-shard-command.md)
