@@ -224,6 +224,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An old tombstone blocked the registration of a newer document](bug-old-tombstone-blocks-registration.md)
 - [An old tombstone hid a document of a later generation](bug-old-tombstone-hides-document.md)
 - [An older live document blocks the registration of a newer one (open)](bug-older-document-blocks-registration.md)
+- [With Yjs before 13.6.9, a provider dropped received edits](bug-older-yjs-drops-updates.md)
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)

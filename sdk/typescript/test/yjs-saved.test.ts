@@ -6,7 +6,7 @@ import { selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
 
 const getCluster = useCluster();
-const { getDocumentId, openEditor, readStoredText } = useYjsDocument(getCluster);
+const { getDocumentId, createAdminClient, openEditor, readStoredText } = useYjsDocument(getCluster);
 
 /** Returns the update that `change` makes to `doc`. */
 function captureUpdate(doc: Y.Doc, change: () => unknown): Uint8Array {
@@ -176,4 +176,17 @@ test("the deletion of an unpaired high surrogate causes no ID conflict", async (
   await provider.session.waitForSeq(1);
   expect([text.toJSON(), await readStoredText()]).toEqual(["a…", "a…"]);
   expect(provider.state.refusal).toBeUndefined();
+});
+
+test("a value that cannot be compared ends the session and hides no received edit", async () => {
+  const [doc, peer] = [new Y.Doc(), new Y.Doc()];
+  const value: Record<string, unknown> = {};
+  const writer = createAdminClient().open(getDocumentId());
+  await writer.append(captureUpdate(doc, () => doc.getMap("map").set("key", value)));
+  await writer.append(captureUpdate(peer, () => peer.getText().insert(0, "peer")));
+  const { provider, text } = openEditor("paris", doc);
+  value.cycle = value;
+  await expect.poll(() => text.toJSON()).toBe("peer");
+  expect(provider.state.error?.code).toBe("invalid_yjs_document");
+  expect(provider.state.isSaved).toBe(false);
 });

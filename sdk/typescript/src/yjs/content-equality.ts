@@ -1,6 +1,6 @@
 /** Compares Yjs content as a reader decodes it. internal/format/yjs has the same rules for nodes. */
 import { equalFlat } from "lib0/array";
-import { createDecoder } from "lib0/decoding";
+import { createDecoder, readAny } from "lib0/decoding";
 import { decodeUtf8, encodeUtf8 } from "lib0/string";
 import * as Y from "yjs";
 
@@ -51,7 +51,8 @@ function sliceContent({ id, content }: Y.Item, start: number, end: number): unkn
   if (content instanceof Y.ContentEmbed) return reencodeJson(content.embed);
   if (content instanceof Y.ContentFormat)
     return [reencodeName(content.key), reencodeJson(content.value)];
-  if (content instanceof Y.ContentDoc) {
+  // Yjs exports ContentDoc only from 13.6.9.
+  if ("doc" in content) {
     const { gc, autoLoad } = content.opts as Partial<Y.Doc>;
     return [reencodeName(content.doc.guid), gc, autoLoad];
   }
@@ -63,7 +64,7 @@ function sliceContent({ id, content }: Y.Item, start: number, end: number): unkn
 function reencodeAny(value: unknown): unknown {
   const encoder = new Y.UpdateEncoderV1();
   encoder.writeAny(value);
-  return new Y.UpdateDecoderV1(createDecoder(encoder.toUint8Array())).readAny();
+  return readAny(createDecoder(encoder.toUint8Array()));
 }
 
 function reencodeJson(value: unknown): unknown {

@@ -295,8 +295,13 @@ export class DocumentSync {
     const applyAll = () => {
       for (const update of updates) {
         if (this.ownUpdates.has(update)) detector.recordKnownValues(update.changes.insertions);
-        detector.recordReceived(update);
-        tracker.recordStored(update.changes);
+        try {
+          // The comparison encodes the Y.Doc's own values.
+          detector.recordReceived(update);
+          tracker.recordStored(update.changes);
+        } catch (cause) {
+          this.handleEncodingFailure(cause);
+        }
       }
       updates.forEach(this.applyUpdate);
       restored.releaseUpdates(isSynced, this.applyUpdate);
