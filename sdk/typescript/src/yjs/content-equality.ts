@@ -53,8 +53,9 @@ function sliceContent({ id, content }: Y.Item, start: number, end: number): unkn
     return [reencodeName(content.key), reencodeJson(content.value)];
   // Yjs exports ContentDoc only from 13.6.9.
   if ("doc" in content) {
-    const { gc, autoLoad } = content.opts as Partial<Y.Doc>;
-    return [reencodeName(content.doc.guid), gc, autoLoad];
+    const { doc } = content as Y.ContentDoc;
+    const { gc, autoLoad } = (content as Y.ContentDoc).opts as Partial<Y.Doc>;
+    return [reencodeName(doc.guid), gc, autoLoad];
   }
   const encoder = new Y.UpdateEncoderV1();
   content.write(encoder, 0);
