@@ -13,9 +13,19 @@ if the group IDs differ, and caches that record instead of the tombstone. Nothin
 
 **Cost.** One read of the home shard whenever the route is not cached.
 
-**Open, for a deleted first document.** The stored tombstone may stay, and its node then refuses a replica of the new document. A second model tester showed that this blocks moves to
-that node and repairs that choose it, and a deletion behind them. No fix was tried. By reading, `checkInstall` refuses the replica without comparing group IDs, and the move never abandons that learner.
-If the registered owner's node has the tombstone, routers also repeat a request without a delay until the failover: 20 appends caused up to 6,422 requests in 0.6 s.
+**Second symptom, for a deleted first document.** Another model tester showed that a node with the stored tombstone refused a replica of the new document. That blocked moves to
+that node and repairs that chose it, and a deletion behind them. `checkInstall` applied the forwarding pointer without comparing group IDs. It did the same with the removed replica IDs of a live pointer.
+
+**Second fix.** After such a refusal the node reads the home shard. If the refused group is registered and live, its record replaces the pointer, and the owner's next transfer succeeds.
+A difference of group IDs alone is not enough, because the tombstone may belong to the registered group.
+The replaced pointer moves to `TableDisplacedPointer`, where it still refuses transfers of its own group and tells that group's remaining replicas of their deletion.
+`UpdateForwardingPointer` overwrote such a tombstone with any hint of a higher epoch, and now keeps it there too.
+`Migrator.HandleRemoval` still discards an unfinished import for any tombstone. That only restarts a transfer, and an import does not know its group before its last chunk.
+
+**Cost of the second fix.** One read of the home shard and a repeated transfer for each affected node and ID, and one more stored pointer, in a new table of disk format 4. Each new replica from a transfer costs one more read of the store.
+
+**Open, for a deleted first document.** If the registered owner's node has the tombstone, routers repeat a request without a delay until the failover: 20 appends caused up to 6,422 requests in 0.6 s.
+`serveOrForward` answers `deleted` for any group of the tombstone's generation. It was left so, because a router with a stale record needs that answer if the tombstone is the registered one.
 
 **Open, for a live first document.** The ID has two owners. Do not return the original disks if an earlier release has created IDs since it revived a home shard.
 
@@ -26,5 +36,8 @@ as in [the case of two revivals](bug-older-document-blocks-registration.md). Tho
 
 Keeping the replica and refusing to serve it was not built. Its record can outrank the registered one in every cache, so that needs changes to both recovery and routing.
 
-**Tests.** `TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument`. `TestDocumentsOfAnEqualGenerationHaveOneOwner` and `TestTombstoneOfAnEqualGenerationDoesNotBlockAMove` are expected to fail.
+**Tests.** `TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument` shows the first fix. `TestTombstoneOfAnEqualGenerationDoesNotBlockAMove`,
+`TestRegisteredGroupDisplacesAPointerOfAnEqualGeneration` and `TestHintOfAnEqualGenerationKeepsTheTombstone` fail without the second, and `TestTombstoneRefusesAGroupThatIsNotRegisteredAsLive` limits it.
+`TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion` fails if the replaced tombstone is not kept. The second fix has not been run on real processes.
+`TestDocumentsOfAnEqualGenerationHaveOneOwner` is expected to fail.
 `TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor` fails with the attempt.

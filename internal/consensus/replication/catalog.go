@@ -37,7 +37,7 @@ func (e *Engine) FindRecord(key string) *wire.Record {
 func (e *Engine) UpdateForwardingPointer(key string, record *wire.Record) {
 	// A pointer to a deleted document tells replicas to erase it, which only a Removal may start.
 	if pointer := e.readForwardingPointer(key); pointer != nil && location.IsNewer(record, pointer) && !record.Configuration.Deleted {
-		e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
+		e.replaceForwardingPointer(key, pointer, record)
 	}
 }
 

@@ -154,6 +154,7 @@ func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 	replica := engine.Load(key)
 	if err := i.checkInstall(replica, header); err != nil {
 		i.Discard()
+		engine.resolveGroupConflict(key, header.Record)
 		return err
 	}
 	if replica != nil && (applied.Index <= replica.log.Applied().Index || replica.log.HasUnapplied(applied)) {
@@ -176,10 +177,11 @@ func (i *Import) checkInstall(replica *Replica, header *wire.TransferHeader) err
 		return errors.New("the replica or the transferred state is damaged")
 	}
 	if replica == nil {
-		known := e.readForwardingPointer(key).GetConfiguration()
-		if known.GetGeneration() > configuration.Generation ||
-			known.GetGeneration() == configuration.Generation && (known.GetDeleted() || location.IsRemoved(known, header.ReplicaId)) {
-			return errors.New("the replica was removed")
+		for _, pointer := range []*wire.Record{e.readForwardingPointer(key), e.readDisplacedPointer(key, configuration.GroupId)} {
+			if known := pointer.GetConfiguration(); known.GetGeneration() > configuration.Generation ||
+				known.GetGeneration() == configuration.Generation && (known.GetDeleted() || location.IsRemoved(known, header.ReplicaId)) {
+				return errors.New("the replica was removed")
+			}
 		}
 		if location.FindMember(configuration, header.ReplicaId).GetBootId() != e.env.BootID {
 			return errors.New("the replica was allocated for another boot")

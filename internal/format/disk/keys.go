@@ -33,6 +33,8 @@ const (
 	TableDormant Table = 'd'
 	// TableForwarding maps a group key to its forwarding pointer, a wire.Record.
 	TableForwarding Table = 'f'
+	// TableDisplacedPointer maps a group key and a group ID to the forwarding pointer that another group of its generation has replaced.
+	TableDisplacedPointer Table = 'g'
 	// TableReleasedStorage maps a document's key to the 8-byte storage IDs of its deleted, unerased copies.
 	TableReleasedStorage Table = 'x'
 	// TableIncomplete maps the storage ID of an unfinished inbound transfer to its group key.

@@ -71,15 +71,23 @@ func TestTombstoneOfAnEqualGenerationDoesNotBlockAMove(t *testing.T) {
 	})
 	require.NotEqual(t, -1, index, "no node has the tombstone")
 	target := c.Nodes()[index]
-	var symptom error
+	var failure *wire.Error
 	for range 10 {
-		response := c.Submit(target, documentID, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: target.Self.Site}}})
-		if symptom = nil; response.Error == nil {
+		if failure = c.moveToNode(target); failure == nil {
 			break
 		}
-		symptom = fmt.Errorf("the move to site %q fails: %s", target.Self.Site, response.Error.Message)
 	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Nil(t, failure, "the move to site %q fails", target.Self.Site)
+	require.Contains(t, listNames(c.listHolders()), target.Self.Name)
+	c.requireEditsAtAllNodes("new")
+	c.restartAllNodes()
+	c.requireEditsAtAllNodes("new")
+	c.requireDeletionIsFinal(c.listAreasWithoutShard()[0])
+	c.requireDeletedAtAllNodes()
+}
+
+func (c *cluster) moveToNode(target *world.Node) *wire.Error {
+	return c.Submit(target, documentID, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: target.Self.Site}}}).Error
 }
 
 func TestDocumentsOfAnEqualGenerationHaveOneOwner(t *testing.T) {
@@ -102,4 +110,47 @@ func TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor(t 
 	mountOlderDisks()
 	newer.mountDisks(3)
 	require.Subset(t, listNames(c.listHolders()), listNames(newer.nodes))
+}
+
+func TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	key, areas, rollBackShard := location.DocumentKey(documentID), c.listAreasWithoutShard(), c.prepareShardRollback()
+	shardHolders := c.listShardHolders(location.HomeShardKey(key))
+	var images []world.Image
+	for _, node := range shardHolders {
+		images = append(images, node.Disk.CopyImage())
+	}
+	c.appendEdits(areas[0], 1, "old")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	liveImage := holders[2].Disk.CopyImage()
+	c.requireDeletionIsFinal(areas[0])
+	c.syncDisks(holders)
+	holders[2].Crash()
+	mountTombstoneDisks := c.detachDisks(holders[:2])
+	for index, node := range shardHolders {
+		node.Crash()
+		node.Disk.RollBack(images[index])
+	}
+	holders[2].Disk.Wipe()
+	c.restartAllNodes()
+	c.appendEdits(areas[1], 1, "new")
+	c.RunFor(time.Minute)
+	rollBackShard()
+	c.reviveHomeShard()
+	mountTombstoneDisks()
+	holders[2].Crash()
+	registeredID := c.listHomeShard()[0].Record.Configuration.GroupId
+	for _, node := range holders[:2] {
+		c.RunFor(time.Minute)
+		require.Nil(t, c.moveToNode(node))
+		require.Equal(t, registeredID, getFabric(node).Engine().FindRecord(key).Configuration.GroupId)
+	}
+	holders[2].Disk.RollBack(liveImage)
+	c.restartAllNodes()
+	c.RunFor(time.Minute)
+	for _, node := range c.listHolders() {
+		require.Equal(t, registeredID, getFabric(node).Engine().FindRecord(key).Configuration.GroupId, node.Self.Name)
+	}
+	c.requireEditsAtAllNodes("new")
 }
