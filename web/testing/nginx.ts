@@ -22,11 +22,12 @@ export async function startNginx(
     ...["-addext", "subjectAltName=IP:127.0.0.1", "-out", certificatePath],
     ...["-keyout", join(directory, "privkey.pem")],
   ]);
-  const address = `127.0.0.1:${await findFreePort()}`;
+  const [address, writeAddress] = await findFreeAddresses(2);
   const hosts = nodeUrls.map((url) => new URL(url).host);
   const site = (await readFile(join(repositoryDirectory, "deploy/nginx.conf"), "utf8"))
     .replaceAll(/10\.0\.0\.\d+:7400/g, () => hosts.shift()!)
     .replaceAll(/\/etc\/ssl\/bivane|\/var\/log\/nginx/g, directory)
+    .replaceAll(/127\.0\.0\.1:7480\b/g, writeAddress!)
     .replace("listen 443", `listen ${address}`);
   const temporaryPaths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
     (name) => `${name}_temp_path ${directory}/${name};`,
@@ -45,10 +46,10 @@ export async function startNginx(
   return { url: `https://${address}`, certificatePath };
 }
 
-async function findFreePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
+async function findFreeAddresses(count: number): Promise<string[]> {
+  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const addresses = servers.map((server) => `127.0.0.1:${(server.address() as AddressInfo).port}`);
+  await Promise.all(servers.map((server) => once(server.close(), "close")));
+  return addresses;
 }
