@@ -1,4 +1,6 @@
 /** Undo and redo restore exactly the earlier text, although an editor's changes divide surrogate pairs. */
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import * as prng from "lib0/prng";
 import { expect, onTestFinished, test } from "vitest";
 import * as Y from "yjs";
@@ -240,4 +242,22 @@ test.each([
       await expectText(versions[index]!, `seed ${seed}, step ${step}`);
     }
   }
+});
+
+// journal/bug-empty-format-damages-emoji.md
+test.fails("a format without effect ends inside a pair", async () => {
+  const { doc, expectText } = openEditor("a😀b");
+  doc.getArray<Y.Text>().get(0).format(0, 2, { bold: null });
+  await expectText("a😀b");
+});
+
+test("edits before emoji retain no copies of a large item", () => {
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = runInNewContext("gc") as () => void;
+  const measureHeap = () => (collectGarbage(), process.memoryUsage().heapUsed);
+  const line = "😀".padEnd(1000, "x");
+  const text = openEditor(line.repeat(1000)).doc.getArray<Y.Text>().get(0);
+  const initialBytes = measureHeap();
+  for (let index = 0; index < 200; index++) text.insert(index * (line.length + 1), "-");
+  expect(measureHeap() - initialBytes).toBeLessThan(20e6);
 });

@@ -206,6 +206,8 @@ export class SurrogateRepair {
     if (!content) return;
     const { str } = content;
     const offset = id.clock - item.id.clock;
+    // The parts of a split item share one string. A new string would be a copy that each left part retains.
+    if (str[offset] === codeUnit) return;
     content.str = str.slice(0, offset) + codeUnit + str.slice(offset + 1);
   }
 
