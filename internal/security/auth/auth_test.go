@@ -145,3 +145,21 @@ func TestWatchedTokenWarnsAndExpires(t *testing.T) {
 		require.Equal(t, protocol.CodeTokenExpired, getRefusal(issuer.Verifier, token), "the cached grant expires too")
 	})
 }
+
+func TestRemovingTheOnlyKeyOfOneFileRevokesIt(t *testing.T) {
+	for _, content := range []string{"", "\ufeff\r\n", "# retired\n  # -----BEGIN PUBLIC KEY-----\n"} {
+		old, next := authtest.NewIssuer(t), authtest.NewIssuer(t)
+		config := auth.Config{KeyFiles: []string{old.PublicKeyFile, next.PublicKeyFile}}
+		verifier, err := auth.NewVerifier(config)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(old.PublicKeyFile, []byte(content+`{"keys": []}`), 0o600))
+		require.ErrorContains(t, verifier.Reload(), "no PEM block")
+
+		require.NoError(t, os.WriteFile(old.PublicKeyFile, []byte(content), 0o600))
+		require.NoError(t, verifier.Reload())
+		require.Equal(t, protocol.CodeTokenInvalid, getRefusal(verifier, old.SignClaims(newClaims(), time.Hour)))
+		require.Empty(t, getRefusal(verifier, next.SignClaims(newClaims(), time.Hour)))
+		_, err = auth.NewVerifier(config)
+		require.NoError(t, err)
+	}
+}
