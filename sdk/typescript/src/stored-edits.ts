@@ -42,7 +42,7 @@ export class StoredEdits {
   /** The documents whose edits are being sent in the background. */
   private readonly jobs = new Map<string, AbortController>();
   /** When each queue of the last scan may be tried again. */
-  private retries = new Map<string, { dueAt: number; intervalMs: number }>();
+  private retries = new Map<string, { documentId: string; dueAt: number; intervalMs: number }>();
   /** The subject of the client's last token. */
   lastSubject?: string;
 
@@ -157,7 +157,11 @@ export class StoredEdits {
     const dueDocumentIds = new Set<string>();
     for (const { documentId, clientId } of queues) {
       const key = JSON.stringify([documentId, clientId]);
-      const retry = previousRetries.get(key) ?? { dueAt: now, intervalMs: FIRST_RETRY_INTERVAL_MS };
+      const retry = previousRetries.get(key) ?? {
+        documentId,
+        dueAt: now,
+        intervalMs: FIRST_RETRY_INTERVAL_MS,
+      };
       this.retries.set(key, retry);
       if (retry.dueAt > now || this.jobs.has(documentId)) continue;
       retry.dueAt = now + retry.intervalMs;
@@ -176,11 +180,18 @@ export class StoredEdits {
     try {
       await this.runInOrder(documentId, () => this.sendDocument(documentId, signal));
     } catch (error) {
+      if (hasErrorCode(error, "token_unavailable")) this.resetRetries(documentId);
       if (hasErrorCode(error, "deleted")) await this.eraseDocument(documentId);
       else if (!signal.aborted) this.context.reportWarning(error as Error);
     } finally {
       this.jobs.delete(documentId);
       controller.abort();
+    }
+  }
+
+  private resetRetries(documentId: string): void {
+    for (const [key, retry] of this.retries) {
+      if (retry.documentId === documentId) this.retries.delete(key);
     }
   }
 
