@@ -3,11 +3,13 @@ package yjsocket
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -43,5 +45,35 @@ func TestYoungerRequestsWaitWhileTheOldestWaitsForTheBudget(t *testing.T) {
 		otherMemory.Release()
 		require.Nil(t, <-results)
 		require.Nil(t, younger.waitForShare(t.Context()))
+	})
+}
+
+// journal/bug-large-yjs-requests-collapse.md
+func TestWaitingRequestDoesNotKeepMemoryFromTheOldest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shareBytes = 100 << 20
+		loop := capacitytest.NewLoop()
+		loop.SetMemory(historyShare*shareBytes, 0)
+		queue := &historyQueue{gate: loop.Gate}
+		startRequest := func() *historyMemory {
+			request := &historyMemory{Reservation: loop.NewReservation(admission.Background), queue: queue}
+			require.True(t, request.requestShare(shareBytes/2))
+			require.Nil(t, request.resizeReservation(t.Context(), shareBytes/2))
+			return request
+		}
+		oldest, younger := startRequest(), startRequest()
+		results := make(chan *protocol.Error, 1)
+		go func() { results <- oldest.resizeReservation(t.Context(), 5*shareBytes) }()
+		time.Sleep(time.Second)
+		if !younger.requestShare(2 * shareBytes) {
+			_ = younger.waitForShare(t.Context())
+		}
+		younger.Release()
+		var symptom error
+		if failure := <-results; failure != nil {
+			symptom = failure
+		}
+		require.Nil(t, oldest.resizeReservation(t.Context(), 5*shareBytes), "the request fits alone")
+		knownbug.ExpectFailure(t, symptom)
 	})
 }

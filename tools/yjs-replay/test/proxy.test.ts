@@ -1,4 +1,5 @@
 /** Close codes behind a load balancer. */
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { beforeEach, describe, expect, test } from "vitest";
 import WebSocket from "ws";
@@ -29,4 +30,24 @@ describe("behind deploy/nginx.conf", () => {
   test.fails("a room name with a stray percent gets a close code", () => {
     expect(refusal).toBe(4400);
   });
+});
+
+// journal/bug-nginx-refuses-valid-ids.md
+describe.each(["../../../a", "a\0b"])("the document ID %j", (documentId) => {
+  let hasOpened: boolean;
+  beforeEach(async () => {
+    const nodeUrls = cluster.nodes.map((node) => node.client_url);
+    const { url, certificatePath } = await startNginx(cluster.directory, nodeUrls);
+    const ca = await readFile(certificatePath);
+    const openRoom = async (baseUrl: string) => {
+      const path = `/yjs/${encodeURIComponent(documentId)}`;
+      const socket = new WebSocket(baseUrl.replace("http", "ws") + path, { ca });
+      const [{ status }] = await Promise.allSettled([once(socket, "open")]);
+      socket.terminate();
+      return status === "fulfilled";
+    };
+    expect(await openRoom(nodeUrls[0]!)).toBe(true);
+    hasOpened = await openRoom(url);
+  });
+  test.fails("opens behind deploy/nginx.conf", () => expect(hasOpened).toBe(true));
 });
