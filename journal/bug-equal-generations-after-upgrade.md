@@ -39,5 +39,5 @@ Keeping the replica and refusing to serve it was not built. Its record can outra
 **Tests.** `TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument` shows the first fix. `TestTombstoneOfAnEqualGenerationDoesNotBlockAMove`,
 `TestRegisteredGroupDisplacesAPointerOfAnEqualGeneration` and `TestHintOfAnEqualGenerationKeepsTheTombstone` fail without the second, and `TestTombstoneRefusesAGroupThatIsNotRegisteredAsLive` limits it.
 `TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion` fails if the replaced tombstone is not kept. The second fix has not been run on real processes.
-`TestDocumentsOfAnEqualGenerationHaveOneOwner` is expected to fail.
+`TestDocumentsOfAnEqualGenerationHaveOneOwner` and `TestRouterDelaysRetriesAtATombstoneOfAnEqualGeneration` are expected to fail.
 `TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor` fails with the attempt.

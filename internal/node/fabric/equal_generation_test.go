@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
@@ -153,4 +155,47 @@ func TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion(t *testing.T) {
 		require.Equal(t, registeredID, getFabric(node).Engine().FindRecord(key).Configuration.GroupId, node.Self.Name)
 	}
 	c.requireEditsAtAllNodes("new")
+}
+
+func TestRouterDelaysRetriesAtATombstoneOfAnEqualGeneration(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRTT(t, time.Millisecond)
+	key := location.DocumentKey(documentID)
+	c.appendEdits(distantSite, 1, "new")
+	c.RunFor(time.Minute)
+	replicas := c.listRankedReplicas()
+	owner, followers := replicas[0], replicas[1:]
+	require.NotContains(t, listNames(c.listShardHolders(location.HomeShardKey(key))), owner.Self.Name)
+	router := c.getSiteNodes(distantSite)[1-owner.Index%nodesPerSite]
+	// The owner's node restarts with the tombstone of another group and no replica, as on its original disk.
+	tombstone := proto.CloneOf(getFabric(owner).Engine().FindRecord(key))
+	tombstone.Configuration.Deleted = true
+	tombstone.Configuration.GroupId++
+	owner.Do(func() {
+		owner.Environment().Disk.Delete(disk.TableReplicaState.Key(key))
+		owner.Environment().Disk.Set(disk.TableForwarding.Key(key), disk.Encode(tombstone))
+	})
+	c.syncDisks(replicas)
+	// The partition delays the failover.
+	partition := c.Block(func(from, to *world.Node) bool {
+		return slices.Contains(followers, from) && slices.Contains(followers, to)
+	})
+	c.AfterFunc(time.Second, partition.Heal)
+	owner.Crash()
+	owner.Start()
+	refusalCount := 0
+	c.OnSend = func(from, _ *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if from == owner && message.GetResponse().GetError().GetCode() == wire.ErrorCode_ERROR_CODE_DELETED {
+				refusalCount++
+			}
+		}
+		return true
+	}
+	require.Nil(t, c.Submit(router, documentID, newAppendRequest(newAppend(2, "next"))).Error)
+	var symptom error
+	if refusalCount > 20 {
+		symptom = fmt.Errorf("node %q refused one append %d times", owner.Self.Name, refusalCount)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
