@@ -54,7 +54,7 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 	// A replica can apply the entry that removes it and miss the Removal that follows.
 	if configuration := state.GetRecord().GetConfiguration(); location.IsRemoved(configuration, state.GetReplicaId()) &&
 		!configuration.Deleted {
-		r.engine.HandleRemoval(key, state.Record)
+		r.applyLateRemoval(key, state.Record)
 		state = nil
 	}
 	if state == nil || r.surveys[key] != nil || !r.lastStop.isErased || r.handler.DescribeUpgradeDelay(key) != "" {
@@ -212,7 +212,7 @@ func (s *survey) learnRecord(record *wire.Record, isFinal bool) {
 	}
 	learned, newest := record.Configuration, s.newest.Configuration
 	if isFinal || !learned.Deleted {
-		s.engine.HandleRemoval(s.key, record)
+		s.applyLateRemoval(s.key, record)
 	}
 	if learned.GroupId == newest.GroupId && location.IsLaterConfiguration(learned, newest) {
 		s.newest = record

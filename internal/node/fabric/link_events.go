@@ -35,7 +35,7 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 			return
 		}
 		w.migrator.HandleRemoval(message.Key, body.Removal.Record)
-		w.engine.HandleRemoval(message.Key, body.Removal.Record)
+		w.recovery.HandleRemoval(message.Key, body.Removal.Record)
 		from.Reply(message, wire.NewOutcome(nil))
 	case *wire.Message_Prepare:
 		w.directory.HandlePrepare(from, message, w.CheckCapacity())
