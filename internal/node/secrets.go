@@ -4,11 +4,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bivane/fabric/internal/node/config"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -22,10 +23,17 @@ type secrets struct {
 	// caFile holds the authorities of credentials.
 	caFile string
 	// verifier is nil without token_key_files.
-	verifier          *auth.Verifier
-	tokenClock        tokenClock
-	httpsCertificate  atomic.Pointer[tls.Certificate]
-	modificationTimes []time.Time
+	verifier         *auth.Verifier
+	tokenClock       tokenClock
+	httpsCertificate atomic.Pointer[tls.Certificate]
+	// fileVersions is nil after a failed read.
+	fileVersions []fileVersion
+}
+
+// fileVersion changes with a file's content, permissions or owner, even if its modification time is preserved.
+type fileVersion struct {
+	inode                        uint64
+	modificationTime, changeTime unix.Timespec
 }
 
 func loadSecrets(config *config.Config) (s *secrets, err error) {
@@ -48,7 +56,7 @@ func loadSecrets(config *config.Config) (s *secrets, err error) {
 
 func (s *secrets) loadCredentials(caFile string) (err error) {
 	s.caFile = caFile
-	s.modificationTimes = s.readModificationTimes()
+	s.fileVersions = s.readFileVersions()
 	s.credentials, err = pki.LoadCredentials(caFile, s.config.CertFile, s.config.KeyFile)
 	return err
 }
@@ -73,21 +81,26 @@ func (s *secrets) loadHTTPSCertificate() error {
 
 // reloadFiles replaces each secret whose files are valid.
 func (s *secrets) reloadFiles() error {
-	s.modificationTimes = s.readModificationTimes()
-	return errors.Join(s.credentials.Reload(), s.loadHTTPSCertificate(), s.verifier.Reload())
+	s.fileVersions = s.readFileVersions()
+	err := errors.Join(s.credentials.Reload(), s.loadHTTPSCertificate(), s.verifier.Reload())
+	if errors.As(err, new(*fs.PathError)) {
+		s.fileVersions = nil // The cause may be transient, such as the limit on open files.
+	}
+	return err
 }
 
 func (s *secrets) haveFilesChanged() bool {
-	return !slices.EqualFunc(s.modificationTimes, s.readModificationTimes(), time.Time.Equal)
+	return !slices.Equal(s.fileVersions, s.readFileVersions())
 }
 
-// readModificationTimes omits the files that are missing or not configured.
-func (s *secrets) readModificationTimes() (times []time.Time) {
+// readFileVersions omits the files that are missing or not configured.
+func (s *secrets) readFileVersions() (versions []fileVersion) {
 	c := s.config
 	for _, path := range append([]string{s.caFile, c.CertFile, c.KeyFile, c.TLSCertFile, c.TLSKeyFile}, c.TokenKeyFiles...) {
-		if info, err := os.Stat(path); err == nil {
-			times = append(times, info.ModTime())
+		var status unix.Stat_t
+		if unix.Stat(path, &status) == nil {
+			versions = append(versions, fileVersion{status.Ino, status.Mtim, status.Ctim})
 		}
 	}
-	return times
+	return versions
 }
