@@ -33,14 +33,18 @@ func getAllocatedBytes() uint64 {
 	return statistics.TotalAlloc
 }
 
+func newRequestHandler(loop *capacitytest.Loop, fabric *servicetest.Service) *yjsocket.Handler {
+	return yjsocket.New(yjsocket.Config{
+		Service: fabric, Gate: loop.Gate, Registerer: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+		CheckHealth: func() *protocol.Error { return nil },
+	})
+}
+
 // The test is not parallel, because it measures the allocations of the process.
 func TestRequestsWithoutMemoryDoNotDecodeTheirDocument(t *testing.T) {
 	const requestCount = 50
 	loop, fabric := capacitytest.NewLoop(), servicetest.New(t)
-	handler := yjsocket.New(yjsocket.Config{
-		Service: fabric, Gate: loop.Gate, Registerer: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
-		CheckHealth: func() *protocol.Error { return nil },
-	})
+	handler := newRequestHandler(loop, fabric)
 	storeUpdate := func(documentID string, data []byte) *protocol.Error {
 		_, failure := handler.StoreUpdate(t.Context(), httpapi.Target{DocumentID: documentID}, data)
 		return failure
