@@ -30,6 +30,13 @@ const (
 type compaction struct {
 	httpapi.Compaction
 	source documentVersion
+	// sourceSnapshotSeq is the seq of the snapshot in source.
+	sourceSnapshotSeq uint64
+}
+
+// hasReadSnapshotOf reports whether source has a snapshot that has replaced everything that version stored.
+func (c compaction) hasReadSnapshotOf(version documentVersion) bool {
+	return c.source.historyID == version.historyID && c.source.snapshotIndex > version.snapshotIndex && c.sourceSnapshotSeq >= version.seq
 }
 
 // CompactDocument implements httpapi.Yjs.
@@ -40,13 +47,14 @@ func (h *Handler) CompactDocument(ctx context.Context, target httpapi.Target) (h
 
 // compactDocument needs no coordination. It builds the snapshot from what it reads, never from a room,
 // and the owner refuses it if the stored snapshot or the document's flags have changed since.
-func (h *Handler) compactDocument(ctx context.Context, target httpapi.Target, policy compactionPolicy) (compaction, *protocol.Error) {
+// After a failure, result has the source of the last attempt, if that has read one.
+func (h *Handler) compactDocument(ctx context.Context, target httpapi.Target, policy compactionPolicy) (result compaction, failure *protocol.Error) {
 	for range maxCompactionAttempts {
-		if result, failure := h.attemptCompaction(ctx, target, policy); failure.GetCode() != protocol.CodeExpectedSeqMismatch {
+		if result, failure = h.attemptCompaction(ctx, target, policy); failure.GetCode() != protocol.CodeExpectedSeqMismatch {
 			return result, failure
 		}
 	}
-	return compaction{}, protocol.NewError(protocol.CodeUnavailable,
+	return result, protocol.NewError(protocol.CodeUnavailable,
 		"another snapshot was written during each of %d attempts", maxCompactionAttempts)
 }
 
@@ -82,6 +90,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 	}
 	result.Seq, result.SnapshotBytes = snapshot.Seq, len(snapshot.Data)
 	result.source = documentVersion{target.DocumentID, loaded.historyID, loaded.seq, loaded.source.SnapshotIndex}
+	result.sourceSnapshotSeq = loaded.snapshotSeq
 	hasDeletedContent := loaded.document.HasDiscardedContent() || hasRepetition && !loaded.document.KeepsDeleted
 	result.Compacted = hasDeletedContent || (policy == compactIfChanged || isLarge) && loaded.seq > loaded.snapshotSeq
 	if !result.Compacted {

@@ -131,6 +131,10 @@ func (e *eraser) eraseDeletedContent(version documentVersion, receivedAt time.Ti
 		if failure == nil && !compaction.Compacted && compaction.source == version {
 			e.cleanVersions.Add(version, struct{}{})
 		}
+		// A node near the owner may win every race for the snapshot, and its snapshot has no deleted content either.
+		if compaction.hasReadSnapshotOf(version) {
+			failure = nil
+		}
 		return failure, nil
 	})
 	timeout := time.After(erasureTimeout - time.Since(receivedAt))

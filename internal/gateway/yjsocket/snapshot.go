@@ -19,6 +19,10 @@ import (
 func (h *Handler) PrepareSnapshot(ctx context.Context, target *httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
 	ctx = attachDeadline(ctx, *target, len(snapshot.Data))
 	refusal := h.checkSnapshot(ctx, target, snapshot, fence)
+	if fence.GetIsRetry() && refusal.GetCode() == protocol.CodeDocumentTooLarge {
+		// The append of an earlier attempt may have been committed after the check read the document.
+		refusal = h.checkSnapshot(ctx, target, snapshot, fence)
+	}
 	if refusal == nil || refusal.Retryable || !fence.GetIsRetry() {
 		return refusal
 	}
@@ -35,6 +39,8 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		err        error
 		missingSeq uint64
 		hasYjsEdit bool
+		// containsNextEdit is set if the snapshot contains a large edit at snapshot.Seq+1.
+		containsNextEdit bool
 	)
 	memory := h.newHistoryMemory()
 	defer memory.Release()
@@ -56,6 +62,9 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		visit: func(entry *wire.Edit, stored, _ *yjs.Update) {
 			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !containsUpdate(&candidate, stored) {
 				missingSeq = entry.Seq
+			}
+			if entry.Seq == snapshot.Seq+1 && stored != nil && len(entry.Data) > largeInputBytes {
+				containsNextEdit = containsUpdate(&candidate, stored)
 			}
 			hasYjsEdit = hasYjsEdit || entry.ClientId != "" && stored != nil && stored.HasInsertions()
 		},
@@ -92,6 +101,10 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		}
 	}
 	if target.MayAppend {
+		if containsNextEdit && loaded.document.Subtract(update).IsEmpty() {
+			snapshot.Seq++ // An earlier attempt has appended the added content, which must not count twice toward the size limit.
+			return nil
+		}
 		return h.appendAddedContent(ctx, *target, loaded, snapshot, update, fence)
 	}
 	if loaded.document.IsChangedBy(update) {
