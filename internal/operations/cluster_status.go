@@ -20,6 +20,7 @@ type collection struct {
 	shardReplicas []*wire.ShardReplica
 	stores        []*wire.StoreHistory
 	quarantined   []*wire.QuarantinedReplica
+	dependencies  []*wire.StopDependency
 }
 
 // CollectStatus returns the status of every site. Unless isFresh is set, nodes may reuse a recent
@@ -111,6 +112,7 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 			collected.shardReplicas = append(collected.shardReplicas, status.ShardReplicas...)
 			collected.stores = append(collected.stores, status.Stores...)
 			collected.quarantined = append(collected.quarantined, status.Quarantined...)
+			collected.dependencies = append(collected.dependencies, status.StopDependencies...)
 			finish()
 		})
 	}, func() {
@@ -120,8 +122,24 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 		})
 		cluster.RecentMoves = selectNewest(cluster.RecentMoves, maxClusterMoves)
 		cluster.Unavailable = repair.SelectWorst(cluster.Unavailable)
+		revokeSafeToStop(cluster.Nodes, collected.dependencies)
 		done(collected)
 	})
+}
+
+// revokeSafeToStop clears SafeToStop of the nodes whose census counted a voter that nodes lists as unreachable
+// or disk_stalled. A census reads link state, which shows a silent failure only after a missed keepalive.
+func revokeSafeToStop(nodes []*wire.NodeStatus, dependencies []*wire.StopDependency) {
+	isFailed, isRevoked := map[string]bool{}, map[string]bool{}
+	for _, node := range nodes {
+		isFailed[node.Name] = node.State == StateUnreachable || node.State == StateDiskStalled
+	}
+	for _, dependency := range dependencies {
+		isRevoked[dependency.Node] = slices.ContainsFunc(dependency.VoterNodes, func(name string) bool { return isFailed[name] })
+	}
+	for _, node := range nodes {
+		node.SafeToStop = node.SafeToStop && !isRevoked[node.Name]
+	}
 }
 
 func (m *Manager) addSiteStatus(cluster *wire.ClusterStatus, site *overlay.Site, status *wire.SiteStatus) {

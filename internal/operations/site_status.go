@@ -1,7 +1,9 @@
 package operations
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/version"
@@ -35,6 +37,7 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 			ShardReplicas: census.Shards, Stores: m.describeStore(census.Inventory, dormant),
 			Quarantined: m.Engine.ListQuarantined(maxQuarantinedPerNode),
 			Unavailable: repair.SelectWorst(census.Unavailable), UnavailableHomeShards: uint32(census.UnavailableShardCount),
+			StopDependencies: m.listStopDependencies(census),
 		})
 	}
 	switch {
@@ -51,6 +54,14 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 	default:
 		m.GetRecentCensus(describe)
 	}
+}
+
+// listStopDependencies returns this node's StopDependency, or nothing if the node is not safe to stop.
+func (m *Manager) listStopDependencies(census repair.Census) []*wire.StopDependency {
+	if census.AtRiskGroups > 0 {
+		return nil
+	}
+	return []*wire.StopDependency{{Node: m.Env.Self.Name, VoterNodes: slices.Sorted(maps.Keys(census.HealthyVoterNodes))}}
 }
 
 // describeStore returns this node's StoreHistory, or nothing if that would be incomplete.

@@ -1369,6 +1369,7 @@ type SiteStatus struct {
 	Unavailable           []*UnavailableSplit `protobuf:"bytes,6,rep,name=unavailable,proto3" json:"unavailable,omitempty"`
 	Audits                []*ShardAudit       `protobuf:"bytes,7,rep,name=audits,proto3" json:"audits,omitempty"`
 	UnavailableHomeShards uint32              `protobuf:"varint,8,opt,name=unavailable_home_shards,json=unavailableHomeShards,proto3" json:"unavailable_home_shards,omitempty"`
+	StopDependencies      []*StopDependency   `protobuf:"bytes,17,rep,name=stop_dependencies,json=stopDependencies,proto3" json:"stop_dependencies,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1466,6 +1467,66 @@ func (x *SiteStatus) GetUnavailableHomeShards() uint32 {
 	return 0
 }
 
+func (x *SiteStatus) GetStopDependencies() []*StopDependency {
+	if x != nil {
+		return x.StopDependencies
+	}
+	return nil
+}
+
+// StopDependency lists the nodes that a node counted as healthy voters when it found itself safe to stop.
+type StopDependency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	VoterNodes    []string               `protobuf:"bytes,2,rep,name=voter_nodes,json=voterNodes,proto3" json:"voter_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopDependency) Reset() {
+	*x = StopDependency{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopDependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopDependency) ProtoMessage() {}
+
+func (x *StopDependency) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopDependency.ProtoReflect.Descriptor instead.
+func (*StopDependency) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StopDependency) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *StopDependency) GetVoterNodes() []string {
+	if x != nil {
+		return x.VoterNodes
+	}
+	return nil
+}
+
 // DocumentList is the result of a search by prefix.
 type DocumentList struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1478,7 +1539,7 @@ type DocumentList struct {
 
 func (x *DocumentList) Reset() {
 	*x = DocumentList{}
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1551,7 @@ func (x *DocumentList) String() string {
 func (*DocumentList) ProtoMessage() {}
 
 func (x *DocumentList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_operations_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1564,7 @@ func (x *DocumentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentList.ProtoReflect.Descriptor instead.
 func (*DocumentList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DocumentList) GetDocumentIds() []string {
@@ -1663,7 +1724,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\ato_site\x18\x03 \x01(\tR\x06toSite\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x02R\n" +
-	"ageSeconds\"\x92\x04\n" +
+	"ageSeconds\"\xdf\x04\n" +
 	"\n" +
 	"SiteStatus\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.bivane.wire.v1.NodeStatusR\x05nodes\x12>\n" +
@@ -1674,7 +1735,12 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\vquarantined\x18\x10 \x03(\v2\".bivane.wire.v1.QuarantinedReplicaR\vquarantined\x12B\n" +
 	"\vunavailable\x18\x06 \x03(\v2 .bivane.wire.v1.UnavailableSplitR\vunavailable\x122\n" +
 	"\x06audits\x18\a \x03(\v2\x1a.bivane.wire.v1.ShardAuditR\x06audits\x126\n" +
-	"\x17unavailable_home_shards\x18\b \x01(\rR\x15unavailableHomeShards\"E\n" +
+	"\x17unavailable_home_shards\x18\b \x01(\rR\x15unavailableHomeShards\x12K\n" +
+	"\x11stop_dependencies\x18\x11 \x03(\v2\x1e.bivane.wire.v1.StopDependencyR\x10stopDependencies\"E\n" +
+	"\x0eStopDependency\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
+	"\vvoter_nodes\x18\x02 \x03(\tR\n" +
+	"voterNodes\"E\n" +
 	"\fDocumentList\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04moreB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
@@ -1691,7 +1757,7 @@ func file_bivane_wire_v1_operations_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_operations_proto_rawDescData
 }
 
-var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_bivane_wire_v1_operations_proto_goTypes = []any{
 	(*OperatorRequest)(nil),    // 0: bivane.wire.v1.OperatorRequest
 	(*StatusQuery)(nil),        // 1: bivane.wire.v1.StatusQuery
@@ -1707,14 +1773,15 @@ var file_bivane_wire_v1_operations_proto_goTypes = []any{
 	(*NodeStatus)(nil),         // 11: bivane.wire.v1.NodeStatus
 	(*OwnerChange)(nil),        // 12: bivane.wire.v1.OwnerChange
 	(*SiteStatus)(nil),         // 13: bivane.wire.v1.SiteStatus
-	(*DocumentList)(nil),       // 14: bivane.wire.v1.DocumentList
-	(*Node)(nil),               // 15: bivane.wire.v1.Node
+	(*StopDependency)(nil),     // 14: bivane.wire.v1.StopDependency
+	(*DocumentList)(nil),       // 15: bivane.wire.v1.DocumentList
+	(*Node)(nil),               // 16: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
 	1,  // 0: bivane.wire.v1.OperatorRequest.status:type_name -> bivane.wire.v1.StatusQuery
 	7,  // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
 	2,  // 2: bivane.wire.v1.StatusQuery.audit:type_name -> bivane.wire.v1.AuditQuery
-	15, // 3: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
+	16, // 3: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
 	3,  // 4: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
 	4,  // 5: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
 	5,  // 6: bivane.wire.v1.AuditQuery.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
@@ -1729,11 +1796,12 @@ var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
 	5,  // 15: bivane.wire.v1.SiteStatus.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
 	9,  // 16: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
 	6,  // 17: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 18: bivane.wire.v1.SiteStatus.stop_dependencies:type_name -> bivane.wire.v1.StopDependency
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_operations_proto_init() }
@@ -1751,7 +1819,7 @@ func file_bivane_wire_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_operations_proto_rawDesc), len(file_bivane_wire_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,6 +16,8 @@ type Census struct {
 	BlockedReplicas int
 	// AtRiskGroups would be unavailable while or after this node restarts.
 	AtRiskGroups int
+	// HealthyVoterNodes has the names of the other nodes whose voters AtRiskGroups assumes to be serving.
+	HealthyVoterNodes map[string]bool
 	Inventory
 }
 
@@ -34,7 +36,9 @@ func (r *Repairer) TakeCensus(done func(Census)) {
 }
 
 // StartPass implements replication.SweepHandler.
-func (c *censusSweep) StartPass() { c.census, c.served, c.waiting = Census{}, c.waiting, nil }
+func (c *censusSweep) StartPass() {
+	c.census, c.served, c.waiting = Census{HealthyVoterNodes: map[string]bool{}}, c.waiting, nil
+}
 
 // EndPass implements replication.SweepHandler.
 func (c *censusSweep) EndPass() {
@@ -95,7 +99,11 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	}
 	worst := memberHealthy
 	for _, member := range voters {
-		worst = min(worst, r.assessMember(key, member))
+		health := r.assessMember(key, member)
+		worst = min(worst, health)
+		if health == memberHealthy && member.ReplicaId != state.ReplicaId {
+			c.census.HealthyVoterNodes[member.Node.Name] = true
+		}
 	}
 	if r.Recovery.IsBlocked(key, state) {
 		c.census.BlockedReplicas++
