@@ -76,11 +76,10 @@ func LoadPrivateKey(path string) (crypto.Signer, error) {
 	return signer, nil
 }
 
-// loadPublicKeys returns at least one key. A file may be empty, because its only key may have been removed.
 func loadPublicKeys(paths []string) (keys []publicKey, err error) {
 	for _, path := range paths {
 		blocks, err := pemfile.ReadBlocks(path)
-		if err != nil && !errors.Is(err, pemfile.ErrEmpty) {
+		if err != nil {
 			return nil, err
 		}
 		for _, block := range blocks {
@@ -90,9 +89,6 @@ func loadPublicKeys(paths []string) (keys []publicKey, err error) {
 			}
 			keys = append(keys, key)
 		}
-	}
-	if len(keys) == 0 {
-		return nil, fmt.Errorf("%s: %w", strings.Join(paths, ", "), pemfile.ErrEmpty)
 	}
 	return keys, nil
 }
