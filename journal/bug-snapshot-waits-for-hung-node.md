@@ -11,6 +11,7 @@ kernel accepted the request, and nginx applied the read timeout that WebSockets 
 **Fix.** `fetch` reports no upload progress, so a timeout in the library would end slow uploads. nginx can tell the two apart. It now ends a write
 if the node accepts no byte for 9 s, and the first attempt of a snapshot below 8 MB if the node is silent for 9 s after the body. A node's own
 deadline for that size is 8.5 s, and a larger body exceeds the default socket buffers. The tester's affected snapshots now succeed after 9.2 s.
+A second model tester showed that a browser's preflight still waited 150 s. It now passes to the next node after 9 s.
 
 **Cost.** The check of a snapshot against a Yjs document above 1 MiB has no overall deadline. If a healthy node needs more than 9 s, nginx avoids it for
 2 s, and the snapshot is uploaded again. A TypeScript call that is past its 30 s by then gets `timeout` instead.

@@ -103,6 +103,12 @@ test.each([20_000, 50_000_000])("a snapshot of %i bytes times out at a hung node
   expect(await site.sendRequest("PUT", RETRY_PATH, body)).toBe(200);
 });
 
+test("a browser's preflight passes from a hung node to the next", async () => {
+  const site = await startSite("hang");
+  expect(await site.sendRequest("OPTIONS", SNAPSHOT_PATH)).toBe(200);
+  expect(site.received).toEqual([{ method: "OPTIONS", path: SNAPSHOT_PATH, body: "" }]);
+});
+
 test("a slow upload does not time out", async () => {
   const site = await startSite();
   expect(await site.sendRequest("PUT", SNAPSHOT_PATH, "snapshot", DELAY_MS)).toBe(200);
