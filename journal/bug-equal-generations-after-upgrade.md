@@ -24,7 +24,13 @@ The replaced pointer moves to `TableDisplacedPointer`, where it still refuses tr
 
 **Cost of the second fix.** One read of the home shard and a repeated transfer for each affected node and ID, and one more stored pointer, in a new table of disk format 4. Each new replica from a transfer costs one more read of the store.
 
-**Open, for a deleted first document.** If the registered owner's node has the tombstone, routers repeat a request without a delay until the failover: 20 appends caused up to 6,422 requests in 0.6 s.
+**Third symptom and fix.** A model tester found that a stale route to a returned tombstone gave 410 for 11 of 20 live documents. The answer omitted a tombstone that was not newer than the route,
+so the router compared its own live record with the registered one. The answer now always has the tombstone of another group. `TestStaleRouteToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument` shows that.
+
+**Open, for a deleted first document.** A replica that missed the deletion blocks moves and repairs to its node until a disk with the tombstone returns. No fix was tried, and
+`TestReplicaThatMissedADeletionDoesNotBlockAMove` is expected to fail.
+
+If the registered owner's node has the tombstone, routers repeat a request without a delay until the failover: 20 appends caused up to 6,422 requests in 0.6 s.
 `serveOrForward` answers `deleted` for any group of the tombstone's generation. It was left so, because a router with a stale record needs that answer if the tombstone is the registered one.
 
 **Open, for a live first document.** The ID has two owners. Do not return the original disks if an earlier release has created IDs since it revived a home shard.
@@ -38,6 +44,6 @@ Keeping the replica and refusing to serve it was not built. Its record can outra
 
 **Tests.** `TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument` shows the first fix. `TestTombstoneOfAnEqualGenerationDoesNotBlockAMove`,
 `TestRegisteredGroupDisplacesAPointerOfAnEqualGeneration` and `TestHintOfAnEqualGenerationKeepsTheTombstone` fail without the second, and `TestTombstoneRefusesAGroupThatIsNotRegisteredAsLive` limits it.
-`TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion` fails if the replaced tombstone is not kept. The second fix has not been run on real processes.
+`TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion` fails if the replaced tombstone is not kept.
 `TestDocumentsOfAnEqualGenerationHaveOneOwner` and `TestRouterDelaysRetriesAtATombstoneOfAnEqualGeneration` are expected to fail.
 `TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor` fails with the attempt.

@@ -114,8 +114,9 @@ func TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor(t 
 	require.Subset(t, listNames(c.listHolders()), listNames(newer.nodes))
 }
 
-func TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion(t *testing.T) {
-	c := startClusterForShardLoss(t)
+// recreateAfterMissedDeletion is recreateWithEqualGeneration with a deleted first document, whose disks stay detached.
+// The disk of holders[2] had liveImage before the deletion.
+func (c *cluster) recreateAfterMissedDeletion() (holders []*world.Node, liveImage world.Image, mountTombstoneDisks func()) {
 	key, areas, rollBackShard := location.DocumentKey(documentID), c.listAreasWithoutShard(), c.prepareShardRollback()
 	shardHolders := c.listShardHolders(location.HomeShardKey(key))
 	var images []world.Image
@@ -124,12 +125,12 @@ func TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion(t *testing.T) {
 	}
 	c.appendEdits(areas[0], 1, "old")
 	c.RunFor(time.Minute)
-	holders := c.listHolders()
-	liveImage := holders[2].Disk.CopyImage()
+	holders = c.listHolders()
+	liveImage = holders[2].Disk.CopyImage()
 	c.requireDeletionIsFinal(areas[0])
 	c.syncDisks(holders)
 	holders[2].Crash()
-	mountTombstoneDisks := c.detachDisks(holders[:2])
+	mountTombstoneDisks = c.detachDisks(holders[:2])
 	for index, node := range shardHolders {
 		node.Crash()
 		node.Disk.RollBack(images[index])
@@ -140,6 +141,26 @@ func TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion(t *testing.T) {
 	c.RunFor(time.Minute)
 	rollBackShard()
 	c.reviveHomeShard()
+	return holders, liveImage, mountTombstoneDisks
+}
+
+func TestReplicaThatMissedADeletionDoesNotBlockAMove(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	holders, liveImage, _ := c.recreateAfterMissedDeletion()
+	holders[2].Crash()
+	holders[2].Disk.RollBack(liveImage)
+	c.restartAllNodes()
+	c.RunFor(time.Minute)
+	var symptom error
+	if failure := c.moveToNode(holders[2]); failure != nil {
+		symptom = fmt.Errorf("the move to node %q fails: %s", holders[2].Self.Name, failure.Message)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion(t *testing.T) {
+	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
+	holders, liveImage, mountTombstoneDisks := c.recreateAfterMissedDeletion()
 	mountTombstoneDisks()
 	holders[2].Crash()
 	registeredID := c.listHomeShard()[0].Record.Configuration.GroupId
@@ -198,4 +219,28 @@ func TestRouterDelaysRetriesAtATombstoneOfAnEqualGeneration(t *testing.T) {
 		symptom = fmt.Errorf("node %q refused one append %d times", owner.Self.Name, refusalCount)
 	}
 	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestStaleRouteToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument(t *testing.T) {
+	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
+	areas := c.listAreasWithoutShard()
+	c.appendEdits(areas[0], 1, "new")
+	c.RunFor(time.Minute)
+	formerOwner := c.listRankedReplicas()[0]
+	tombstone := proto.CloneOf(getFabric(formerOwner).Engine().FindRecord(key))
+	tombstone.Configuration.Deleted = true
+	tombstone.Configuration.GroupId++
+	c.requireEditsAtAllNodes("new")
+	c.moveDocument(areas[1])
+	c.RunFor(time.Minute)
+	formerOwner.Do(func() { formerOwner.Environment().Disk.Set(disk.TableForwarding.Key(key), disk.Encode(tombstone)) })
+	c.syncDisks([]*world.Node{formerOwner})
+	formerOwner.Crash()
+	formerOwner.Start()
+	c.RunFor(10 * time.Second)
+	for _, node := range c.Nodes() {
+		if node != formerOwner {
+			require.Nil(t, c.Submit(node, documentID, newAppendRequest(newAppend(2, "next"))).Error, node.Self.Name)
+		}
+	}
 }

@@ -125,6 +125,9 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 			a.dispatchRequest()
 			return
 		}
+		if response.Record.GetConfiguration().GetDeleted() {
+			record = response.Record // It may be older, if it belongs to another group.
+		}
 		a.relayResponse(response, location.Newest(record, response.Record))
 	})
 }
@@ -144,7 +147,9 @@ func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
 		ResolveRetry(a.request, response)
 	}
 	response.ForwardCount = a.forwardCount
-	if location.VersionOf(record).IsAfter(a.getFollowedVersion()) {
+	// Versions do not order two groups of one generation, and the router must see whose tombstone has answered.
+	isOtherTombstone := record.GetConfiguration().GetDeleted() && record.Configuration.GroupId != a.request.GroupId
+	if isOtherTombstone || location.VersionOf(record).IsAfter(a.getFollowedVersion()) {
 		response.Record = record
 	}
 	if found := response.Location; found != nil && found.Path[0] != a.from.Node().Site {
