@@ -221,8 +221,9 @@ export class Client extends Emitter<ClientEvents> {
     const body = new Uint8Array(data);
     const fencer = new Fencer(documentId);
     await this.runRequest(documentId, options, async (connection, { token }, signal) => {
-      const { count, isRetry } = await fencer.fetchFence(connection, token, signal);
-      let query = `seq=${seq}&fence_count=${count}&is_retry=${isRetry}`;
+      const { count } = await fencer.fetchFence(connection, token, signal);
+      // A browser may repeat a request without telling its caller, so every attempt raises the count.
+      let query = `seq=${seq}&fence_count=${count}&is_retry=true`;
       if (options.historyId) query += `&history_id=${encodeURIComponent(options.historyId)}`;
       const path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?${query}`;
       return sendHttpRequest(connection, { method: "PUT", path, token, body }, signal);

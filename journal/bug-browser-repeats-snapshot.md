@@ -1,0 +1,13 @@
+# A browser repeated a snapshot, and its first copy overwrote a later one
+
+**Found by** a model acting as an independent tester.
+
+**Symptom.** A snapshot's connection broke while a node with slow links forwarded it. The call succeeded, as did a correction for the same seq. A later read returned the first snapshot (I11).
+
+**Cause.** Chromium resends a request whose reused connection closes, and `fetch` reports nothing. The copy had `is_retry=false`, so it did not raise the fence count.
+
+**Fix.** The TypeScript library sends `is_retry=true` with every attempt of a snapshot.
+
+**Cost.** Concurrent snapshots and moves of one document fence each other and are retried. Twenty snapshots at once took 3.1 s instead of 0.13.
+
+**Test.** `sdk/typescript/test/repeated-snapshot.test.ts`.
