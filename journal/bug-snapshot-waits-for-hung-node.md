@@ -1,4 +1,4 @@
-# Behind nginx, a snapshot waited 150 s for a hung node
+# Behind nginx, a snapshot waits 150 s for a hung node (partly open)
 
 A model acting as an independent tester found this.
 
@@ -9,14 +9,11 @@ the TypeScript library exceeded its timeout of 30 s.
 kernel accepted the request, and nginx applied the read timeout that WebSockets need. TypeScript counts a pending upload above 16 KiB as progress.
 
 **Fix.** `fetch` reports no upload progress, so a timeout in the library would end slow uploads. nginx can tell the two apart. It now ends a write
-if the node accepts no byte for 9 s, and the first attempt of a snapshot below 8 MB if the node is silent for 9 s after the body. A node's own
-deadline for that size is 8.5 s, and a larger body exceeds the default socket buffers. The tester's affected snapshots now succeed after 9.2 s.
-A second model tester showed that a browser's preflight still waited 150 s. It now passes to the next node after 9 s.
+if the node accepts no byte for 9 s, and passes a browser's preflight to the next node after 9 s.
 
-**Cost.** The check of a snapshot against a Yjs document above 1 MiB has no overall deadline. If a healthy node needs more than 9 s, nginx avoids it for
-2 s, and the snapshot is uploaded again. A TypeScript call that is past its 30 s by then gets `timeout` instead.
+**Still open.** A snapshot that fits in the socket buffers, about 8 MB, and Go's `CompactYjsDocument` still wait 150 s.
 
-**Still open.** A snapshot's retry and the Go library's `CompactYjsDocument` still wait 150 s if they reach a hung node, and TypeScript's default timeout
-does not end such a retry above 16 KiB. With the short timeout, they might never succeed for a large document. A fix needs a sign of progress from the node.
+**Attempt.** 4032dc6f ended such a snapshot's first attempt after 9 s of silence. A second model tester showed that three healthy checks of large Yjs documents
+then made nginx refuse the whole site for 2.5 s, and took twice as long. That was undone. A fix needs a sign of progress from the node.
 
 **Test.** `sdk/typescript/test/load-balancer-faults.test.ts` covers a hung node, a slow upload and a slow node. Its "known issue" is expected to fail.

@@ -95,9 +95,9 @@ test.each(["GET", "HEAD", "OPTIONS"])("%s is repeated after a reset", async (met
   expect(site.received).toMatchObject([{ method }, { method }]);
 });
 
-test.each([20_000, 50_000_000])("a snapshot of %i bytes times out at a hung node", async (size) => {
+test("a large snapshot times out at a hung node", async () => {
   const site = await startSite("hang");
-  const body = "x".repeat(size);
+  const body = "x".repeat(50_000_000);
   // The status is 502 if the second server closes its connection during the upload.
   expect([502, 504]).toContain(await site.sendRequest("PUT", SNAPSHOT_PATH, body));
   expect(await site.sendRequest("PUT", RETRY_PATH, body)).toBe(200);
@@ -114,9 +114,9 @@ test("a slow upload does not time out", async () => {
   expect(await site.sendRequest("PUT", SNAPSHOT_PATH, "snapshot", DELAY_MS)).toBe(200);
 });
 
-test("the retry of a snapshot waits for a slow node", async () => {
+test.each([SNAPSHOT_PATH, RETRY_PATH])("%s waits for a slow node", async (path) => {
   const site = await startSite("delay");
-  expect(await site.sendRequest("PUT", RETRY_PATH, "snapshot")).toBe(200);
+  expect(await site.sendRequest("PUT", path, "snapshot")).toBe(200);
 });
 
 describe("known issue", () => {
@@ -125,12 +125,13 @@ describe("known issue", () => {
     (await startSite("hang")).sendRequest(method, path, body);
   beforeEach(async () => {
     statuses = await Promise.all([
+      sendToHungNode("PUT", SNAPSHOT_PATH, "snapshot"),
       sendToHungNode("PUT", RETRY_PATH, "snapshot"),
       sendToHungNode("POST", "/yjs/notes?gc=true", ""),
     ]);
     for (const status of statuses) expect(["AbortError", 504]).toContain(status);
   });
-  test.fails("a snapshot's retry and a compaction time out at a hung node", () => {
-    expect(statuses).toEqual([504, 504]);
+  test.fails("a snapshot and a compaction time out at a hung node", () => {
+    expect(statuses).toEqual([504, 504, 504]);
   });
 });
