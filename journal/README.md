@@ -138,8 +138,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Backups and restores timed out on a slow link](bug-backup-timeout-on-slow-link.md)
 - [Two differences in one transaction turned emoji into U+FFFD (partly open)](bug-batched-differences-corrupt-emoji.md)
 - [A node with a blocked event loop and contended CPUs answers after 10 s](bug-blocked-loop-answers-late.md)
+- [A browser repeated a snapshot, and its first copy overwrote a later one](bug-browser-repeats-snapshot.md)
 - [A busy page skipped its stored edits](bug-busy-page-skips-stored-edits.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bug-ca-file-variable.md)
+- [A replaced key file was not loaded](bug-changed-key-file-is-not-reloaded.md)
 - [Reads of a large Yjs document failed for as long as a job wrote to it](bug-changing-yjs-document-is-never-read.md)
 - [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
 - [Another subject could take a client ID](bug-client-id-ownership-expired.md)
@@ -159,6 +161,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The demo showed a stopped cluster as live](bug-demo-of-stopped-cluster.md)
 - [A large edit and its digest counted as retries of each other](bug-digest-matches-large-edit.md)
 - [The runbook for original disks lost quorums, and then edits](bug-disks-return-after-revival.md)
+- [A distant site could rarely read a Yjs document in which a job replaced values](bug-distant-yjs-reader-starves.md)
 - [A divided Yjs update showed half of a change](bug-divided-yjs-update.md)
 - [Three `bivane doc` commands did something other than what they reported](bug-doc-command-reports.md)
 - [Limits that were documented after a failing run (open)](bug-documented-limits.md)
@@ -166,7 +169,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit from a pagehide listener that was older than the client was lost](bug-early-pagehide-listener.md)
 - [An edit after an unpaired high surrogate damaged the next character (partly open)](bug-edit-after-unpaired-surrogate.md)
 - [An edit submitted while the page unloaded was lost](bug-edit-at-unload.md)
+- [Each edit before an emoji retained a copy of the text after it](bug-edit-before-emoji-retains-text.md)
 - [An edit without a subject was applied twice](bug-edit-without-subject-applied-twice.md)
+- [A format without effect damages an emoji in the local `Y.Doc` (open)](bug-empty-format-damages-emoji.md)
 - [An empty command shifted a home shard's replies](bug-empty-shard-command.md)
 - [An ID that 6312968 created again after a shard revival has two groups of one generation (partly open)](bug-equal-generations-after-upgrade.md)
 - [At a low limit on open files, eviction closes peer connections that are in use](bug-eviction-closes-active-connections.md)
@@ -209,6 +214,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One large client_seq made a document unreadable in TypeScript](bug-large-client-seq.md)
 - [A large first Open or Request got no answer](bug-large-open-gets-no-answer.md)
 - [A restore of large documents stalled in an idle cluster](bug-large-restore-stalls.md)
+- [Concurrent requests on large Yjs documents almost all fail (open)](bug-large-yjs-requests-collapse.md)
 - [A restarted last survivor refused `remove --lost` with advice that could not work](bug-last-survivor-wrong-advice.md)
 - [A burst of cold reads got its first bytes after 8 to 14 s](bug-late-cold-reads.md)
 - [A compaction or a Yjs update was answered after 6 to 9 s](bug-late-yjs-request.md)
@@ -217,9 +223,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Different content under one Yjs ID counted as saved (partly open)](bug-missed-id-conflicts.md)
 - [The answers to a move were not final](bug-move-answers.md)
 - [A nearly full node never reclaimed deleted data](bug-nearly-full-disk-never-reclaims.md)
+- [nginx refuses some valid document IDs (open)](bug-nginx-refuses-valid-ids.md)
+- [nginx repeated a write, and its first copy took effect later](bug-nginx-repeats-writes.md)
 - [One node without token keys turned authorization off](bug-node-without-token-keys.md)
 - [An edit from a page that never connected was reported as expired](bug-offline-edit-reported-expired.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bug-offline-reload-shows-old-draft.md)
+- [An offline replica kept a deleted document's bytes if the document had moved first](bug-offline-replica-not-erased-after-move.md)
 - [A tab with the first release erased newer stored edits](bug-old-tab-erases-stored-edits.md)
 - [An old tombstone blocked the registration of a newer document](bug-old-tombstone-blocks-registration.md)
 - [An old tombstone hid a document of a later generation](bug-old-tombstone-hides-document.md)
@@ -245,6 +254,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Concurrent cold reads through a relay never finished](bug-relayed-read-collapse.md)
 - [`remove --wait` never ended at a node of the removed site](bug-remove-wait-never-ends.md)
 - [A removed authority kept its connections](bug-removed-authority.md)
+- [A removed token key stays valid if it was the only one in its file (open)](bug-removed-token-key-stays-valid.md)
 - [The documented renewal of a certificate broke HTTPS](bug-renewal-loses-hosts.md)
 - [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
 - [A restore that was repeated after a shard revival gave a document two owners](bug-repeated-restore-gives-two-owners.md)
@@ -255,6 +265,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
 - [A restore never ended if its node owned a large document of the file](bug-restore-waits-for-own-memory.md)
 - [A checkpoint that was resumed twice acknowledged edits that were never stored](bug-resumed-checkpoint.md)
+- [The retry of a large Yjs import got a terminal 413, although it was stored](bug-retried-yjs-import-refused.md)
 - [Disks that returned after a revival gave a document two owners](bug-returned-disks-give-two-owners.md)
 - [Text in a reloaded subdocument was called saved and never stored](bug-reused-yjs-ids.md)
 - [`bivane revive` omitted documents and reported success](bug-revive-omits-documents.md)
@@ -262,6 +273,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A revived home shard never learned of the creations and moves that it had missed](bug-revived-shard-misses-documents.md)
 - [The overlay formed two rings that never merged](bug-rings-that-never-merge.md)
 - [One broken link let `remove --lost` remove a running node](bug-running-node-removed-as-lost.md)
+- [A node was `safe_to_stop` in a report that listed its co-voter as unreachable](bug-safe-to-stop-beside-unreachable-voter.md)
 - [isSaved was true while a refused edit waited in the store](bug-saved-with-waiting-stored-edit.md)
 - [A home shard's record count was too low after a crash](bug-shard-record-count.md)
 - [A short read waited for the transfers of other readers](bug-short-read-waits.md)
@@ -277,6 +289,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One invalid edit kept a snapshot's content from connected clients](bug-snapshot-content-misses-clients.md)
 - [A small snapshot was refused only after 5.7 s](bug-snapshot-refused-late.md)
 - [A token with only `snapshot` appended edits](bug-snapshot-token-appends.md)
+- [Behind nginx, a snapshot waits 150 s for a hung node (partly open)](bug-snapshot-waits-for-hung-node.md)
 - [A stalled upload blocked the next restore](bug-stalled-restore-upload.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bug-status-after-rollbacks.md)
 - [A stopping node delayed creations at other sites](bug-stop-delays-creations.md)
@@ -285,6 +298,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A stored edit was sent as the next user's](bug-stored-edit-sent-as-next-user.md)
 - [Stored edits were never sent](bug-stored-edits-never-sent.md)
 - [Stored edits were overtaken or reordered](bug-stored-edits-reordered.md)
+- [Stored edits waited after an outage of the token backend](bug-stored-edits-wait-after-token-outage.md)
 - [A provider applies half of a change that the document already stores (open)](bug-stored-half-of-yjs-change.md)
 - [A reload with offline edits deleted saved content](bug-stored-yjs-updates-before-history.md)
 - [Stored typing was never sent between an undone paste and a paste that does not fit](bug-stored-yjs-updates-behind-undone-paste.md)
@@ -314,4 +328,5 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A tab's stored Yjs edit waited behind another tab's refused paste](bug-yjs-queue-waits-behind-other-tab.md)
 - [A Yjs queue of the first release deleted saved text after a restore](bug-yjs-queue-without-metadata.md)
 - [A read of a large Yjs document was silent for over 5 s](bug-yjs-read-waits-for-erasure.md)
+- [One Yjs snapshot takes a node above `memory_mb` (open)](bug-yjs-snapshot-exceeds-memory.md)
 - [After a revival, a node stored half of a y-websocket change](bug-yjs-update-stored-in-another-history.md)
