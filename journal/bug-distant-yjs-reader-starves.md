@@ -11,4 +11,6 @@ then gone. As before, the answer may hold edits that arrived during the read. In
 
 **Cost.** None is added. Such a read may still make three attempts, and up to 1.3 s passed between two answers, including the script's pause of 0.3 s.
 
-**Test.** `TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion`.
+**Still open.** An explicit compaction must still win the race, and 67 of 86 failed in New York. No fix was tried.
+
+**Tests.** `TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion`. `TestCompactionSucceedsBesideConcurrentSnapshots` is expected to fail.

@@ -6,9 +6,10 @@
 
 **Cause.** A snapshot also replaces the large edit with its added content, but only the attempt that appended the edit raised the snapshot's `seq`. So the owner counted a retry's content twice.
 
-**Fix.** A snapshot that adds nothing also replaces the next edit, if that is large and the snapshot contains all of it. A retry whose own append is too large checks the document
+**Fix.** A snapshot that adds nothing also replaces the next edit, if that is large, the snapshot contains all of it, and the document has no room for both.
+Without the last condition, a second model tester saw ordinary snapshots take another writer's seq. A retry whose own append is too large checks the document
 once more, because the earlier append may have been committed after its read. The tester's script now gets 200 with seq 2 (one run).
 
 **Cost.** A retry that really is too large reads the document twice.
 
-**Tests.** `TestRetriedLargeImportIsStoredOnce` and `TestRetriedImportIsNotRefusedForTheLateAppendOfAnEarlierAttempt`.
+**Tests.** `TestRetriedLargeImportIsStoredOnce`, `TestSnapshotThatFitsDoesNotReplaceAnotherWritersEdit` and `TestRetriedImportIsNotRefusedForTheLateAppendOfAnEarlierAttempt`.

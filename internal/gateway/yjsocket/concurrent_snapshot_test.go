@@ -1,18 +1,23 @@
 package yjsocket_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func TestRetriedLargeImportIsStoredOnce(t *testing.T) {
-	f, imported := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", 5<<20))
+	f, imported := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", protocol.MaxDocumentBytes/2+1))
 	f.postEdits(emptyUpdate)
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		if request.GetSnapshot() == nil {
@@ -30,29 +35,54 @@ func TestRetriedLargeImportIsStoredOnce(t *testing.T) {
 	require.Equal(t, len(imported), len(f.readStoredText()))
 }
 
+func TestSnapshotThatFitsDoesNotReplaceAnotherWritersEdit(t *testing.T) {
+	f, edit := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", 1<<20))
+	f.postEdits(emptyUpdate, edit)
+	const path = "/v1/docs/notes/snapshot?seq=1"
+	require.JSONEq(t, `{"seq":1}`, f.sendRequest(http.MethodPut, path, edit, http.StatusOK))
+	f.sendRequest(http.MethodPut, path, mergeUpdates(edit, encodeInsertion(2, 0, "added")), http.StatusOK)
+	require.Contains(t, f.readStoredText(), "added")
+}
+
+func startFixtureWithConcurrentSnapshots(t *testing.T, snapshotSeq uint64) *fixture {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(secretEdits...)
+	f.service.AddFlags(documentID, wire.FlagYjs)
+	client := 10
+	// Each compaction loses to another snapshot, and a new deletion makes the next one necessary.
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetSnapshot().GetSource() == nil {
+			done(execute())
+			return
+		}
+		client++
+		edit := mergeUpdates(encodeInsertion(client, 0, "ab"), encodeDeletion(client, 0, 1))
+		change := &wire.Append{ClientId: "job", FirstClientSeq: uint64(client - 10), Edits: [][]byte{edit}}
+		snapshot := &wire.Snapshot{Seq: snapshotSeq, Data: compactUpdates(secretEdits[:snapshotSeq])}
+		go f.service.Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: change}}, func(*wire.Response) {
+			go f.service.Submit(documentID, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, func(*wire.Response) {
+				done(execute())
+			})
+		})
+	})
+	return f
+}
+
+// journal/bug-distant-yjs-reader-starves.md
+func TestCompactionSucceedsBesideConcurrentSnapshots(t *testing.T) {
+	handler := newRequestHandler(capacitytest.NewLoop(), startFixtureWithConcurrentSnapshots(t, 2).service)
+	var symptom error
+	if _, failure := handler.CompactDocument(t.Context(), httpapi.Target{DocumentID: documentID}); failure != nil {
+		require.ErrorContains(t, failure, "another snapshot was written")
+		symptom = fmt.Errorf("the compaction fails: %w", failure)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
 func TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion(t *testing.T) {
 	for snapshotSeq, expectedStatus := range map[uint64]int{1: http.StatusServiceUnavailable, 2: http.StatusOK} {
 		t.Run(http.StatusText(expectedStatus), func(t *testing.T) {
-			f := startFixture(t, gateway.Config{})
-			f.postEdits(secretEdits...)
-			f.service.AddFlags(documentID, wire.FlagYjs)
-			client := 10
-			// Each compaction loses to another snapshot, and a new deletion makes the next one necessary.
-			f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-				if request.GetSnapshot().GetSource() == nil {
-					done(execute())
-					return
-				}
-				client++
-				edit := mergeUpdates(encodeInsertion(client, 0, "ab"), encodeDeletion(client, 0, 1))
-				change := &wire.Append{ClientId: "job", FirstClientSeq: uint64(client - 10), Edits: [][]byte{edit}}
-				snapshot := &wire.Snapshot{Seq: snapshotSeq, Data: compactUpdates(secretEdits[:snapshotSeq])}
-				go f.service.Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: change}}, func(*wire.Response) {
-					go f.service.Submit(documentID, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, func(*wire.Response) {
-						done(execute())
-					})
-				})
-			})
+			f := startFixtureWithConcurrentSnapshots(t, snapshotSeq)
 			f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, expectedStatus)
 			require.Equal(t, expectedStatus != http.StatusOK, strings.Contains(f.readStoredText(), "secret"))
 		})
@@ -60,7 +90,7 @@ func TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion(t *testing.T
 }
 
 func TestRetriedImportIsNotRefusedForTheLateAppendOfAnEarlierAttempt(t *testing.T) {
-	f, imported := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", 5<<20))
+	f, imported := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", protocol.MaxDocumentBytes/2+1))
 	f.postEdits(emptyUpdate)
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		response := execute() // An executed append represents the equal one of the earlier attempt.
