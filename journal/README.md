@@ -203,6 +203,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node without memory discards the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-without-memory.md)
 - [A held y-websocket change was discarded during an outage](bug-held-yjs-update-lost-in-outage.md)
 - [An idle HTTP client was told to start again](bug-idle-http-client-gets-gap.md)
+- [An incomplete upload keeps the owner's memory for a minute (open)](bug-incomplete-payload-keeps-memory.md)
 - [A report drew an infinite latency as 10 or 100 ms](bug-infinite-latency-in-chart.md)
 - [No `init` succeeded after the arbiter had lost its disk](bug-init-after-arbiter-disk-loss.md)
 - [`init` could place the home shards on a part of the ring](bug-init-on-partial-ring.md)

@@ -10,4 +10,7 @@
 
 **Cost.** Concurrent snapshots and moves of one document fence each other and are retried. Twenty snapshots at once took 3.1 s instead of 0.13.
 
-**Test.** `sdk/typescript/test/repeated-snapshot.test.ts`.
+**Still open.** A second model tester showed that periodic snapshots starve any snapshot or manual move that takes longer than their period. With a period of 2 s, 1 MB at 4 Mbit/s timed out, and
+with 250 ms, moves did. The fix was kept, because the old bug lost an acknowledged snapshot. Raising the count only for an overwrite of the same seq was not tried.
+
+**Test.** `sdk/typescript/test/repeated-snapshot.test.ts`. Its "the slower snapshot succeeds" is expected to fail.

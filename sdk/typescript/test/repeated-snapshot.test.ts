@@ -1,4 +1,4 @@
-import { expect, onTestFinished, test, vi } from "vitest";
+import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 
 const getCluster = useCluster();
@@ -21,4 +21,29 @@ test("concurrent snapshots of one document all succeed", async () => {
   await client.open("shared").append(Buffer.from("edit"));
   const writeSnapshot = () => client.writeSnapshot("shared", 1, Buffer.from("snapshot"));
   await expect(Promise.all(Array.from({ length: 5 }, writeSnapshot))).resolves.toHaveLength(5);
+});
+
+// journal/bug-browser-repeats-snapshot.md
+describe("another client writes a snapshot during each upload", () => {
+  let hasSucceeded: boolean;
+  beforeEach(async () => {
+    const sites = selectSite(getCluster());
+    const [slowClient, fastClient] = [createClient({ sites }), createClient({ sites })];
+    const session = fastClient.open("busy");
+    for (const edit of ["a", "b"]) await session.append(Buffer.from(edit));
+    const [originalFetch, controller, statuses] = [fetch, new AbortController(), [] as number[]];
+    const fetchSpy = vi.spyOn(globalThis, "fetch").mockImplementation(async (url, options) => {
+      if (!new Request(url).url.includes("seq=2")) return originalFetch(url, options);
+      await fastClient.writeSnapshot("busy", 1, Buffer.from("a"));
+      const response = await originalFetch(url, options);
+      if (statuses.push(response.status) === 4) controller.abort();
+      return response;
+    });
+    const { signal } = controller;
+    await Promise.allSettled([slowClient.writeSnapshot("busy", 2, Buffer.from("ab"), { signal })]);
+    fetchSpy.mockRestore();
+    expect([200, 503]).toContain(statuses.at(-1));
+    hasSucceeded = statuses.includes(200);
+  });
+  test.fails("the slower snapshot succeeds", () => expect(hasSucceeded).toBe(true));
 });
