@@ -11,7 +11,9 @@ as a compaction of the restored content. It also ignored later edits, and did no
 it, later edits are accepted, because clients of a lost document return at once, but the restored prefix must still be read back.
 A document that was compacted before that is reported as written and not verified.
 
-**Cost.** The command exits with status 1 for a document that a client compacts within the moment before it is read back, or
-that a client edits while the last part is retried after a lost reply.
+**Cost.** The command exits with status 1 for a document that a client compacts within the moment before it is read back.
+
+**Still open.** A first restore reports "restored earlier" for a document that a client edits while the last part is retried after a lost reply. Another model tester saw that
+in 2 of 32 restores with a paused node. The owner does not record which command wrote a part. No fix was tried, and `TestFirstRestoreAcceptsEditsAfterItsOwnRetriedPart` is expected to fail.
 
 **Tests.** `TestRepeatedRestoreNamesEachDocumentThatHasChanged`, `TestRestoreDoesNotCountADocumentThatItCouldNotReadBack`.

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/operations/backup/archive"
 )
@@ -132,4 +134,28 @@ func TestBackupIsIncompleteWhileTheHomeShardsMayLackDocuments(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, summary.DocumentCount)
 	require.Equal(t, []string{"documents may be missing, because a node is down"}, summary.Failures)
+}
+
+// journal/bug-restore-verifies-other-content.md
+func TestFirstRestoreAcceptsEditsAfterItsOwnRetriedPart(t *testing.T) {
+	servePage := servePages(func() uint64 { return 1 })
+	file, attemptCount := writeFile(t, newFakeCluster(link.WireVersion, servePage)), 0
+	target := newFakeCluster(link.WireVersion, func(request *wire.Request) *wire.Response {
+		response := servePage(request)
+		response.Page.Seq++
+		if part := request.GetRestore(); part != nil && part.PartIndex == part.PartCount-1 {
+			if attemptCount++; attemptCount == 1 {
+				return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the reply was lost")
+			}
+			response.IsPartRepeated = true
+		}
+		return response
+	})
+	require.NoError(t, target.RestoreBackup(t.Context(), file, RestoreOptions{}))
+	var symptom error
+	for _, failure := range target.ListFailures() {
+		require.Contains(t, failure, "restored earlier")
+		symptom = errors.New(failure)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
