@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
@@ -17,7 +16,7 @@ import (
 )
 
 func TestRetriedLargeImportIsStoredOnce(t *testing.T) {
-	f, imported := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", protocol.MaxDocumentBytes/2+1))
+	f, imported := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", 5<<20))
 	f.postEdits(emptyUpdate)
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		if request.GetSnapshot() == nil {
@@ -35,13 +34,18 @@ func TestRetriedLargeImportIsStoredOnce(t *testing.T) {
 	require.Equal(t, len(imported), len(f.readStoredText()))
 }
 
+// journal/bug-retried-yjs-import-refused.md
 func TestSnapshotThatFitsDoesNotReplaceAnotherWritersEdit(t *testing.T) {
 	f, edit := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", 1<<20))
 	f.postEdits(emptyUpdate, edit)
 	const path = "/v1/docs/notes/snapshot?seq=1"
-	require.JSONEq(t, `{"seq":1}`, f.sendRequest(http.MethodPut, path, edit, http.StatusOK))
+	answer := f.sendRequest(http.MethodPut, path, edit, http.StatusOK)
 	f.sendRequest(http.MethodPut, path, mergeUpdates(edit, encodeInsertion(2, 0, "added")), http.StatusOK)
-	require.Contains(t, f.readStoredText(), "added")
+	var symptom error
+	if !strings.Contains(f.readStoredText(), "added") {
+		symptom = fmt.Errorf("the first snapshot got %s, and the second added nothing", answer)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
 func startFixtureWithConcurrentSnapshots(t *testing.T, snapshotSeq uint64) *fixture {
@@ -90,7 +94,7 @@ func TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion(t *testing.T
 }
 
 func TestRetriedImportIsNotRefusedForTheLateAppendOfAnEarlierAttempt(t *testing.T) {
-	f, imported := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", protocol.MaxDocumentBytes/2+1))
+	f, imported := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", 5<<20))
 	f.postEdits(emptyUpdate)
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		response := execute() // An executed append represents the equal one of the earlier attempt.

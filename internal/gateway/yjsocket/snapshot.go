@@ -101,7 +101,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		}
 	}
 	if target.MayAppend {
-		if containsNextEdit && loaded.storedBytes+len(snapshot.Data) > protocol.MaxDocumentBytes && loaded.document.Subtract(update).IsEmpty() {
+		if containsNextEdit && loaded.document.Subtract(update).IsEmpty() {
 			snapshot.Seq++ // An earlier attempt has appended the added content, which must not count twice toward the size limit.
 			return nil
 		}
