@@ -24,3 +24,5 @@ Each has a test that is expected to fail.
 
 - `under_replicated_splits` is too low, and can be 0, although `unreachable_nodes` is right: `TestStatusCountsSplitsOfSilentlyFailedNode`.
 - `status --site` queries no other site, so it can still show `safe_to_stop`: `TestSiteStatusDetectsSilentlyFailedCoVoter`.
+
+A second model tester saw `safe_to_stop` for 1.1 s beside a co-voter that was `stopping`. No fix was tried, and `TestCoVoterOfStoppingNodeIsNotSafeToStop` is expected to fail.
