@@ -2347,10 +2347,12 @@ func (x *DocumentPart) GetExpiredRequestSeq() uint64 {
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies the content, so that repeating a part has no effect.
-	RestoreId     uint64        `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	PartIndex     uint32        `protobuf:"varint,2,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
-	PartCount     uint32        `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	Part          *DocumentPart `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
+	RestoreId uint64        `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	PartIndex uint32        `protobuf:"varint,2,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount uint32        `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	Part      *DocumentPart `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
+	// Random for each run of the command, so that the owner recognizes a retry. 0 matches no run.
+	RunId         uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2413,6 +2415,13 @@ func (x *Restore) GetPart() *DocumentPart {
 	return nil
 }
 
+func (x *Restore) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
 // Response answers a Request.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2463,7 +2472,7 @@ type Response struct {
 	ExpiredRequestSeq uint64           `protobuf:"varint,58,opt,name=expired_request_seq,json=expiredRequestSeq,proto3" json:"expired_request_seq,omitempty"`
 	// For Backup: the position after these windows. Wire format 2 does not set it.
 	NextBackup *Backup `protobuf:"bytes,65,opt,name=next_backup,json=nextBackup,proto3" json:"next_backup,omitempty"`
-	// For Restore: an earlier request has written the part.
+	// For Restore: the part was written already, and another run wrote the document's latest part.
 	IsPartRepeated bool `protobuf:"varint,59,opt,name=is_part_repeated,json=isPartRepeated,proto3" json:"is_part_repeated,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3539,7 +3548,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x05flags\x18\x14 \x01(\rR\x05flags\x12\x1f\n" +
 	"\vexpired_seq\x18\x15 \x01(\x04R\n" +
 	"expiredSeq\x12.\n" +
-	"\x13expired_request_seq\x18\x16 \x01(\x04R\x11expiredRequestSeq\"\x98\x01\n" +
+	"\x13expired_request_seq\x18\x16 \x01(\x04R\x11expiredRequestSeq\"\xaf\x01\n" +
 	"\aRestore\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
@@ -3547,7 +3556,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
-	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\"\xb6\b\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
+	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xb6\b\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
