@@ -6,11 +6,12 @@
 
 **Cause.** The receipt of an edit above 128 KiB is the hash of its digest, which is also the receipt of an edit with those 8 bytes.
 
-**Fix.** If a retry or its original is large, the owner also compares their sizes.
+**Fix.** The receipt of a large edit is its digest, and that of an 8-byte edit is its inverted hash, so neither matches the other.
+Receipts of earlier releases still match. For those, the owner also compares the sizes if a retry or its original is large.
 
 **Cost.** One read of the log for each retry of a large edit.
 
-**Still open.** The size comes from the applied log. So it is not compared before the original is applied, after a snapshot has replaced it, or for the edits that an alias shares.
-After a snapshot both edits leave the same receipt, so a complete fix needs another format of windows and backups.
+**Still open.** The size comes from the applied log. So it is not compared after a snapshot has replaced the original, or for the edits that an alias shares.
+After a snapshot, 6312968's receipt is all that remains of either edit, and it is the same for both, so no fix is possible.
 
-**Test.** `TestLargeEditAndItsDigestAreNotRetriesOfEachOther` in `internal/node/fabric`. `TestDigestIsNotARetryOfACompactedLargeEdit` is expected to fail.
+**Test.** `TestLargeEditAndItsDigestAreNotRetriesOfEachOther` in `internal/node/fabric`. The last step of `TestLargeEditIsNotARetryOfADigestWithAReceiptOfDiskFormat3` is expected to fail.

@@ -118,7 +118,7 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 		s.pipeline.getLastBatch().detachLargeEdit(arrival.partIndexes)
 		edit = command.Edits[0]
 	}
-	s.clients.recordAccepted(author, edit)
+	s.clients.recordAccepted(author, edit, isLargeEdit(data))
 	return edit.Seq, nil
 }
 
@@ -144,8 +144,7 @@ func findRetriedSeq(author *client, clientSeq uint64, data []byte) (uint64, *wir
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
 			"client_seq %d was applied, and the document can no longer compare the request with that edit", clientSeq)
 	}
-	// A restore and disk format 2 store a large edit whole.
-	if !first.matchesData(getLoggedData(data)) && !first.matchesData(data) {
+	if !first.matchesData(data) {
 		return 0, newReusedError(clientSeq)
 	}
 	return first.seq, nil

@@ -102,9 +102,9 @@ func (t *clientTable) activateClient(changed *client) {
 	}
 }
 
-func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
+func (t *clientTable) recordAccepted(author *client, edit *wire.Edit, isLarge bool) {
 	t.activateClient(author)
-	author.receipts = append(author.receipts, receipt{edit.Seq, xxhash.Sum64(edit.Data)})
+	author.receipts = append(author.receipts, receipt{edit.Seq, hashLoggedData(edit.Data, isLarge)})
 	author.acceptedCount++
 	if author.subject == "" && edit.Subject != "" {
 		author.sharedClientSeq, author.isSharedUnknown = author.acceptedClientSeq, false
@@ -112,14 +112,14 @@ func (t *clientTable) recordAccepted(author *client, edit *wire.Edit) {
 	author.subject, author.acceptedClientSeq = edit.Subject, edit.ClientSeq
 }
 
-func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable bool) {
+func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable, isLarge bool) {
 	author := t.findClient(edit.ClientId)
 	isStart, previousBytes := author.appliedClientSeq == 0, author.getPermanentBytes()
 	if edit.ClientSeq != author.appliedClientSeq+1 && (!isStart || !t.canStartAnywhere(author.id)) {
 		panic(fmt.Sprintf("edit %d has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq))
 	}
 	if author.acceptedCount == 0 {
-		t.recordAccepted(author, edit)
+		t.recordAccepted(author, edit, isLarge)
 	}
 	author.acceptedCount--
 	author.appliedClientSeq, author.appliedSubject = edit.ClientSeq, edit.Subject
@@ -204,4 +204,8 @@ func (c *client) findReceipt(clientSeq uint64) (receipt, bool) {
 	return found, found.hash != 0
 }
 
-func (r receipt) matchesData(data []byte) bool { return r.hash == xxhash.Sum64(data) }
+// matchesData also accepts the plain hash of the logged data, which disk format 3 and a rebuilt window have.
+func (r receipt) matchesData(data []byte) bool {
+	logged := getLoggedData(data)
+	return r.hash == hashLoggedData(logged, isLargeEdit(data)) || r.hash == xxhash.Sum64(logged)
+}

@@ -32,6 +32,21 @@ func getLoggedData(data []byte) []byte {
 	return data
 }
 
+// hashLoggedData returns the hash for an edit's receipt. A large edit has the same one whether it is logged as its
+// digest or, as by a restore and in disk format 2, whole. The hash of a small edit with a digest's size is
+// inverted, because it would otherwise match a large edit as a receipt of disk format 3.
+func hashLoggedData(logged []byte, isDigest bool) uint64 {
+	const digestBytes = 8
+	switch {
+	case isDigest:
+		return binary.BigEndian.Uint64(logged)
+	case len(logged) == digestBytes:
+		return ^xxhash.Sum64(logged)
+	default:
+		return xxhash.Sum64(logged)
+	}
+}
+
 func getEditBytes(command *wire.DocumentCommand, edit *wire.Edit) uint64 {
 	if command.LargeEdit != nil {
 		return command.LargeEdit.SizeBytes
@@ -39,8 +54,8 @@ func getEditBytes(command *wire.DocumentCommand, edit *wire.Edit) uint64 {
 	return uint64(len(edit.Data))
 }
 
-// hasOtherSize distinguishes a large edit from a small one that equals its digest, which has the same receipt. It reports
-// false if neither data nor the edit seq is large, or if that edit is not in the applied log.
+// hasOtherSize distinguishes a large edit from a small one that equals its digest, which has the same receipt in disk
+// format 3. It reports false if neither data nor the edit seq is large, or if that edit is not in the applied log.
 func (s *Split) hasOtherSize(seq uint64, data []byte) bool {
 	hasSeq := func(large *wire.LargeEdit) bool { return large.Seq == seq }
 	if seq <= s.state.SnapshotSeq || seq > s.state.Seq || !isLargeEdit(data) && !slices.ContainsFunc(s.state.LargeEdits, hasSeq) {

@@ -130,7 +130,7 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 		s.state.EditBytes += getEditBytes(command, edit)
 		// A restored window may already include the edit.
 		if command.Restore == nil || s.clients.prepareRestoredEdit(edit) {
-			s.clients.recordApplied(edit, isEditExpirable(command, index))
+			s.clients.recordApplied(edit, isEditExpirable(command, index), command.LargeEdit != nil)
 		}
 	}
 	if command.Snapshot != nil {

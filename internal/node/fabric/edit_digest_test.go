@@ -18,25 +18,41 @@ func createLargeEditAndDigest() (large, digest string) {
 	return large, string(binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(large)))
 }
 
+func (c *cluster) compactEdits(t *testing.T, seq uint64) {
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: seq}}}).Error)
+}
+
 func TestLargeEditAndItsDigestAreNotRetriesOfEachOther(t *testing.T) {
 	large, digest := createLargeEditAndDigest()
 	c := newCluster(t)
 	c.appendEdits(0, 1, large)
 	c.appendEdits(0, 2, digest)
-	for index, edits := range []struct{ stored, other string }{{large, digest}, {digest, large}} {
-		clientSeq := uint64(index + 1)
-		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, c.submitAppend(0, newAppend(clientSeq, edits.other)).Error.GetCode())
-		require.Equal(t, clientSeq, c.appendEdits(0, clientSeq, edits.stored)[0].FirstSeq)
+	checkRetries := func() {
+		for index, edits := range []struct{ stored, other string }{{large, digest}, {digest, large}} {
+			clientSeq := uint64(index + 1)
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, c.submitAppend(0, newAppend(clientSeq, edits.other)).Error.GetCode())
+			require.Equal(t, clientSeq, c.appendEdits(0, clientSeq, edits.stored)[0].FirstSeq)
+		}
 	}
+	checkRetries()
+	c.compactEdits(t, 2)
+	checkRetries()
 }
 
-func TestDigestIsNotARetryOfACompactedLargeEdit(t *testing.T) {
+func TestRetryMatchesALargeEditWithAReceiptOfDiskFormat3(t *testing.T) {
 	large, digest := createLargeEditAndDigest()
-	c := newCluster(t)
-	c.appendEdits(0, 1, large)
-	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1}}}).Error)
+	c := restoreEditWithReceipt(t, large, xxhash.Sum64String(digest))
+	require.EqualValues(t, 1, c.appendEdits(0, 1, large)[0].FirstSeq)
+}
+
+func TestLargeEditIsNotARetryOfADigestWithAReceiptOfDiskFormat3(t *testing.T) {
+	large, digest := createLargeEditAndDigest()
+	c := restoreEditWithReceipt(t, digest, xxhash.Sum64String(digest))
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, c.submitAppend(0, newAppend(1, large)).Error.GetCode())
+	c.compactEdits(t, 1)
+	require.EqualValues(t, 1, c.appendEdits(0, 1, digest)[0].FirstSeq)
 	var symptom error
-	if c.submitAppend(0, newAppend(1, digest)).Error == nil {
+	if c.submitAppend(0, newAppend(1, large)).Error == nil {
 		symptom = errors.New("client_seq 1 was acknowledged again with other bytes")
 	}
 	knownbug.ExpectFailure(t, symptom)

@@ -49,13 +49,19 @@ func TestLargeEditsReachTheReplicasInPacedParts(t *testing.T) {
 	}
 }
 
-func TestRetryMatchesALargeEditThatIsStoredWhole(t *testing.T) {
-	c, data := newCluster(t), makeLargeSnapshot(0, 1).Data[:1<<20]
+func restoreEditWithReceipt(t *testing.T, data string, hash uint64) *cluster {
+	c := newCluster(t)
 	part := &wire.DocumentPart{
-		Clients: []*wire.ClientHistory{{ClientId: "writer", LastClientSeq: 1, Seqs: []uint64{1}, Hashes: []uint64{xxhash.Sum64(data)}}},
-		Edits:   []*wire.Edit{{Seq: 1, ClientId: "writer", ClientSeq: 1, Data: data}},
+		Clients: []*wire.ClientHistory{{ClientId: "writer", LastClientSeq: 1, Seqs: []uint64{1}, Hashes: []uint64{hash}}},
+		Edits:   []*wire.Edit{{Seq: 1, ClientId: "writer", ClientSeq: 1, Data: []byte(data)}},
 	}
 	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: &wire.Restore{RestoreId: 1, PartCount: 1, Part: part}}}).Error)
+	return c
+}
+
+func TestRetryMatchesALargeEditThatIsStoredWhole(t *testing.T) {
+	data := makeLargeSnapshot(0, 1).Data[:1<<20]
+	c := restoreEditWithReceipt(t, string(data), xxhash.Sum64(data))
 	require.EqualValues(t, 1, c.appendEdits(0, 1, string(data))[0].FirstSeq)
 }
 
