@@ -16,20 +16,18 @@ Yjs turns the halves of a divided surrogate pair into U+FFFD. To allow for that,
 ## Fix
 
 They compare each code unit, and accept a difference only between a surrogate and U+FFFD.
+Go's JSON decoder also turns an unpaired surrogate into U+FFFD, so a node reads those of an embed or a format from the escapes.
 
 ## Cost
 
-None.
+A node scans a compared JSON string twice if it has U+FFFD.
 
 ## Still open
 
-Both cases need a reused `clientID` and otherwise equal content.
-
-- A subdocument with `meta` equals one without. The earlier, strict comparison [refused valid edits](bug-false-id-conflict-for-yrs-content.md) to content from yrs, which drops `meta`.
-- For a node, JSON values such as embeds are equal if they differ only in an unpaired surrogate, which Go's JSON decoder turns into U+FFFD. The provider reports
-  that conflict. The earlier comparison of bytes found it too; a fix needs a JSON string decoder of our own, and none was tried.
+With a reused `clientID` and otherwise equal content, a subdocument with `meta` equals one without.
+The earlier, strict comparison [refused valid edits](bug-false-id-conflict-for-yrs-content.md) to content from yrs, which drops `meta`.
 
 ## Test
 
-`TestHasConflict` in `internal/format/yjs`, and "the texts … under one ID conflict" in `sdk/typescript/test/yjs-content-equality.test.ts`.
-`TestHasConflictFindsSmallDifferences` has the open cases, and is expected to fail.
+`TestHasConflict` and `TestHasConflictComparesDecodedValues` in `internal/format/yjs`, and "the texts … under one ID conflict" in `sdk/typescript/test/yjs-content-equality.test.ts`.
+`TestHasConflictFindsSmallDifferences` has the open case, and is expected to fail.

@@ -104,6 +104,9 @@ func TestHasConflictComparesDecodedValues(t *testing.T) {
 			{encode(`{"a":[1,{}],"b":"é"}`), encode(`{"b": "\u00e9", "a": [1.0, {}]}`)},
 			{encode(`{"a":[1,{}],"b":"e"}`)}, {encode(`{"a":[{},1],"b":"é"}`)},
 			{encode("null"), encode("1e999")}, {encode("true")}, {encode("false")},
+			{encode(`"\ud83d"`), encode(` "\uD83D"`)}, {encode(`"\ud83e"`)}, {encode(`"\ude00"`)}, {encode(`"\ufffd"`), encode("\"\ufffd\"")},
+			{encode(`"\ud83d\ufffd"`)}, {encode(`"\ufffd\ud83d"`)}, {encode(`{"\ud83d":1}`)}, {encode(`{"\ud83e":1}`)},
+			{encode(`[1,"\ud83d\ud83d\ude00\\ud83d"]`), encode(`[1, "\ud83d😀\u005cud83d"]`)},
 		},
 		kindJSON:   {{encode(2, "undefined", "10"), encode(2, "undefined", "1e1")}, {encode(2, "undefined", "1")}, {encode(1, "null")}},
 		kindFormat: {{encode("a", "1"), encode("a", "1.0")}, {encode("a", "2")}, {encode("b", "1")}},
@@ -138,25 +141,16 @@ func TestHasConflictComparesDecodedValues(t *testing.T) {
 }
 
 func TestHasConflictFindsSmallDifferences(t *testing.T) {
-	encode := yjstest.Encode
-	cases := map[string]struct {
-		kind          contentKind
-		stored, added []byte
-	}{
-		"subdocument without meta":       {kindDocument, encode("a", byte(tagObject), 1, "meta", byte(tagTrue)), encode("a", byte(tagObject), 0)},
-		"unpaired surrogate in an embed": {kindEmbed, encode(`"\ud83d"`), encode(`"\ud83e"`)},
+	encodeSubdocument := func(options ...any) []byte {
+		return yjstest.Encode(1, 1, 1, 0, byte(kindDocument), 1, "root", "a", byte(tagObject), yjstest.Encode(options...), 0)
 	}
-	for name, c := range cases {
-		t.Run(name, func(t *testing.T) {
-			var document Document
-			document.Apply(ParseValidUpdate(encode(1, 1, 1, 0, byte(c.kind), 1, "root", c.stored, 0)))
-			update, err := ParseClientSequence(encode(1, 1, 1, 0, byte(c.kind), 1, "root", c.added, 0))
-			require.NoError(t, err)
-			var symptom error
-			if !document.HasConflict(update) {
-				symptom = errors.New("HasConflict is false for different content under one ID")
-			}
-			knownbug.ExpectFailure(t, symptom)
-		})
+	var document Document
+	document.Apply(ParseValidUpdate(encodeSubdocument(1, "meta", byte(tagTrue))))
+	update, err := ParseClientSequence(encodeSubdocument(0))
+	require.NoError(t, err)
+	var symptom error
+	if !document.HasConflict(update) {
+		symptom = errors.New("HasConflict is false for a subdocument with and without meta")
 	}
+	knownbug.ExpectFailure(t, symptom)
 }

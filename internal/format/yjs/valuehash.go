@@ -6,6 +6,10 @@ import (
 	"encoding/json"
 	"hash/maphash"
 	"math"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
 )
 
 // valueHash is equal for all encodings of one JavaScript value. Encoders differ in the order of an object's
@@ -93,14 +97,21 @@ func (d *decoder) hashFields() map[valueHash]valueHash {
 	return fields
 }
 
+type jsonTokens struct {
+	*json.Decoder
+	source []byte
+}
+
 // hashJSON reads one string that is valid JSON or "undefined".
 func (d *decoder) hashJSON() valueHash {
-	tokens := json.NewDecoder(bytes.NewReader(d.readBytes()))
+	source := d.readBytes()
+	tokens := jsonTokens{json.NewDecoder(bytes.NewReader(source)), source}
 	tokens.UseNumber()
 	return hashJSONValue(tokens)
 }
 
-func hashJSONValue(tokens *json.Decoder) valueHash {
+func hashJSONValue(tokens jsonTokens) valueHash {
+	start := tokens.InputOffset()
 	token, err := tokens.Token()
 	if err != nil {
 		return hashConstant(tagUndefined)
@@ -111,7 +122,7 @@ func hashJSONValue(tokens *json.Decoder) valueHash {
 		_, _ = tokens.Token() // Valid JSON has the closing delimiter.
 		return hash
 	case string:
-		return hashString(value)
+		return hashJSONString(value, tokens.source[start:tokens.InputOffset()])
 	case json.Number:
 		// JSON.stringify writes null for a number that has overflowed.
 		if number, err := value.Float64(); err == nil {
@@ -126,7 +137,38 @@ func hashJSONValue(tokens *json.Decoder) valueHash {
 	return hashConstant(tagNull)
 }
 
-func hashJSONElements(tokens *json.Decoder, opening json.Delim) valueHash {
+// hashJSONString also hashes what each U+FFFD of value was in the valid literal: itself, or an unpaired surrogate.
+func hashJSONString(value string, literal []byte) valueHash {
+	hash := hashString(value)
+	if !strings.ContainsRune(value, utf8.RuneError) {
+		return hash
+	}
+	for len(literal) > 0 {
+		character, rest := cutJSONCharacter(literal)
+		if next, restAfterPair := cutJSONCharacter(rest); utf16.DecodeRune(character, next) != utf8.RuneError {
+			rest = restAfterPair
+		} else if character == utf8.RuneError || utf16.IsSurrogate(character) {
+			hash = hashTagged(tagString, hash, valueHash(character))
+		}
+		literal = rest
+	}
+	return hash
+}
+
+// cutJSONCharacter removes the first character or escape of literal. An escape without digits yields a backslash.
+func cutJSONCharacter(literal []byte) (character rune, rest []byte) {
+	character, size := utf8.DecodeRune(literal)
+	switch {
+	case character != '\\':
+		return character, literal[size:]
+	case literal[1] != 'u':
+		return character, literal[2:]
+	}
+	codeUnit, _ := strconv.ParseUint(string(literal[2:6]), 16, 16) // Valid JSON has four hexadecimal digits.
+	return rune(codeUnit), literal[6:]
+}
+
+func hashJSONElements(tokens jsonTokens, opening json.Delim) valueHash {
 	if opening == '[' {
 		hash := hashConstant(tagArray)
 		for tokens.More() {
