@@ -27,7 +27,22 @@ ended: its response missed the deadline behind the chunks, and the response to e
 - Each read of a session has the timer of an open.
 - After a slow refusal of a chunk, the sender's window restarts from one chunk.
 
-The second seed has no fix. A timer outside the event loop would wait for the same CPU. `TestStarvedNodeTellsItsSubscriber` shows it.
+Seed 6300292 now passes, which shows little, because the simulator's random choices have changed. A script tried its cause: a slow node gets dials, and 10 s later an edit.
+A second build refused every handshake that would take such a node over 10 ms. It changed no result, and was dropped.
+
+| slowdown | dials | the subscriber hears within 15 s, in both builds |
+|---|---|---|
+| 75, as in the seed | 0, 300 or 3,000 | yes |
+| 300 | 30 | yes |
+| 1,000 | 0 or 30 | no |
+| 3,000 | 30 | no |
+
+At a thousandth of a core the subscriber is silent without any handshake, so no rule for handshakes can fix it, and a timer outside the event loop would wait for the same CPU.
+`TestStarvedNodeTellsItsSubscriber` is the last row, and is expected to fail.
+
+## Cost
+
+One more message for each push that takes 4.5 s, and a timer for each read of a session. Neither was measured.
 
 ## Test
 
