@@ -18,6 +18,8 @@ When Yjs splits an item after any high surrogate, it overwrites the next code un
 The provider also records the code unit after each unpaired high surrogate. Before the observers of a transaction run, it restores that code unit at each split,
 and in the copy that an undo has just made. No item, ID or origin changes. Overwriting the half at once was not tried, because an editor is still comparing that text.
 
+It records insertions before their observers run, and restores what an observer has split before Yjs encodes the update. In 7,000 histories, that changed one, from wrong to right.
+
 A seeded comparison ran 2,000 histories of 25 steps for each row. The reference was Yjs 13.6.33 without a provider, with private-use characters in place of surrogates.
 The table counts the histories that differed at any step, before and after the fix.
 
@@ -48,12 +50,13 @@ Each transaction does one binary search for each item that it has split or inser
 
 ## Still open
 
-If the transaction that inserts the half, or one of its observers, also splits the item after it, the next character is stored as U+FFFD.
+If the transaction that inserts the half also splits the item after it, the next character is stored as U+FFFD.
 Yjs overwrites it before the provider records it. Within one transaction [no listener can prevent that](bug-batched-differences-corrupt-emoji.md).
-Recording before the observers run was not tried. The remaining failures in the table occur without the fix too, and were not classified.
+The remaining failures in the table occur without the fix too, and were not classified.
 
 ## Test
 
 In `sdk/typescript/test/yjs-undo.test.ts`, "an unpaired high surrogate is inserted and deleted in one task" and the three tests after it.
 In `yjs-saved.test.ts`, "the deletion of an unpaired high surrogate causes no ID conflict".
-Both cases of "an unpaired high surrogate is deleted before its transaction ends" are expected to fail.
+"an observer deletes the unpaired high surrogate that its transaction has inserted" covers observers.
+"an unpaired high surrogate is deleted before its transaction ends" is expected to fail.

@@ -142,19 +142,19 @@ test("a peer deletes an unpaired high surrogate that predates the provider", () 
   expect(observedTexts).toEqual(["ab"]);
 });
 
+test("an observer deletes the unpaired high surrogate that its transaction has inserted", async () => {
+  const { doc, setText, expectText } = openEditor("");
+  doc.once("afterTransaction", () => setText("ab"));
+  setText("a\ud83db");
+  await expectText("ab");
+});
+
 // journal/bug-edit-after-unpaired-surrogate.md
-test.fails.each(["transaction", "observer"])(
-  "an unpaired high surrogate is deleted before its transaction ends: %s",
-  async (caller) => {
-    const { doc, setText, expectText } = openEditor("");
-    if (caller === "observer") doc.once("afterTransaction", () => setText("ab"));
-    doc.transact(() => {
-      setText("a\ud83db");
-      if (caller === "transaction") setText("ab");
-    }, "editor");
-    await expectText("ab");
-  },
-);
+test.fails("an unpaired high surrogate is deleted before its transaction ends", async () => {
+  const { doc, setText, expectText } = openEditor("");
+  doc.transact(() => ["a\ud83db", "ab"].forEach((text) => setText(text)), "editor");
+  await expectText("ab");
+});
 
 // journal/bug-batched-differences-corrupt-emoji.md
 test.fails("one transaction inserts a pair and replaces its low half", async () => {
@@ -244,8 +244,7 @@ test.each([
   }
 });
 
-// journal/bug-empty-format-damages-emoji.md
-test.fails("a format without effect ends inside a pair", async () => {
+test("a format without effect ends inside a pair", async () => {
   const { doc, expectText } = openEditor("a😀b");
   doc.getArray<Y.Text>().get(0).format(0, 2, { bold: null });
   await expectText("a😀b");

@@ -150,7 +150,8 @@ export class DocumentSync {
     const changes = getTransactionChanges(transaction);
     if (changes.isEmpty) return;
     if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);
-    transaction.meta.set(this, changes);
+    const unpairedIds = this.surrogateRepair.recordInsertions(changes.insertions);
+    transaction.meta.set(this, { changes, unpairedIds });
     this.scheduleCleanupCheck();
     this.tracker.recordChanges(changes);
     // An update without an origin is an import. Those of a cache can wait there until the sync.
@@ -165,13 +166,21 @@ export class DocumentSync {
     this.endSession("a listener of the Y.Doc has thrown, and Yjs no longer reports its changes");
   });
 
-  private readonly finishTransaction = ({ meta, local, origin }: Y.Transaction): void => {
-    const changes = meta.get(this) as Changes | undefined;
-    if (!changes) return;
+  private readonly finishTransaction = (transaction: Y.Transaction): void => {
+    const { meta, local } = transaction;
+    const origin: unknown = transaction.origin;
+    this.surrogateRepair.restoreMergedPairs(transaction);
+    const record = meta.get(this) as { changes: Changes; unpairedIds: Y.ID[] } | undefined;
+    if (!record) return;
+    const { changes, unpairedIds } = record;
+    // An observer may have split these insertions, and Yjs encodes them before it reports that transaction.
+    if (unpairedIds.length > 0)
+      this.doc._transactionCleanups.forEach((other) =>
+        this.surrogateRepair.restoreSuccessors(other),
+      );
     const isKnown = local ? this.hasSynced : origin !== this.context.origin;
     if (isKnown) this.detector.recordKnownValues(changes.insertions);
-    if (local) this.surrogateRepair.repairChanges(changes, origin);
-    else this.surrogateRepair.recordInsertions(changes.insertions);
+    if (local) this.surrogateRepair.repairChanges(changes, unpairedIds, origin);
     if (!changes.deletions.isEmpty) this.sender.handleDeletion();
   };
 

@@ -79,9 +79,20 @@ export class SurrogateRepair {
     }
   }
 
-  /** Records and repairs the changes of a local transaction with `origin`. */
-  repairChanges({ insertions, deletions }: Changes, origin: unknown): void {
-    const ids = this.recordInsertions(insertions);
+  /** Restores each pair that `transaction` has split without a change, and that Yjs has merged again. */
+  restoreMergedPairs(transaction: Y.Transaction): void {
+    for (const { id } of transaction._mergeStructs) {
+      const halves = [Y.createID(id.client, id.clock - 1), id];
+      if (!this.getOriginalPair(halves)) continue;
+      const item = Y.getItem(this.doc.store, id);
+      if (item.deleted || item.id.clock === id.clock) continue;
+      for (const half of halves) this.restoreCodeUnit(half);
+    }
+  }
+
+  /** Repairs the changes of a local transaction with `origin`, which has inserted `unpairedIds`. */
+  repairChanges({ insertions, deletions }: Changes, unpairedIds: Y.ID[], origin: unknown): void {
+    const ids = [...unpairedIds];
     this.restoreDeletedPairs(deletions);
     for (const [client, ...boundaries] of deletions) {
       for (const clock of boundaries) {
