@@ -8,4 +8,6 @@ A model acting as an independent tester found this.
 
 **Fix.** It is checked again when the update starts to arrive. From then on the upload must make progress, as an HTTP body must.
 
+**Cost.** One more check of the token for each upload, and a stalled upload now fails.
+
 **Test.** `TestUploadThatStartsAfterItsTokenHasExpiredIsRefused`.

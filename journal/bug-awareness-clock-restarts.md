@@ -17,6 +17,10 @@ ignores every state up to it.
 
 The provider remembers the last `Awareness` of each `Y.Doc`, and continues its clock.
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 "y-websocket shows the awareness of a second provider of one Y.Doc" in `sdk/typescript/test/yjs-lifecycle.test.ts`.

@@ -9,4 +9,6 @@ The command also read empty pages in a loop until the new history had reached th
 
 **Fix.** A page of another history than the first restarts the document's copy, as a compaction does.
 
+**Cost.** A document that is restored during a backup is copied again.
+
 **Test.** `TestBackupNeverJoinsPagesOfTwoHistories`.

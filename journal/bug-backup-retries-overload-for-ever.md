@@ -8,4 +8,6 @@
 
 **Fix.** A step also has a deadline of 5 minutes that nothing restarts. The document is then named as failed, with the node's error.
 
+**Cost.** A backup omits, and names, a document that stays overloaded for 5 minutes.
+
 **Test.** `TestBackupNamesADocumentThatStaysOverloaded`.

@@ -16,6 +16,10 @@ A claim waited 1 s for a queue's Web Lock, and took a timeout for a live session
 
 After the timeout, the claim asks again with `ifAvailable`, whose answer depends on no timer.
 
+## Cost
+
+One more lock request after a timeout.
+
 ## Test
 
 "a page that is too busy to take a lock in time" in `sdk/typescript/test/indexeddb-store.test.ts`.

@@ -11,6 +11,6 @@ says to set it on a node's machine. A node that inherited it exited, or would ha
 | The node ignores the variable | Breaks nodes that are configured by variables. |
 | The file's `ca_file` wins if it verifies the node's certificate, and otherwise the variable applies | Chosen. Both documented uses keep working. |
 
-One case changes: a node whose file and variable name different files that both verify its certificate now uses the file's. `--ca-file` overrides it.
+The cost is that one case changes: a node whose file and variable name different files that both verify its certificate now uses the file's. `--ca-file` overrides it.
 
 `TestCAFileVariableReplacesOnlyAnUnusablePeerAuthority` in `test/cluster` shows both uses.

@@ -8,4 +8,6 @@
 
 **Fix.** [Windows of named clients no longer expire](bug-expired-client-applied-twice.md), so the retry gets its original ack whatever its `known_seq`.
 
+**Cost.** That of [keeping the windows](bug-expired-client-applied-twice.md).
+
 **Test.** `TestNamedClientIsNeverForgotten`, whose retries include one with the document's last seq.

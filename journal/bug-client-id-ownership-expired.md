@@ -8,4 +8,6 @@
 
 **Fix.** [Windows of named clients no longer expire](bug-expired-client-applied-twice.md), and a rebuilt one has the subject of its last edit. The ID of an anonymous append still expires, and then nobody can use it.
 
+**Cost.** That of [keeping the windows](bug-expired-client-applied-twice.md).
+
 **Test.** `TestNamedClientIsNeverForgotten` and `TestOnlyAnonymousAppendsExpire`.

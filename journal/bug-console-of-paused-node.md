@@ -16,6 +16,10 @@ A refresh failed only at its timeout of 60 s, which a large cluster needs.
 
 After 5 s without an answer, the page says that the status is out of date and dims it. The request keeps its timeout.
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 "reports that its node is paused" in `web/console/test/console.test.ts`.

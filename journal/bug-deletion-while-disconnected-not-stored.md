@@ -16,6 +16,10 @@ A provider leaves cached content out of the store until the sync, and recognised
 
 While it is disconnected, the provider notes whether any transaction is local or an import. `connect()` then stores the `Y.Doc`.
 
+## Cost
+
+One write to the local store at `connect()`, after a change.
+
 ## Test
 
 "stores a deletion from between disconnect and connect" in `sdk/typescript/test/yjs-restored.test.ts`.

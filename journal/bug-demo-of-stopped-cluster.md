@@ -16,6 +16,10 @@ A failed lookup of the location changed nothing on the page.
 
 The owner is labelled as the last known one until a lookup succeeds.
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 "does not show a stopped cluster as live" in `web/demo/test/demo.test.ts`.

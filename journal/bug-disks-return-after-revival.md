@@ -13,4 +13,6 @@ shards. `bivane revive` also revives the documents, from survivors that may be b
 the operator can give back if a split is left without a quorum. Waiting for `safe_to_stop` was tried and rejected: it counts no replica of a node that
 has any recovering one, so it stays false until the last disk is back.
 
+**Cost.** The procedure waits for repair after each node.
+
 **Tests.** `TestOriginalDisksReturnOneAtATimeWithEditsThatTheSurvivorMissed`, `TestOriginalDisksReturnAfterARevivalIfEachNodeIsDrainedFirst`.

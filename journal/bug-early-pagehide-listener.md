@@ -18,6 +18,10 @@ the permanent one, which runs later, only set a flag.
 
 The permanent listener makes the copies.
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 "an edit survives from a listener of pagehide that is older than the client" in `sdk/typescript/test/indexeddb-store.test.ts`.

@@ -13,6 +13,10 @@ With a subject, the write usually committed in time. Without one, it first read 
 
 The store tracks `pagehide` and `pageshow` from its construction, and copies an edit at once while the page is unloading. Copies are deleted with their edits, so a page that returns from the back/forward cache leaves none.
 
+## Cost
+
+A synchronous write to `localStorage` for each edit during an unload.
+
 ## Tests
 
 In `sdk/typescript/test`: `indexeddb-store.test.ts`, "an edit from a listener of ... survives".

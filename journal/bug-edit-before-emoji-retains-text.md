@@ -8,4 +8,6 @@
 
 **Fix.** An unchanged code unit is not written.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** "edits before emoji retain no copies of a large item" in `sdk/typescript/test/yjs-undo.test.ts`.

@@ -15,4 +15,6 @@
 
 A window that disk format 3 stored after its claim lacks that number, so the field is optional. There, the first edit of an alias without a subject gets `client_expired` unless a receipt shows other bytes (`TestEditWithoutSubjectIsNotAppliedAgainAfterAClaimInDiskFormat3`).
 
+**Cost.** One more number in a window that a subject has claimed.
+
 **Test.** `TestEditWithoutSubjectIsAppliedOnceAfterASubjectClaimsItsClientID`, `TestSubjectThatOnlyChoseAClaimedClientIDStartsAtOne` and `TestBackupKeepsWhichEditsHadNoSubject`.

@@ -9,4 +9,6 @@ and never applies. The shard matches results to proposals by their order, so eac
 
 **Fix.** The shard answers an empty command without proposing it. The only other proposer, a document, matches results by log index.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestEmptyShardCommandDoesNotShiftLaterReplies`.

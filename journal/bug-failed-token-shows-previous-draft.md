@@ -24,6 +24,10 @@ as it does in the released library.
 If Alice types on such a page and Bob then signs in, the library sees the same calls, and stores her edit as his. Only the `subject` option tells the two apart.
 The expected failure is "a user types on a new page without a token, and another signs in".
 
+## Cost
+
+A page without a token or `subject` does not show the stored edits of earlier pages.
+
 ## Test
 
 In `sdk/typescript/test/stored-authors.test.ts`: "a new client's edit belongs to its first token", and the two tests after it.

@@ -8,4 +8,6 @@
 
 **Fix.** It is still checked first, so that an unsupported directory stays untouched, and written only under the lock.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestSecondProcessIsRefused`.

@@ -8,4 +8,6 @@ A model acting as an independent tester found this.
 
 **Fix.** The gateway leaves an update without insertions to the owner. The same code plans the changes that wait for a y-websocket client and the provider's uploads.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestYjsRequests/full_document`.

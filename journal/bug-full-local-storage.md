@@ -9,4 +9,6 @@
 **Fix.** Each claim also moves the copies of other documents to the database. The copies are made before the unload, and the browser asks if one has failed.
 An edit from a `pagehide` listener comes after that prompt, so it still needs free space in `localStorage` or a write that finishes in time.
 
+**Cost.** A claim writes more, and the browser may show a prompt at an unload.
+
 **Test.** "a page frees localStorage" and "the browser asks before an unload" in `sdk/typescript/test/indexeddb-store.test.ts`.

@@ -21,3 +21,7 @@ A log of every large reservation showed five causes.
 
 One of 12 further runs left the document uncompacted, with no sign that a compaction had loaded it. A room did not repeat a compaction that was refused, and now does so
 every 5 s (`TestRefusedCompactionOfAnOpenDocumentIsRepeated`). The file then passed 8 of 8 runs, four at a time.
+
+## Cost
+
+A loaded room may exceed what was admitted by 4 MiB, and an open may wait 4 s for memory.

@@ -8,4 +8,6 @@
 
 **Fix.** The error explains only the appends that were unfinished at the time, and those that continue them. An append that goes back shows that the client has seen it. Clearing the error at the next ack would not do, because a session with a real gap gets none.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestGapIsRetryableOnlyUntilTheClientResends`.

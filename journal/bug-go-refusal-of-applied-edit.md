@@ -24,6 +24,10 @@ and its checkpoint now record their subject, and refuse another while edits are 
 
 A second model tester doubled an edit with a checkpoint of 6312968, which has no subject. Such edits are now sent with `refuses_alias`.
 
+## Cost
+
+More errors leave the outcome unknown, and a session with unsaved edits refuses the token of another subject.
+
 ## Test
 
 `client/outcome_test.go`.

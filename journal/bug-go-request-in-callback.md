@@ -18,6 +18,10 @@ did not, so nobody read the answers to pings or missed them.
 
 HTTP requests, which also carry snapshots, wait in the same way.
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 `TestHTTPRequestInACallbackLeavesASilentNode` in `client`.

@@ -22,6 +22,10 @@ slots within a distant peer's round trip.
 A flood of ClientHellos from a peer's own address can still displace that peer's handshake. Nothing tells the two apart before the
 certificate arrives.
 
+## Cost
+
+At the limit, an unfinished handshake of a real peer can be closed, and that peer dials again.
+
 ## Test
 
 `TestIdleSocketsDoNotKeepAPeerOut` and `TestFloodEvictsOnlyItsOwnHandshakes` in `internal/network/transport`.

@@ -8,4 +8,6 @@
 
 **Fix.** [The window no longer expires](bug-expired-client-applied-twice.md). Setting the flag for HTTP was rejected: of two concurrent appends, the later could start the window, and the earlier would get `already_applied` without being stored. A client that disk format 3 forgot beyond recovery therefore gets `client_expired`, and no longer a false gap.
 
+**Cost.** That of [keeping the windows](bug-expired-client-applied-twice.md).
+
 **Test.** `TestNamedClientIsNeverForgotten` and `TestClientThatWasForgottenAndCompactedNeedsARecentKnownSeq`.

@@ -16,6 +16,10 @@ The axis covered only the finite values, and clamped the others to its end.
 
 An axis with an infinite value gets one more interval, whose tick is labelled "infinite".
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 `TestInfiniteLatencyIsDrawnAtATickOfItsOwn` in `internal/harness/bench/report`.

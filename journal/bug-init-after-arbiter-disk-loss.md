@@ -11,3 +11,5 @@ for ever. A dormant shard now stores the ID that was proposed with it. If that i
 starts it, within 30 s.
 
 Tests: `TestInitSurvivesDiskLossOfArbiterWhoseStartOvertookTheClusterID` and `TestHomeShardsStartAfterDiskLossOfArbiterThatSentOnlyTheClusterID`.
+
+**Cost.** None is known. Nothing was measured.

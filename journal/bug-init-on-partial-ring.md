@@ -10,3 +10,5 @@ they had to move, and registered the failure domains of only those sites. Only t
 because a cluster could always be created with a seed down. It takes 2 s longer, or 4 s while nodes are joining. The launcher keeps its exact wait and skips this one.
 
 `TestInitPlacesHomeShardsOnEveryRunningSite` starts the seeds last, and requires home shards on all ten sites.
+
+**Cost.** `init` takes about 2 s longer.

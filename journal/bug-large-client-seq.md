@@ -8,4 +8,6 @@
 
 **Fix.** The owner refuses a `client_seq` above 2^53 - 2 from every interface, which also keeps `next_client_seq` decodable. A document that already has such an edit needs a snapshot that replaces it.
 
+**Cost.** A `client_seq` above 2^53 - 2 is refused.
+
 **Test.** `TestResumedWindowStaysWithinSafeIntegers`.

@@ -8,4 +8,6 @@
 
 **Fix.** It reads the first 16 bytes. A message for a session is still discarded, and any other ends the connection with `message_too_large`.
 
+**Cost.** The connection's other sessions must reconnect.
+
 **Test.** `TestLargeMessageWithoutASessionIsRefusedUnlessItsSessionHasEnded`.

@@ -8,4 +8,6 @@
 
 **Fix.** The refusal stays, because the node cannot check the name. If it reaches no other site, it also names `--lost --force`.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestLastNodeNamesForceForASiteThatItDoesNotKnow`.

@@ -8,4 +8,6 @@
 
 **Fix.** The comparison uses neither name. If it throws, the provider still applies the batch, and ends the session with `invalid_yjs_document`.
 
+**Cost.** None is known. Nothing was measured.
+
 **Tests.** `sdk/typescript/test/yjs-minimum-version.test.ts`, and "a value that cannot be compared ends the session and hides no received edit" in `yjs-saved.test.ts`.

@@ -9,4 +9,6 @@
 **Fix.** It does now, and `backup`, `--verify` and `restore` print it. For a file of an earlier release they say that it is unknown.
 The exit status stays 0, because restoring the parts one by one is the documented procedure.
 
+**Cost.** The backup format records the part.
+
 **Test.** `TestVerifyAndRestoreNameThePartOfABackup`.

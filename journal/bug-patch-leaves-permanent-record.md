@@ -8,4 +8,6 @@ A model acting as an independent tester found this.
 
 **Fix.** A `PATCH`, a provider's upload and the edit of a snapshot now append as anonymous requests, whose records expire.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestYjsRequests/client_records`.

@@ -18,6 +18,10 @@ Only a gateway refused a state. A feed above it dropped what exceeded its own li
 That feed now sends the refusal down the tree, where each feed removes the state and the gateway tells the session. A feed no
 longer drops what the feed above has accepted.
 
+## Cost
+
+One message down the tree for each refused state.
+
 ## Test
 
 `TestPresenceThatSitesAdmitAtOnceIsVisibleOrRefused` in `internal/node/fabric`.

@@ -8,4 +8,6 @@
 
 **Fix.** Every refresh must have the subject of the first token, including none. Adopting the new subject instead would attribute edits that were typed before the login to it, and would leave the session's presence under the old one.
 
+**Cost.** A user who signs in needs a new session.
+
 **Test.** `TestRefreshCannotAddASubject`.

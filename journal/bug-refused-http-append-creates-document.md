@@ -8,4 +8,6 @@
 
 **Fix.** The gateway also recognises a foreign alias. An empty document gives an HTTP append no other terminal error, except `history_changed`, which already created nothing.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestRefusedAppendCreatesNoDocument`.

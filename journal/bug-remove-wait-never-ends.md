@@ -9,4 +9,6 @@
 **Fix.** A node that the cluster refuses gives that reason instead of a status, so the command ends, after "Removed", with status 1 and the advice to ask another node.
 The wait also never ended if only splits without a quorum were left. If every node answers, it now ends after 30 s and names `bivane revive`.
 
+**Cost.** The operator must ask another node for the progress.
+
 **Tests.** `TestRemovedNodeEndsTheWaitAndGivesNoStatus`, `TestWaitEndsOnlyWithProofOrANamedCause`.

@@ -10,3 +10,5 @@ for example under a new authority, so a running node also refuses to replace an 
 A start still accepts such a certificate, because a proxy that does not verify its backends works with it.
 
 `TestRenewalKeepsHTTPSWorking` in `test/cluster` shows both parts.
+
+The cost: replacing an HTTPS certificate with one that has no host needs a restart.

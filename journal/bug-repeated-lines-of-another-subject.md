@@ -8,4 +8,6 @@
 
 **Fix.** It takes the edits of its token's subject, under the ID or its alias. If those lack the first line, it also takes the ID's edits without a subject, which a subject may continue.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestRepeatedAppendOfLinesComparesOnlyItsSubjectsEdits`.

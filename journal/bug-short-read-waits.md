@@ -17,6 +17,10 @@ With four transfers of a document running, `findTransfer` made every further rea
 A reader that lacks at most 512 edits gets its own transfer, up to 16 in all. The same read takes 1.0 s. Beyond that limit a reader still waits,
 but gets a refusal at its deadline.
 
+## Cost
+
+Up to 16 more concurrent transfers.
+
 ## Test
 
 `TestShortReadDoesNotWaitForTheTransfersOfOtherPositions` in `internal/harness/simulation`.

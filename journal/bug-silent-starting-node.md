@@ -17,6 +17,10 @@ The node listened on the client port before it opened the store, and served that
 The client port opens just before the event loop starts, so a client is refused at once and fails over. The node still tries the
 port first, so that a conflict ends the start before it changes the disk.
 
+## Cost
+
+A starting node refuses connections until its store is open.
+
 ## Test
 
 `TestClientPortIsClosedWhileTheStoreOpens` in `internal/gateway/endtoend`.

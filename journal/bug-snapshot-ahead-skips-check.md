@@ -10,4 +10,6 @@ lacked. All later typing of that author stayed pending for new readers.
 **Fix.** The gateway answers `snapshot_beyond_end` itself, for every kind of document. A terminal answer to a retry must exclude the earlier attempts, which the
 owner's refusal did and the gateway's refusals did not. So the gateway now raises the fence count before any of them. A restore between the check and the write had the same effect, so the write now names the history that was checked.
 
+**Cost.** The refusal of a retried snapshot needs a request to the owner.
+
 **Tests.** `TestSnapshotBeyondTheEndIsRefusedAlthoughAnEditArrivesMeanwhile` and `TestYjsRequests/late_snapshots`.

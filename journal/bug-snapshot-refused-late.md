@@ -8,4 +8,6 @@
 
 **Fix.** The write gets only the rest of the deadline. The additional second remains for a check that has already exceeded it, because a large Yjs document could otherwise never get a snapshot.
 
+**Cost.** None is known. Nothing was measured.
+
 **Test.** `TestCheckAndWriteOfASnapshotShareOneDeadline`.

@@ -10,4 +10,6 @@ A model acting as an independent tester found this.
 A `Y.Doc` derives some deletions by itself, of losing map values and inside deleted types. The node derives the same, so a job that only
 compacts is not refused for them. The deletion of redundant formatting does count as a change, because the node cannot tell it from a real one.
 
+**Cost.** A snapshot that changes the content needs the `write` permission.
+
 **Test.** `TestSnapshotWithoutThePermissionWriteChangesNoContent`.

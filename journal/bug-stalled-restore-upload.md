@@ -8,4 +8,6 @@
 
 **Fix.** A body that stalls for a minute gets `upload_timeout`, which releases the memory.
 
+**Cost.** An upload that stalls for a minute must be repeated.
+
 **Test.** `TestStalledMaintenanceUploadIsRefused`.

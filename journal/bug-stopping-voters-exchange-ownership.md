@@ -9,3 +9,5 @@ A node now says in its hello that it is stopping. An owner prefers a voter that 
 still catching up keeps the document until it has, and one whose voters are all stopping steps down without a successor.
 
 `TestVotersThatStopTogetherDoNotReturnTheOwnershipToEachOther` counts the terms.
+
+**Cost.** One more flag in the hello.

@@ -20,6 +20,10 @@ A client without a store keeps the old rule, since a server may use one client w
 Still open: if one client passes from Alice to Bob, and Bob types while his first `getToken` fails, the library sees exactly the calls of the case above, so no rule is right for both.
 The `subject` option, or a new client for each user, removes that doubt. The expected failure is "a client's next user types while their first getToken fails".
 
+## Cost
+
+A session asks for a token at its first edit.
+
 ## Tests
 
 In `sdk/typescript/test`: `stored-authors.test.ts`, and `persistence.test.ts`, "an edit stays with its user".

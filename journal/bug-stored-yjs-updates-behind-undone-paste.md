@@ -23,6 +23,10 @@ update deletes that content. Removing it takes the `yjs` package, which this sen
 without deleted content, and so saves it when the document is opened. The expected failure is "a stored update has an invalid value that a later one deletes"
 in `yjs-known-issues.test.ts`.
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 "sends an undone paste and the typing after it" in `sdk/typescript/test/yjs-background.test.ts`.

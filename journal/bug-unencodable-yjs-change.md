@@ -20,6 +20,10 @@ An exception in any listener of `update` has a related effect: Yjs then never fi
 The provider would have called the `Y.Doc` saved while the user typed on. It now checks in a microtask that each transaction has
 finished, and otherwise ends with the same error.
 
+## Cost
+
+One microtask after transactions.
+
 ## Test
 
 `sdk/typescript/test/yjs-lifecycle.test.ts`.

@@ -17,6 +17,10 @@ The node decoded both claims into typed fields that it never used.
 
 It no longer decodes them.
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 `TestRestrictionsOfIssuerAreNotIgnored` in `internal/security/auth`.

@@ -20,6 +20,10 @@ Each check had been changed after a failing run.
 
 The stricter checks showed [missed bounds](bug-overload-bounds.md) and a [starved node's silence](bug-silent-subscriber.md).
 
+## Cost
+
+None is known. Nothing was measured.
+
 ## Test
 
 The checks themselves, `runner.TestOnlyAFaultAtAReplicaProlongsTheRecoveryFromACrash`, and the case `API no_hang: slow` of the audit's checker.

@@ -12,4 +12,6 @@ A document that 6312968 wrote, with a million edits of 100 bytes and replicas at
 
 A later step also completes a window with its last `client_seq` without a subject, which was lost if the claim lay in another step. And an append with `refuses_alias` that overtook its predecessor got the terminal `client_expired`; it now finds a gap, like any session's.
 
+**Cost.** The rebuild takes a step of the owner's event loop each millisecond until it ends.
+
 **Test.** `TestRebuildOfALongLogTakesFewRoundTrips`, `TestRebuiltWindowKeepsSharedEditsOfAnEarlierStep` and `TestOvertakingAppendThatRefusesAliasFindsAGap`.

@@ -17,6 +17,10 @@ The sender [lets no queue overtake a refused one](bug-provider-deletion-overtake
 A provider records the queues that it has taken into its `Y.Doc` in `QueueMetadata.adoptedClientIds`, and its queue waits only for those. A queue of a released
 library has no such list, and waits for all. The list also names a queue of the first release, which has no metadata and which a deletion used to overtake.
 
+## Cost
+
+A queue's metadata lists the queues that it has adopted.
+
 ## Test
 
 "after a refused queue" and the test after it in `sdk/typescript/test/yjs-background.test.ts`.
