@@ -6,13 +6,15 @@
 
 **Cause.** A snapshot also replaces the large edit with its added content, but only the attempt that appended the edit raised the snapshot's `seq`. So the owner counted a retry's content twice.
 
-**Fix.** A snapshot that adds nothing also replaces the next edit, if that is large and the snapshot contains all of it. A retry whose own append is too large checks the document
-once more, because the earlier append may have been committed after its read. The tester's script now gets 200 with seq 2 (one run).
+**Fix.** The client ID of that edit starts with the snapshot's `seq`. A snapshot that adds nothing also replaces the next edit, if that has this prefix and the snapshot contains all of it.
+A retry whose own append is too large checks the document once more, because the earlier append may have been committed after its read.
 
-**Cost.** A retry that really is too large reads the document twice.
+| Rejected condition for replacing the next edit | Reason |
+|---|---|
+| It is large | A second model tester showed that a snapshot took the seq of another writer's edit. An import at the original seq was then obsolete: it got 200 and added nothing. |
+| The document has no room for both copies | A third showed that a retried import of 60 MiB was stored twice, and that the 413 returned. |
+| The request has `is_retry` | A plain HTTP retry lacks it, and a retry may contain another writer's edit too. |
 
-**Still open.** A second model tester showed that a snapshot can thus take the seq of another writer's edit above 64 KiB. An import at the original seq is then obsolete: it gets 200 and adds nothing.
-24922644 raised the seq only if the document had no room for both copies. A third tester showed that this stored a retried import of 60 MiB twice, and brought back the 413, so it was undone.
-Raising the seq only for `is_retry` was not tried. `TestSnapshotThatFitsDoesNotReplaceAnotherWritersEdit` is expected to fail.
+**Cost.** A retry that really is too large reads the document twice. The edit's client ID has 90 random bits instead of 130.
 
-**Tests.** `TestRetriedLargeImportIsStoredOnce` and `TestRetriedImportIsNotRefusedForTheLateAppendOfAnEarlierAttempt`.
+**Tests.** `TestRetriedLargeImportIsStoredOnce`, `TestRetriedImportIsNotRefusedForTheLateAppendOfAnEarlierAttempt` and `TestSnapshotThatFitsDoesNotReplaceAnotherWritersEdit`.

@@ -34,18 +34,17 @@ func TestRetriedLargeImportIsStoredOnce(t *testing.T) {
 	require.Equal(t, len(imported), len(f.readStoredText()))
 }
 
-// journal/bug-retried-yjs-import-refused.md
 func TestSnapshotThatFitsDoesNotReplaceAnotherWritersEdit(t *testing.T) {
-	f, edit := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", 1<<20))
-	f.postEdits(emptyUpdate, edit)
-	const path = "/v1/docs/notes/snapshot?seq=1"
-	answer := f.sendRequest(http.MethodPut, path, edit, http.StatusOK)
-	f.sendRequest(http.MethodPut, path, mergeUpdates(edit, encodeInsertion(2, 0, "added")), http.StatusOK)
-	var symptom error
-	if !strings.Contains(f.readStoredText(), "added") {
-		symptom = fmt.Errorf("the first snapshot got %s, and the second added nothing", answer)
+	for name, fence := range map[string]string{"first attempt": "", "retry": "&fence_count=0&is_retry=true"} {
+		t.Run(name, func(t *testing.T) {
+			f, edit := startFixture(t, gateway.Config{}), encodeInsertion(1, 0, strings.Repeat("x", 1<<20))
+			f.postEdits(emptyUpdate, edit)
+			const path = "/v1/docs/notes/snapshot?seq=1"
+			require.JSONEq(t, `{"seq":1}`, f.sendRequest(http.MethodPut, path+fence, edit, http.StatusOK))
+			f.sendRequest(http.MethodPut, path, mergeUpdates(edit, encodeInsertion(2, 0, "added")), http.StatusOK)
+			require.Positive(t, strings.Count(f.readStoredText(), "added"))
+		})
 	}
-	knownbug.ExpectFailure(t, symptom)
 }
 
 func startFixtureWithConcurrentSnapshots(t *testing.T, snapshotSeq uint64) *fixture {

@@ -3,12 +3,16 @@ package yjsocket
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // PrepareSnapshot implements httpapi.Yjs. It refuses an application's snapshot that lacks part of a
@@ -39,7 +43,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		err        error
 		missingSeq uint64
 		hasYjsEdit bool
-		// containsNextEdit is set if the snapshot contains a large edit at snapshot.Seq+1.
+		// containsNextEdit is set if the snapshot contains the edit at snapshot.Seq+1, and an earlier attempt was to replace that.
 		containsNextEdit bool
 	)
 	memory := h.newHistoryMemory()
@@ -63,7 +67,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !containsUpdate(&candidate, stored) {
 				missingSeq = entry.Seq
 			}
-			if entry.Seq == snapshot.Seq+1 && stored != nil && len(entry.Data) > largeInputBytes {
+			if entry.Seq == snapshot.Seq+1 && stored != nil && strings.HasPrefix(entry.ClientId, formatImportPrefix(snapshot.Seq)) {
 				containsNextEdit = containsUpdate(&candidate, stored)
 			}
 			hasYjsEdit = hasYjsEdit || entry.ClientId != "" && stored != nil && stored.HasInsertions()
@@ -113,6 +117,10 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 	return nil
 }
 
+// formatImportPrefix returns the start of the client ID of an edit that the snapshot at seq appends and also replaces.
+// Its 8 bytes leave the ID 90 random bits.
+func formatImportPrefix(seq uint64) string { return fmt.Sprintf("s%07x", seq%(1<<28)) }
+
 // containsUpdate counts the deletions that Yjs derives from candidate, which a compaction or a PATCH has stored
 // although no client's update has them. It may compact candidate, which caches its result.
 func containsUpdate(candidate *yjs.Document, update *yjs.Update) bool {
@@ -138,6 +146,9 @@ func (h *Handler) appendAddedContent(
 	guard := &wire.SnapshotGuard{Seq: snapshot.Seq, SizeBytes: uint64(len(snapshot.Data)), ReplacesNextEdit: len(request.Edits[0]) > largeInputBytes}
 	if fence != nil {
 		guard.FenceCount = new(fence.GetCount())
+	}
+	if guard.ReplacesNextEdit {
+		target.ClientID = service.MakeRequestClientID(formatImportPrefix(snapshot.Seq) + rand.Text())
 	}
 	request.SnapshotGuard = guard
 	seq, failure := h.submitAppend(ctx, target, loaded, request)
