@@ -11,6 +11,6 @@ then gone. As before, the answer may hold edits that arrived during the read. In
 
 **Cost.** None is added. Such a read may still make three attempts, and up to 1.3 s passed between two answers, including the script's pause of 0.3 s.
 
-**Still open.** An explicit compaction must still win the race, and 67 of 86 failed in New York. No fix was tried.
+**Explicit compactions** lost the same race, and 67 of 86 failed in New York. One that loses three times now succeeds under the same condition, and reports the other node's snapshot.
 
-**Tests.** `TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion`. `TestCompactionSucceedsBesideConcurrentSnapshots` is expected to fail.
+**Tests.** `TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion`, `TestCompactionSucceedsBesideConcurrentSnapshots` and `TestCompactionFailsIfNoConcurrentSnapshotCoversItsEdits`.

@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -30,8 +31,9 @@ const (
 type compaction struct {
 	httpapi.Compaction
 	source documentVersion
-	// sourceSnapshotSeq is the seq of the snapshot in source.
-	sourceSnapshotSeq uint64
+	// sourceSnapshotSeq and sourceSnapshotBytes describe the snapshot in source.
+	sourceSnapshotSeq   uint64
+	sourceSnapshotBytes int
 }
 
 // hasReadSnapshotOf reports whether source has a snapshot that has replaced everything that version stored.
@@ -49,10 +51,17 @@ func (h *Handler) CompactDocument(ctx context.Context, target httpapi.Target) (h
 // and the owner refuses it if the stored snapshot or the document's flags have changed since.
 // After a failure, result has the source of the last attempt, if that has read one.
 func (h *Handler) compactDocument(ctx context.Context, target httpapi.Target, policy compactionPolicy) (result compaction, failure *protocol.Error) {
+	var firstSource documentVersion
 	for range maxCompactionAttempts {
 		if result, failure = h.attemptCompaction(ctx, target, policy); failure.GetCode() != protocol.CodeExpectedSeqMismatch {
 			return result, failure
 		}
+		firstSource = cmp.Or(firstSource, result.source)
+	}
+	// A node near the owner may win every race, and its snapshot may have replaced every edit that preceded this call.
+	if policy == compactIfChanged && result.hasReadSnapshotOf(firstSource) {
+		result.Compaction = httpapi.Compaction{Seq: result.sourceSnapshotSeq, SnapshotBytes: result.sourceSnapshotBytes, Compacted: true}
+		return result, nil
 	}
 	return result, protocol.NewError(protocol.CodeUnavailable,
 		"another snapshot was written during each of %d attempts", maxCompactionAttempts)
@@ -90,7 +99,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 	}
 	result.Seq, result.SnapshotBytes = snapshot.Seq, len(snapshot.Data)
 	result.source = documentVersion{target.DocumentID, loaded.historyID, loaded.seq, loaded.source.SnapshotIndex}
-	result.sourceSnapshotSeq = loaded.snapshotSeq
+	result.sourceSnapshotSeq, result.sourceSnapshotBytes = loaded.snapshotSeq, loaded.snapshotBytes
 	hasDeletedContent := loaded.document.HasDiscardedContent() || hasRepetition && !loaded.document.KeepsDeleted
 	result.Compacted = hasDeletedContent || (policy == compactIfChanged || isLarge) && loaded.seq > loaded.snapshotSeq
 	if !result.Compacted {

@@ -1,7 +1,6 @@
 package yjsocket_test
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func TestRetriedLargeImportIsStoredOnce(t *testing.T) {
@@ -71,15 +69,16 @@ func startFixtureWithConcurrentSnapshots(t *testing.T, snapshotSeq uint64) *fixt
 	return f
 }
 
-// journal/bug-distant-yjs-reader-starves.md
 func TestCompactionSucceedsBesideConcurrentSnapshots(t *testing.T) {
-	handler := newRequestHandler(capacitytest.NewLoop(), startFixtureWithConcurrentSnapshots(t, 2).service)
-	var symptom error
-	if _, failure := handler.CompactDocument(t.Context(), httpapi.Target{DocumentID: documentID}); failure != nil {
-		require.ErrorContains(t, failure, "another snapshot was written")
-		symptom = fmt.Errorf("the compaction fails: %w", failure)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	f := startFixtureWithConcurrentSnapshots(t, 2)
+	result, failure := newRequestHandler(capacitytest.NewLoop(), f.service).CompactDocument(t.Context(), httpapi.Target{DocumentID: documentID})
+	require.Nil(t, failure)
+	require.Equal(t, httpapi.Compaction{Seq: 2, SnapshotBytes: len(compactUpdates(secretEdits)), Compacted: true}, result)
+	require.NotContains(t, f.readStoredText(), "secret")
+}
+
+func TestCompactionFailsIfNoConcurrentSnapshotCoversItsEdits(t *testing.T) {
+	startFixtureWithConcurrentSnapshots(t, 1).sendRequest(http.MethodPost, "/yjs/notes", nil, http.StatusServiceUnavailable)
 }
 
 func TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion(t *testing.T) {

@@ -106,6 +106,7 @@ func (h *history) isCompactable() bool { return h.format == formatYjs || h.inval
 type storedHistory struct {
 	history
 	historyID, snapshotSeq uint64
+	snapshotBytes          int
 	// lastSeq is the last seq of the document when the read started.
 	lastSeq uint64
 	source  wire.CompactionSource
@@ -172,7 +173,7 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 			loaded.lastSeq, loaded.historyID, loaded.source.Flags = page.Seq, page.HistoryId, page.Flags
 		}
 		if page.Snapshot != nil {
-			loaded.snapshotSeq, loaded.source.SnapshotIndex = page.Snapshot.Seq, page.SnapshotIndex
+			loaded.snapshotSeq, loaded.snapshotBytes, loaded.source.SnapshotIndex = page.Snapshot.Seq, len(page.Snapshot.Data), page.SnapshotIndex
 		}
 		otherBytes := options.memory.GetSizeBytes() - loaded.document.MemoryBytes()
 		if pagememo.IsLarge(page) {
