@@ -92,11 +92,11 @@ func (s *Shard) Read(key string, reply func(*wire.Response)) {
 }
 
 // List replies with the records of the next keys after afterKey, linearizably. It is for the owner only.
-func (s *Shard) List(afterKey string, reply func(*wire.Response)) {
+func (s *Shard) List(afterKey string, isIncomplete bool, reply func(*wire.Response)) {
 	const maxRecordCount = 256
 	s.replica.ReplyWhenConfirmed(reply, func() *wire.Response {
 		records := s.scanRecords(afterKey, maxRecordCount)
-		return &wire.Response{Listing: &wire.ShardListing{Records: records, More: len(records) == maxRecordCount}}
+		return &wire.Response{Listing: &wire.ShardListing{Records: records, More: len(records) == maxRecordCount, IsIncomplete: isIncomplete}}
 	})
 }
 

@@ -2043,9 +2043,11 @@ func (x *ShardList) GetAfterKey() string {
 
 // ShardListing answers a ShardList.
 type ShardListing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*KeyedRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*KeyedRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	More    bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// The shard was revived, and some node may not have registered its documents since.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2090,6 +2092,13 @@ func (x *ShardListing) GetRecords() []*KeyedRecord {
 func (x *ShardListing) GetMore() bool {
 	if x != nil {
 		return x.More
+	}
+	return false
+}
+
+func (x *ShardListing) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
 	}
 	return false
 }
@@ -3523,10 +3532,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"(\n" +
 	"\tShardList\x12\x1b\n" +
-	"\tafter_key\x18\x01 \x01(\tR\bafterKey\"Y\n" +
+	"\tafter_key\x18\x01 \x01(\tR\bafterKey\"~\n" +
 	"\fShardListing\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\arecords\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x9b\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\x9b\x01\n" +
 	"\x06Backup\x12+\n" +
 	"\x0fafter_client_id\x18\x01 \x01(\tH\x00R\rafterClientId\x88\x01\x01\x12$\n" +
 	"\x0emax_size_bytes\x18\x02 \x01(\x04R\fmaxSizeBytes\x12*\n" +

@@ -615,6 +615,7 @@ func (m *ShardListing) CloneVT() *ShardListing {
 	}
 	r := new(ShardListing)
 	r.More = m.More
+	r.IsIncomplete = m.IsIncomplete
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*KeyedRecord, len(rhs))
 		for k, v := range rhs {
@@ -2695,6 +2696,16 @@ func (m *ShardListing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.More {
 		i--
 		if m.More {
@@ -4571,6 +4582,9 @@ func (m *ShardListing) SizeVT() (n int) {
 		}
 	}
 	if m.More {
+		n += 2
+	}
+	if m.IsIncomplete {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8864,6 +8878,26 @@ func (m *ShardListing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

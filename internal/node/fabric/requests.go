@@ -89,7 +89,7 @@ func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard,
 	case *wire.Request_ShardCommand:
 		shard.Write(operation.ShardCommand, reply)
 	case *wire.Request_ShardList:
-		shard.List(operation.ShardList.AfterKey, reply)
+		shard.List(operation.ShardList.AfterKey, w.maintenance.IsListingIncomplete(replica.Key()), reply)
 	case *wire.Request_ShardRead:
 		shard.Read(operation.ShardRead.Key, reply)
 	case *wire.Request_ShardBatchRead:

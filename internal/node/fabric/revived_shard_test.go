@@ -28,13 +28,15 @@ func (c *cluster) executeCall(call *wire.MaintenanceCall) (result *wire.Maintena
 	return result
 }
 
-func (c *cluster) listHomeShard() []*wire.KeyedRecord {
+func (c *cluster) listHomeShard() []*wire.KeyedRecord { return c.readListing().Records }
+
+func (c *cluster) readListing() *wire.ShardListing {
 	request := &wire.Request{Operation: &wire.Request_ShardList{ShardList: &wire.ShardList{}}}
 	response := c.executeCall(&wire.MaintenanceCall{
 		Key: location.HomeShardKey(location.DocumentKey(documentID)), Operation: &wire.MaintenanceCall_Request{Request: request},
 	}).Response
 	require.Nil(c.t, response.Error)
-	return response.Listing.Records
+	return response.Listing
 }
 
 func (c *cluster) getListingGap() string {
@@ -117,6 +119,20 @@ func TestRevivedHomeShardRegainsADocumentWhoseCreationItMissed(t *testing.T) {
 	require.Len(t, c.listHomeShard(), 1, "a backup copies what the shard lists")
 }
 
+func TestListingOfARevivedHomeShardIsIncompleteUntilItHasEveryDocument(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	rollBack := c.prepareShardRollback()
+	c.appendEdits(c.listAreasWithoutShard()[0], 1, "a")
+	c.RunFor(time.Minute)
+	rollBack()
+	c.reviveHomeShard()
+	require.True(t, c.readListing().IsIncomplete)
+	c.RunFor(10 * time.Second)
+	listing := c.readListing()
+	require.False(t, listing.IsIncomplete)
+	require.Len(t, listing.Records, 1)
+}
+
 func TestRevivedHomeShardCreatesNoSecondDocumentWhileTheFirstOnesNodesAreDown(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	rollBack, areas := c.prepareShardRollback(), c.listAreasWithoutShard()
@@ -173,6 +189,7 @@ func TestDocumentWhoseMoveARevivedHomeShardMissedIsNotLost(t *testing.T) {
 	c.declareNodesLost(formerHolders)
 	c.reviveHomeShard()
 
+	require.True(t, c.readListing().IsIncomplete)
 	require.Contains(t, c.getListingGap(), "has not registered its documents")
 	require.Equal(t, wire.Condition_CONDITION_UNDECIDED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
 	for _, request := range []*wire.Request{newRestoreRequest(1, "a"), newDeleteRequest()} {

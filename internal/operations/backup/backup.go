@@ -41,9 +41,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, parti
 	if listed.WireVersion != 0 && listed.WireVersion != link.WireVersion {
 		return errOtherRelease
 	}
-	if listed.ListingGap != "" {
-		c.addFailure("documents may be missing, because " + listed.ListingGap)
-	}
+	c.reportListingGap(listed.ListingGap)
 	largeDocuments := semaphore.NewWeighted(maxPendingBytes)
 	var outputMutex sync.Mutex
 	err = c.visitDocuments(ctx, partition, func(ctx context.Context, listed *wire.KeyedRecord) error {

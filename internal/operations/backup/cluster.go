@@ -48,6 +48,8 @@ type Cluster struct {
 
 	mutex    sync.Mutex
 	failures []string
+	// hasListingGap is set once a failure says that documents may be missing.
+	hasListingGap atomic.Bool
 }
 
 // Progress counts the finished work. It may be read at any time.
@@ -171,16 +173,41 @@ func (c *Cluster) visitDocuments(ctx context.Context, partition Partition, visit
 
 func (c *Cluster) listShard(ctx context.Context, index int, visit func(*wire.KeyedRecord)) error {
 	for afterKey, hasMore := "", true; hasMore; {
-		request := &wire.Request{Operation: &wire.Request_ShardList{ShardList: &wire.ShardList{AfterKey: afterKey}}}
-		response, err := c.submitRequest(ctx, "", location.ShardKey(index), request)
+		listing, err := c.readListing(ctx, index, afterKey)
 		if err != nil {
 			return err
 		}
-		for _, listed := range response.Listing.GetRecords() {
+		for _, listed := range listing.GetRecords() {
 			afterKey = listed.Key
 			visit(listed)
 		}
-		hasMore = response.Listing.GetMore()
+		hasMore = listing.GetMore()
 	}
 	return nil
+}
+
+// readListing waits up to retryTimeout for a revived shard to regain its documents, and then reports a gap.
+func (c *Cluster) readListing(ctx context.Context, index int, afterKey string) (*wire.ShardListing, error) {
+	request := &wire.Request{Operation: &wire.Request_ShardList{ShardList: &wire.ShardList{AfterKey: afterKey}}}
+	for waitDuration := time.Duration(0); ; waitDuration += retryDelay {
+		response, err := c.submitRequest(ctx, "", location.ShardKey(index), request)
+		if err != nil || !response.Listing.GetIsIncomplete() || c.hasListingGap.Load() {
+			return response.GetListing(), err
+		}
+		if waitDuration >= retryTimeout {
+			c.reportListingGap("some node has not registered its documents since a home shard was revived")
+			return response.Listing, nil
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// reportListingGap adds a failure for the first reason that is not empty.
+func (c *Cluster) reportListingGap(reason string) {
+	if reason != "" && !c.hasListingGap.Swap(true) {
+		c.addFailure("documents may be missing, because " + reason)
+	}
 }

@@ -90,9 +90,7 @@ func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) er
 	if err != nil {
 		return err
 	}
-	if listed.ListingGap != "" {
-		c.addFailure("documents may be missing, because " + listed.ListingGap)
-	}
+	c.reportListingGap(listed.ListingGap)
 	return c.visitDocuments(ctx, Partition{Count: 1}, inspectGroup)
 }
 

@@ -70,6 +70,18 @@ func isIncomplete(revival *wire.ClusterEntry) bool {
 	return revival != nil && string(revival.Value) != reregistrationComplete
 }
 
+// IsListingIncomplete reports whether a node may still register documents that the revived shard lacks.
+// If so, it starts a check of the nodes, which completes the revival once all have finished.
+func (e *Executor) IsListingIncomplete(shardKey string) bool {
+	if !isIncomplete(e.Membership.GetEntry(directory.RevivalKeyPrefix + shardKey)) {
+		return false
+	}
+	if len(e.reregistration.waiters) == 0 {
+		e.awaitReregistration(func(error) {})
+	}
+	return true
+}
+
 // CheckShardRequest refuses a request whose answer would take a name for free that a node may still register,
 // or that starts a generation which the shard may have issued before its revival.
 func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, request *wire.Request) *wire.Error {
@@ -82,11 +94,8 @@ func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, re
 	if key == "" || revival == nil || !isReplacement && shard.FindRecord(key) != nil {
 		return nil
 	}
-	if isReplacement || !isIncomplete(revival) {
+	if isReplacement || !e.IsListingIncomplete(shardKey) {
 		return directory.CheckCreationGeneration(command.GetCreate(), revival)
-	}
-	if len(e.reregistration.waiters) == 0 {
-		e.awaitReregistration(func(error) {})
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "whether the document exists is unknown, because %v",
 		cmp.Or(e.reregistration.lastError, errors.New("its home shard has just been revived")))
