@@ -13,7 +13,9 @@ A document that was compacted before that is reported as written and not verifie
 
 **Cost.** The command exits with status 1 for a document that a client compacts within the moment before it is read back.
 
-**Still open.** A first restore reports "restored earlier" for a document that a client edits while the last part is retried after a lost reply. Another model tester saw that
-in 2 of 32 restores with a paused node. The owner does not record which command wrote a part. No fix was tried, and `TestFirstRestoreAcceptsEditsAfterItsOwnRetriedPart` is expected to fail.
+**Regression.** Another model tester saw a first restore report "restored earlier" in 2 of 32 restores with a paused node. A client had edited the document while
+its last part was retried after a lost reply, and the owner did not know which command had written the part. Each run now sends a random `Restore.run_id`, which is
+replicated and stored with the part. A part counts as repeated only for another run. That costs 9 bytes in each restored document's state. The tester's script then passed 16 of 16 restores.
 
-**Tests.** `TestRepeatedRestoreNamesEachDocumentThatHasChanged`, `TestRestoreDoesNotCountADocumentThatItCouldNotReadBack`.
+**Tests.** `TestRepeatedRestoreNamesEachDocumentThatHasChanged`, `TestRestoreDoesNotCountADocumentThatItCouldNotReadBack`,
+`TestFirstRestoreAcceptsEditsAfterItsOwnRetriedPart` for the command, and `TestPartIsRepeatedOnlyForAnotherRun` for the owner, across a move and a failover.

@@ -46,7 +46,8 @@ func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
 		data: data, reply: reply,
 		isCurrent: func() bool { return s.pipeline.state.Seq == previousSeq },
 		finish: func(partIndexes []uint64) {
-			isRepeated := request.PartIndex < getNextPartIndex(s.pipeline.state)
+			isSameRun := request.RunId != 0 && request.RunId == s.pipeline.state.Restore.GetRunId()
+			isRepeated := request.PartIndex < getNextPartIndex(s.pipeline.state) && !isSameRun
 			failure := s.acceptPart(request, partIndexes)
 			s.awaitReply(&pendingReply{split: s, reply: reply, response: wire.Response{Error: failure, IsPartRepeated: isRepeated}})
 		},
@@ -58,6 +59,10 @@ func getNextPartIndex(state *wire.DocumentState) uint32 {
 		return 0
 	}
 	return state.Restore.PartIndex + 1
+}
+
+func copyWithoutPart(restore *wire.Restore) *wire.Restore {
+	return &wire.Restore{RestoreId: restore.RestoreId, RunId: restore.RunId, PartIndex: restore.PartIndex, PartCount: restore.PartCount}
 }
 
 func hasStagedEdit(part *wire.DocumentPart) bool {
@@ -83,7 +88,7 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 		state.Seq, state.SnapshotSeq = snapshot.Seq, snapshot.Seq
 		state.SnapshotBytes = uint64(len(snapshot.Data))
 	}
-	state.Restore = &wire.Restore{RestoreId: request.RestoreId, PartIndex: request.PartIndex, PartCount: request.PartCount}
+	state.Restore = copyWithoutPart(request)
 	command := s.reserveBatch(maxBatchBytes + part.SizeVT())
 	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
 	pipeline.addFlags(command, part.Flags)
@@ -138,9 +143,7 @@ func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
 		s.recordEpochStart(entry.Term, command.OwnerSite)
 		s.state.Seq = command.Snapshot.Seq
 	}
-	s.state.Restore = &wire.Restore{
-		RestoreId: command.Restore.RestoreId, PartIndex: command.Restore.PartIndex, PartCount: command.Restore.PartCount,
-	}
+	s.state.Restore = copyWithoutPart(command.Restore)
 }
 
 // prepareRestoredEdit reports whether edit must be added to its client's window. An edit behind the

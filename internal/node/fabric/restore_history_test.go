@@ -87,3 +87,25 @@ func TestEitherARestoreOrAConcurrentFirstEditFillsAnEmptyDocument(t *testing.T) 
 		})
 	}
 }
+
+// journal/bug-restore-verifies-other-content.md
+func TestPartIsRepeatedOnlyForAnotherRun(t *testing.T) {
+	c := newCluster(t)
+	isRepeated := func(runID uint64) bool {
+		request := newRestoreRequest(1, "a")
+		request.GetRestore().RunId = runID
+		response := c.submitRequest(6, request)
+		require.Nil(t, response.Error)
+		return response.IsPartRepeated
+	}
+	requireRepetitions := func() {
+		t.Helper()
+		require.Equal(t, []bool{false, false, true, true, true}, []bool{isRepeated(7), isRepeated(7), isRepeated(8), isRepeated(8), isRepeated(0)})
+	}
+	requireRepetitions()
+	c.appendEdits(0, 2, "b")
+	c.moveDocument(2)
+	requireRepetitions()
+	c.listHolders()[0].Crash()
+	requireRepetitions()
+}

@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/operations/backup/archive"
 )
@@ -140,22 +138,24 @@ func TestBackupIsIncompleteWhileTheHomeShardsMayLackDocuments(t *testing.T) {
 func TestFirstRestoreAcceptsEditsAfterItsOwnRetriedPart(t *testing.T) {
 	servePage := servePages(func() uint64 { return 1 })
 	file, attemptCount := writeFile(t, newFakeCluster(link.WireVersion, servePage)), 0
+	var storedRunID uint64
 	target := newFakeCluster(link.WireVersion, func(request *wire.Request) *wire.Response {
 		response := servePage(request)
 		response.Page.Seq++
 		if part := request.GetRestore(); part != nil && part.PartIndex == part.PartCount-1 {
 			if attemptCount++; attemptCount == 1 {
+				storedRunID = part.RunId
 				return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the reply was lost")
 			}
-			response.IsPartRepeated = true
+			// TestPartIsRepeatedOnlyForAnotherRun checks that a real owner answers like this.
+			response.IsPartRepeated = part.RunId == 0 || part.RunId != storedRunID
 		}
 		return response
 	})
 	require.NoError(t, target.RestoreBackup(t.Context(), file, RestoreOptions{}))
-	var symptom error
-	for _, failure := range target.ListFailures() {
-		require.Contains(t, failure, "restored earlier")
-		symptom = errors.New(failure)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Empty(t, target.ListFailures())
+
+	require.NoError(t, target.RestoreBackup(t.Context(), writeFile(t, newFakeCluster(link.WireVersion, servePage)), RestoreOptions{}))
+	require.Len(t, target.ListFailures(), 1)
+	require.Contains(t, target.ListFailures()[0], "restored earlier")
 }

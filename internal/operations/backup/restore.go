@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -52,6 +53,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 	restores, ctx := errgroup.WithContext(ctx)
 	restores.SetLimit(c.Concurrency)
 	memory := semaphore.NewWeighted(maxPendingBytes)
+	runID := max(rand.Uint64(), 1)
 	_, scanErr := archive.Scan(file, func(document *archive.Document) error {
 		if !options.selectsDocument(document.Id) {
 			return nil
@@ -63,7 +65,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 		}
 		restores.Go(func() error {
 			defer memory.Release(weight)
-			return c.restoreDocument(ctx, document, chooseSite(document, listed.Sites))
+			return c.restoreDocument(ctx, document, chooseSite(document, listed.Sites), runID)
 		})
 		return nil
 	})
@@ -85,12 +87,13 @@ type documentRestore struct {
 	cluster   *Cluster
 	document  *archive.Document
 	key, site string
-	// isRepeated is true if an earlier request had written the last part.
+	runID     uint64
+	// isRepeated is true if another run had written the last part.
 	isRepeated bool
 }
 
-func (c *Cluster) restoreDocument(ctx context.Context, document *archive.Document, site string) error {
-	restore := documentRestore{cluster: c, document: document, key: location.DocumentKey(document.Id), site: site}
+func (c *Cluster) restoreDocument(ctx context.Context, document *archive.Document, site string, runID uint64) error {
+	restore := documentRestore{cluster: c, document: document, key: location.DocumentKey(document.Id), site: site, runID: runID}
 	if err := restore.writeAndVerify(ctx); err != nil {
 		return c.recordFailure(restore.key, err)
 	}
@@ -137,7 +140,7 @@ func (r *documentRestore) writeParts(ctx context.Context, parts [][]byte) (*cont
 		partCount++
 	}
 	for index, encoded := range parts {
-		request := &wire.Restore{RestoreId: identity.Sum64(), PartIndex: uint32(index), PartCount: partCount, Part: &wire.DocumentPart{}}
+		request := &wire.Restore{RestoreId: identity.Sum64(), RunId: r.runID, PartIndex: uint32(index), PartCount: partCount, Part: &wire.DocumentPart{}}
 		if err := request.Part.UnmarshalVT(encoded); err != nil {
 			return nil, fmt.Errorf("part %d is malformed: %w", index, err)
 		}
