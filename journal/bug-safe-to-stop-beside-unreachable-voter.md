@@ -19,10 +19,21 @@ a node that could stop, until that node detects the failure, or for as long as i
 **Test.** `TestCoVoterOfUnreachableNodeIsNotSafeToStop` in `internal/node/fabric` fails without the fix, with a fresh and with a cached census.
 It also checks that an unrelated node stays safe to stop, and that all running nodes are once the replicas have been replaced.
 
-**Open.** Two answers are still stale until the keepalive is missed. A census that probes its co-voters would fix both, and was not tried.
-Each has a test that is expected to fail.
+## Stale counts, `--site` and stopping voters
 
-- `under_replicated_splits` is too low, and can be 0, although `unreachable_nodes` is right: `TestStatusCountsSplitsOfSilentlyFailedNode`.
-- `status --site` queries no other site, so it can still show `safe_to_stop`: `TestSiteStatusDetectsSilentlyFailedCoVoter`.
+**Symptom.** For the same 3 s, `under_replicated_splits` was too low (213 or 0 instead of 1,084), and `status --site`, which queries no other site, still showed `safe_to_stop`.
+A second model tester saw `safe_to_stop` for 1.1 s beside a co-voter that was `stopping`.
 
-A second model tester saw `safe_to_stop` for 1.1 s beside a co-voter that was `stopping`. No fix was tried, and `TestCoVoterOfStoppingNodeIsNotSafeToStop` is expected to fail.
+**Cause.** Nothing made a node check its links before it answered, and neither the census nor the reporting node considered a stopping voter.
+
+**Fix.** Before a node answers a status query, it probes each co-voter that its census has counted (`verifyCensus`). If one has failed, restarted or been removed, it repeats the census.
+It is not safe to stop if a voter that it counts on is stopping or has not answered. The reporting node also clears `safe_to_stop` for a voter that is `stopping` or has recovering replicas,
+which the state `joining` can hide. A `draining`, `full` or `overloaded` node still votes.
+
+The wait after SIGTERM still counts a stopping voter. Otherwise two nodes that stop together would wait for each other until `stop_timeout`, and then both exit anyway.
+
+**Cost.** Each status query costs every node one round trip to each co-voter. The first query after a silent failure took 0.4 to 0.9 s instead of at most 0.4 s, and a co-voter that is
+very busy can add 3 s. With five replicas, one stopping co-voter clears `safe_to_stop` although a quorum would remain.
+
+**Tests.** `TestStatusCountsSplitsOfSilentlyFailedNode`, `TestSiteStatusDetectsSilentlyFailedCoVoter` and `TestSiteStatusDetectsStoppingCoVoter`, each with a fresh and a cached census,
+and `TestCoVoterOfStoppingNodeIsNotSafeToStop` for every state.

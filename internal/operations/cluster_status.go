@@ -127,12 +127,12 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 	})
 }
 
-// revokeSafeToStop clears SafeToStop of the nodes whose census counted a voter that nodes lists as unreachable
-// or disk_stalled. A census reads link state, which shows a silent failure only after a missed keepalive.
+// revokeSafeToStop clears SafeToStop of the nodes whose census counted a voter that nodes lists as unreachable,
+// disk_stalled or stopping, or with recovering replicas. The voter's state may have changed after that node answered.
 func revokeSafeToStop(nodes []*wire.NodeStatus, dependencies []*wire.StopDependency) {
 	isFailed, isRevoked := map[string]bool{}, map[string]bool{}
 	for _, node := range nodes {
-		isFailed[node.Name] = node.State == StateUnreachable || node.State == StateDiskStalled
+		isFailed[node.Name] = slices.Contains([]string{StateUnreachable, StateDiskStalled, StateStopping}, node.State) || node.RecoveringReplicas > 0
 	}
 	for _, dependency := range dependencies {
 		isRevoked[dependency.Node] = slices.ContainsFunc(dependency.VoterNodes, func(name string) bool { return isFailed[name] })

@@ -74,6 +74,8 @@ func (m *Manager) HandleRequest(from *link.Peer, message *wire.Message) {
 		m.Env.Disk.AfterSync(acknowledge)
 	case request.Remove != nil:
 		m.Membership.DeclareLost(request.Remove.Site, request.Remove.Node, acknowledge)
+	default:
+		acknowledge() // A request without an operation is a probe.
 	}
 }
 

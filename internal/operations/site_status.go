@@ -30,7 +30,7 @@ const (
 )
 
 func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatus)) {
-	describe := func(census repair.Census) {
+	describe := func(census verifiedCensus) {
 		dormant := m.Engine.ListDormant(maxCountedDormant)
 		done(&wire.SiteStatus{
 			Nodes: []*wire.NodeStatus{m.describeLocalNode(census, len(dormant))}, RecentMoves: m.listOwnerChanges(),
@@ -50,18 +50,19 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 	case query.DocumentPrefix != nil:
 		done(&wire.SiteStatus{DocumentIds: m.scanDocumentIDs(*query.DocumentPrefix)})
 	case query.Fresh:
-		m.takeCensusForOperator(describe)
+		m.verifyCensus(m.takeCensusForOperator, describe)
 	default:
-		m.GetRecentCensus(describe)
+		m.verifyCensus(m.GetRecentCensus, describe)
 	}
 }
 
 // listStopDependencies returns this node's StopDependency, or nothing if the node is not safe to stop.
-func (m *Manager) listStopDependencies(census repair.Census) []*wire.StopDependency {
-	if census.AtRiskGroups > 0 {
+func (m *Manager) listStopDependencies(census verifiedCensus) []*wire.StopDependency {
+	if !census.isSafeToStop {
 		return nil
 	}
-	return []*wire.StopDependency{{Node: m.Env.Self.Name, VoterNodes: slices.Sorted(maps.Keys(census.HealthyVoterNodes))}}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(census.CoVoters)), func(name string) bool { return !census.CoVoters[name].IsServing })
+	return []*wire.StopDependency{{Node: m.Env.Self.Name, VoterNodes: names}}
 }
 
 // describeStore returns this node's StoreHistory, or nothing if that would be incomplete.
@@ -102,14 +103,14 @@ func (m *Manager) describeUnreachableNodes(nodes ...*overlay.Node) *wire.SiteSta
 	return status
 }
 
-func (m *Manager) describeLocalNode(census repair.Census, dormantCount int) *wire.NodeStatus {
+func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wire.NodeStatus {
 	now := m.Env.Clock.Now()
 	replicas := m.Engine.Statistics()
 	transfers := m.Migrator.Statistics()
 	status := describeNode(m.Overlay.LocalNode(), m.determineLocalState())
 	status.Version, status.UptimeSeconds = version.Get(), uint32(now.Seconds())
 	status.NetworkWarning = m.Env.NetworkWarning
-	status.SafeToStop = census.AtRiskGroups == 0
+	status.SafeToStop = census.isSafeToStop
 	status.Splits = uint32(census.Splits)
 	status.UnderReplicatedSplits = uint32(census.UnderReplicatedSplits)
 	status.UnavailableSplits = uint32(census.UnavailableSplits)

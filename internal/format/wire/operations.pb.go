@@ -21,7 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// OperatorRequest is a call that an operator's command causes. It has one operation.
+// OperatorRequest is a call that an operator's command causes. It has one operation, or is
+// a probe, which an Outcome answers.
 type OperatorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A SiteStatus answers it.

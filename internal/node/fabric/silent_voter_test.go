@@ -1,19 +1,35 @@
 package fabric_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/operations"
 )
 
+// censusModes holds the values of isFresh.
+var censusModes = map[string]bool{"fresh census": true, "cached census": false}
+
+func (c *cluster) queryClusterStatus(isFresh bool) *wire.ClusterStatus {
+	return runOperation(c, func(manager *operations.Manager, done func(*wire.ClusterStatus)) {
+		manager.CollectStatus(isFresh, done)
+	})
+}
+
+func (c *cluster) isSafeInSiteStatus(node *wire.Node, isFresh bool) bool {
+	return runOperation(c, func(manager *operations.Manager, done func(bool)) {
+		manager.CollectSiteStatus(node.Site, isFresh, func(status *wire.ClusterStatus, err error) {
+			require.NoError(c.t, err)
+			done(findNodeStatus(status, node.Name).SafeToStop)
+		})
+	})
+}
+
 func TestCoVoterOfUnreachableNodeIsNotSafeToStop(t *testing.T) {
-	for name, isFresh := range map[string]bool{"fresh census": true, "cached census": false} {
+	for name, isFresh := range censusModes {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			c.appendEdits(0, 1, "a")
@@ -22,9 +38,7 @@ func TestCoVoterOfUnreachableNodeIsNotSafeToStop(t *testing.T) {
 			require.True(t, findNodeStatus(c.collectStatus(), holders[1].Self.Name).SafeToStop)
 
 			holders[0].Pause()
-			status := runOperation(c, func(manager *operations.Manager, done func(*wire.ClusterStatus)) {
-				manager.CollectStatus(isFresh, done)
-			})
+			status := c.queryClusterStatus(isFresh)
 			require.Equal(t, operations.StateUnreachable, findNodeStatus(status, holders[0].Self.Name).State)
 			for _, holder := range holders[1:] {
 				require.False(t, findNodeStatus(status, holder.Self.Name).SafeToStop, holder.Self.Name)
@@ -42,37 +56,51 @@ func TestCoVoterOfUnreachableNodeIsNotSafeToStop(t *testing.T) {
 }
 
 func TestStatusCountsSplitsOfSilentlyFailedNode(t *testing.T) {
-	c := newCluster(t)
-	c.storeClosedDocuments(100)
-	c.RunFor(time.Minute)
-	c.Nodes()[0].Pause()
-	first := c.collectStatus()
-	require.EqualValues(t, 1, first.UnreachableNodes)
-	c.RunFor(3 * time.Second)
-	expectedCount := c.collectStatus().UnderReplicatedSplits
-	require.Positive(t, expectedCount)
-	var symptom error
-	if first.UnderReplicatedSplits < expectedCount {
-		symptom = fmt.Errorf("under_replicated_splits is %d, expected %d", first.UnderReplicatedSplits, expectedCount)
+	for name, isFresh := range censusModes {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.storeClosedDocuments(100)
+			c.RunFor(time.Minute)
+			if !isFresh {
+				require.Zero(t, c.collectStatus().UnderReplicatedSplits)
+			}
+			c.Nodes()[0].Pause()
+			first := c.queryClusterStatus(isFresh)
+			require.EqualValues(t, 1, first.UnreachableNodes)
+			c.RunFor(3 * time.Second)
+			expectedCount := c.collectStatus().UnderReplicatedSplits
+			require.Positive(t, expectedCount)
+			require.Equal(t, expectedCount, first.UnderReplicatedSplits)
+		})
 	}
-	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestSiteStatusDetectsSilentlyFailedCoVoter(t *testing.T) {
-	c := newCluster(t)
-	c.appendEdits(0, 1, "a")
-	holders := c.listHolders()
-	c.RunFor(time.Minute)
-	holders[0].Pause()
-	status := runOperation(c, func(manager *operations.Manager, done func(*wire.ClusterStatus)) {
-		manager.CollectSiteStatus(holders[1].Self.Site, true, func(status *wire.ClusterStatus, err error) {
-			require.NoError(t, err)
-			done(status)
+	for name, isFresh := range censusModes {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.appendEdits(0, 1, "a")
+			holders := c.listHolders()
+			c.RunFor(time.Minute)
+			if !isFresh {
+				require.True(t, c.isSafeInSiteStatus(holders[1].Self, true))
+			}
+			holders[0].Pause()
+			require.False(t, c.isSafeInSiteStatus(holders[1].Self, isFresh))
 		})
-	})
-	var symptom error
-	if findNodeStatus(status, holders[1].Self.Name).SafeToStop {
-		symptom = fmt.Errorf("%s is safe_to_stop while %s is paused", holders[1].Self.Name, holders[0].Self.Name)
 	}
-	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestSiteStatusDetectsStoppingCoVoter(t *testing.T) {
+	for name, isFresh := range censusModes {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.appendEdits(0, 1, "a")
+			holders := c.listHolders()
+			c.RunFor(time.Minute)
+			require.True(t, c.isSafeInSiteStatus(holders[1].Self, true))
+			holders[0].Do(getFabric(holders[0]).HandOver)
+			require.False(t, c.isSafeInSiteStatus(holders[1].Self, isFresh))
+		})
+	}
 }

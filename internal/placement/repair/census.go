@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 // Census is the health of the groups that a node holds a replica of.
@@ -16,9 +17,27 @@ type Census struct {
 	BlockedReplicas int
 	// AtRiskGroups would be unavailable while or after this node restarts.
 	AtRiskGroups int
-	// HealthyVoterNodes has the names of the other nodes whose voters AtRiskGroups assumes to be serving.
-	HealthyVoterNodes map[string]bool
+	// CoVoters holds, by name, the other nodes whose voters were counted as available.
+	CoVoters map[string]CoVoter
 	Inventory
+}
+
+// CoVoter is a node that has a voter of one of this node's groups.
+type CoVoter struct {
+	Peer *link.Peer
+	// IsServing is true if AtRiskGroups has counted one of its voters toward a quorum.
+	IsServing bool
+}
+
+// IsCensusOutdated reports whether a co-voter has failed, restarted or been removed since census counted it.
+func (r *Repairer) IsCensusOutdated(census Census) bool {
+	for _, voter := range census.CoVoters {
+		peer := voter.Peer
+		if !peer.IsAvailable() || r.Membership.IsLost(peer.Node()) || voter.IsServing && (peer.IsRecovering() || r.Recovery.IsUnverified(peer)) {
+			return true
+		}
+	}
+	return false
 }
 
 // censusSweep counts in slices, so that a large node keeps serving meanwhile.
@@ -37,7 +56,7 @@ func (r *Repairer) TakeCensus(done func(Census)) {
 
 // StartPass implements replication.SweepHandler.
 func (c *censusSweep) StartPass() {
-	c.census, c.served, c.waiting = Census{HealthyVoterNodes: map[string]bool{}}, c.waiting, nil
+	c.census, c.served, c.waiting = Census{CoVoters: map[string]CoVoter{}}, c.waiting, nil
 }
 
 // EndPass implements replication.SweepHandler.
@@ -101,8 +120,8 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	for _, member := range voters {
 		health := r.assessMember(key, member)
 		worst = min(worst, health)
-		if health == memberHealthy && member.ReplicaId != state.ReplicaId {
-			c.census.HealthyVoterNodes[member.Node.Name] = true
+		if name := member.Node.Name; health > memberDiskStalled && member.ReplicaId != state.ReplicaId && !c.census.CoVoters[name].IsServing {
+			c.census.CoVoters[name] = CoVoter{Peer: r.Links.GetPeer(member.Node), IsServing: isServing(member, memberHealthy)}
 		}
 	}
 	if r.Recovery.IsBlocked(key, state) {
