@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"os"
 	"time"
+
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 const periodicTaskInterval = 5 * time.Second
@@ -32,7 +35,9 @@ func (n *node) runPeriodicTasks(ctx context.Context, reloadRequests <-chan os.Si
 }
 
 func (n *node) reloadSecrets() {
-	if err := n.secrets.reloadFiles(); err != nil {
+	if err := n.secrets.reloadFiles(); errors.Is(err, auth.ErrKeysMissing) {
+		n.logger.Error("a file in token_key_files is empty or missing, which revokes its keys", "error", err)
+	} else if err != nil {
 		n.logger.Error("reloading certificates and token keys failed; the previous ones stay in use", "error", err)
 	} else {
 		n.logger.Info("reloaded certificates and token keys")

@@ -83,8 +83,8 @@ func (s *secrets) loadHTTPSCertificate() error {
 func (s *secrets) reloadFiles() error {
 	s.fileVersions = s.readFileVersions()
 	err := errors.Join(s.credentials.Reload(), s.loadHTTPSCertificate(), s.verifier.Reload())
-	if errors.As(err, new(*fs.PathError)) {
-		s.fileVersions = nil // The cause may be transient, such as the limit on open files.
+	if errors.As(err, new(*fs.PathError)) || errors.Is(err, auth.ErrKeysMissing) {
+		s.fileVersions = nil // The cause may be transient, such as the limit on open files, or a grace period may end.
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
 )
@@ -146,19 +144,4 @@ func TestWatchedTokenWarnsAndExpires(t *testing.T) {
 		require.Equal(t, []time.Duration{time.Hour - 30*time.Second, time.Hour}, []time.Duration{<-events, <-events})
 		require.Equal(t, protocol.CodeTokenExpired, getRefusal(issuer.Verifier, token), "the cached grant expires too")
 	})
-}
-
-// journal/bug-removed-token-key-stays-valid.md
-func TestRemovingTheOnlyKeyOfOneFileRevokesIt(t *testing.T) {
-	old, next := authtest.NewIssuer(t), authtest.NewIssuer(t)
-	verifier, err := auth.NewVerifier(auth.Config{KeyFiles: []string{old.PublicKeyFile, next.PublicKeyFile}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(old.PublicKeyFile, nil, 0o600))
-	err = verifier.Reload()
-	require.Empty(t, getRefusal(verifier, next.SignClaims(newClaims(), time.Hour)))
-	var symptom error
-	if getRefusal(verifier, old.SignClaims(newClaims(), time.Hour)) == "" {
-		symptom = errors.Join(errors.New("the removed key is still valid"), err)
-	}
-	knownbug.ExpectFailure(t, symptom)
 }

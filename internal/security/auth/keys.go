@@ -76,19 +76,17 @@ func LoadPrivateKey(path string) (crypto.Signer, error) {
 	return signer, nil
 }
 
-func loadPublicKeys(paths []string) (keys []publicKey, err error) {
-	for _, path := range paths {
-		blocks, err := pemfile.ReadBlocks(path)
+func loadPublicKeys(path string) (keys []publicKey, err error) {
+	blocks, err := pemfile.ReadBlocks(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range blocks {
+		key, err := parsePublicKey(block)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		for _, block := range blocks {
-			key, err := parsePublicKey(block)
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", path, err)
-			}
-			keys = append(keys, key)
-		}
+		keys = append(keys, key)
 	}
 	return keys, nil
 }

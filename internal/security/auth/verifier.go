@@ -3,13 +3,13 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -44,12 +44,6 @@ type Verifier struct {
 	watches map[*watch]struct{}
 }
 
-// keySet is one version of the keys, with the grants that they have verified.
-type keySet struct {
-	keys   []publicKey
-	grants *lru.Cache[string, *Grant]
-}
-
 // NewVerifier loads the keys of config.
 func NewVerifier(config Config) (*Verifier, error) {
 	if len(config.KeyFiles) == 0 {
@@ -66,29 +60,11 @@ func NewVerifier(config Config) (*Verifier, error) {
 		options = append(options, jwt.WithAudience(config.Audience))
 	}
 	verifier := &Verifier{config: config, parser: jwt.NewParser(options...), watches: map[*watch]struct{}{}}
+	verifier.keySet.Store(&keySet{files: make([]keyFile, len(config.KeyFiles))})
 	if err := verifier.Reload(); err != nil {
 		return nil, err
 	}
 	return verifier, nil
-}
-
-// Reload reads the key files again, and ends each watched grant whose key is gone. After an error
-// the previous keys stay in force.
-func (v *Verifier) Reload() error {
-	if v == nil {
-		return nil
-	}
-	keys, err := loadPublicKeys(v.config.KeyFiles)
-	if err != nil {
-		return err
-	}
-	grants, err := lru.New[string, *Grant](grantCacheSize)
-	if err != nil {
-		return err
-	}
-	v.keySet.Store(&keySet{keys: keys, grants: grants})
-	v.recheckWatches()
-	return nil
 }
 
 // Authorize returns the grant of token if it includes permission on documentID.
@@ -132,10 +108,13 @@ func (v *Verifier) verifyToken(token string) (*Grant, *protocol.Error) {
 	grant, found := keySet.grants.Get(token)
 	if !found {
 		var err error
-		if grant, err = v.parseToken(token, keySet.keys); errors.Is(err, jwt.ErrTokenExpired) {
+		if grant, err = v.parseToken(token, slices.Concat(keySet.keys, keySet.listSuspendedKeys())); errors.Is(err, jwt.ErrTokenExpired) {
 			return nil, errExpired
 		} else if err != nil {
 			return nil, protocol.NewError(protocol.CodeTokenInvalid, "%v", err)
+		}
+		if !keySet.hasKey(grant.key) {
+			return nil, errKeySuspended
 		}
 		keySet.grants.Add(token, grant)
 	}
@@ -162,6 +141,9 @@ func (v *Verifier) checkRestrictions(header map[string]any, claims *Claims) erro
 
 // parseToken tries each key. The parser validates claims only after the signature.
 func (v *Verifier) parseToken(token string, keys []publicKey) (grant *Grant, err error) {
+	if len(keys) == 0 {
+		return nil, errors.New("no file in this node's token_key_files has a key")
+	}
 	for _, key := range keys {
 		grant = &Grant{key: key}
 		var parsed *jwt.Token

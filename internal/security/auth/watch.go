@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -71,7 +70,7 @@ func (v *Verifier) checkWatch(w *watch) {
 	case lifetime <= 0:
 		v.removeWatch(w)
 		go w.onEnd(errExpired)
-	case !slices.ContainsFunc(v.keySet.Load().keys, func(key publicKey) bool { return key.Equal(w.grant.key) }):
+	case !v.keySet.Load().hasKey(w.grant.key):
 		v.removeWatch(w)
 		go w.onEnd(errKeyRemoved)
 	case lifetime > w.warningLifetime:

@@ -16,6 +16,12 @@ import (
 // blockStart matches the first line of a block, unless it is commented out.
 var blockStart = regexp.MustCompile(`(?m)^[^#\n]*-----BEGIN`)
 
+// contentLine matches a line that is neither blank nor a comment.
+var contentLine = regexp.MustCompile(`(?m)^\s*[^#\s]`)
+
+// ErrEmpty is the error of a file that has only blank lines and comments.
+var ErrEmpty = errors.New("no PEM block found: the file is empty")
+
 // ReadBlocks returns the blocks of a file, at least one. It refuses a file with a malformed block,
 // which pem.Decode would skip.
 func ReadBlocks(path string) (blocks []*pem.Block, err error) {
@@ -29,6 +35,9 @@ func ReadBlocks(path string) (blocks []*pem.Block, err error) {
 	}
 	if startCount := len(blockStart.FindAll(content, -1)); startCount > len(blocks) {
 		return nil, fmt.Errorf("%s: %d of %d PEM blocks are truncated or malformed", path, startCount-len(blocks), startCount)
+	}
+	if !contentLine.Match(content) {
+		return nil, fmt.Errorf("%s: %w", path, ErrEmpty)
 	}
 	if len(blocks) == 0 {
 		return nil, fmt.Errorf("%s: no PEM block found", path)
