@@ -33,6 +33,7 @@ func (m *Manager) unregisterConnection(c *connection, cause error) {
 		return
 	}
 	p.connections.all = slices.DeleteFunc(p.connections.all, func(other *connection) bool { return other == c })
+	p.dropConnectionPayloads(c)
 	switch c {
 	case p.control:
 		p.control = nil

@@ -166,7 +166,7 @@ func (m *Manager) DeliverLocal() bool {
 	messages := m.localMessages
 	m.localMessages = nil
 	for _, message := range messages {
-		m.self.deliverMessage(message)
+		m.self.deliverMessage(nil, message)
 	}
 	return true
 }

@@ -44,6 +44,8 @@ func replacePayload(message *wire.Message, payload []byte) *wire.Message {
 
 // incomingPayload joins the fragments from one queue of a peer.
 type incomingPayload struct {
+	// connection carries all fragments and their request, so the payload cannot complete after it has closed.
+	connection                *connection
 	totalBytes, receivedBytes int
 	// buffer is nil until it is allocated. pieces are the fragments that it still lacks.
 	buffer []byte
@@ -53,10 +55,10 @@ type incomingPayload struct {
 
 // receivePayload takes a fragment or its request. It returns the request once that is complete. One whose
 // fragments were lost is dropped, because the link has reported that loss to its sender.
-func (p *Peer) receivePayload(message *wire.Message) *wire.Message {
+func (p *Peer) receivePayload(c *connection, message *wire.Message) *wire.Message {
 	class, fragment := admission.Class(message.PayloadQueue-1), message.GetPayloadFragment()
 	if fragment != nil && fragment.Offset == 0 {
-		p.startPayload(class, int(fragment.TotalBytes))
+		p.startPayload(c, class, int(fragment.TotalBytes))
 	}
 	payload := p.payloads[class]
 	switch {
@@ -78,10 +80,10 @@ func (p *Peer) receivePayload(message *wire.Message) *wire.Message {
 	return nil
 }
 
-func (p *Peer) startPayload(class admission.Class, totalBytes int) {
+func (p *Peer) startPayload(c *connection, class admission.Class, totalBytes int) {
 	p.dropPayload(class)
 	env := p.manager.env
-	payload := &incomingPayload{totalBytes: totalBytes, expiry: env.Clock.AfterFunc(payloadLifetime, func() { p.dropPayload(class) })}
+	payload := &incomingPayload{connection: c, totalBytes: totalBytes, expiry: env.Clock.AfterFunc(payloadLifetime, func() { p.dropPayload(class) })}
 	p.payloads[class] = payload
 	env.Admission.Reserve(class, totalBytes)
 	env.Allocate(totalBytes, func(buffer []byte) { payload.buffer = buffer })
@@ -92,6 +94,14 @@ func (p *Peer) dropPayload(class admission.Class) {
 		payload.expiry.Stop()
 		p.manager.env.Admission.Release(class, payload.totalBytes)
 		p.payloads[class] = nil
+	}
+}
+
+func (p *Peer) dropConnectionPayloads(c *connection) {
+	for class, payload := range p.payloads {
+		if payload != nil && payload.connection == c {
+			p.dropPayload(admission.Class(class))
+		}
 	}
 }
 

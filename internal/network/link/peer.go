@@ -120,10 +120,11 @@ func (p *Peer) Unwatch() {
 	p.watchCount--
 }
 
-func (p *Peer) deliverMessage(message *wire.Message) {
+// deliverMessage takes a message that has arrived on c, which is nil for the loopback peer.
+func (p *Peer) deliverMessage(c *connection, message *wire.Message) {
 	p.manager.env.Admission.NoteStep()
 	if message.PayloadQueue != 0 {
-		if message = p.receivePayload(message); message == nil {
+		if message = p.receivePayload(c, message); message == nil {
 			return
 		}
 	}

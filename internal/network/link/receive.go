@@ -192,6 +192,6 @@ func (m *Manager) deliverFrame(c *connection, frame *wire.Frame) {
 		if c.isClosed() {
 			return
 		}
-		p.deliverMessage(message)
+		p.deliverMessage(c, message)
 	}
 }

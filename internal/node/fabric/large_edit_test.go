@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -86,20 +85,22 @@ func TestLargeWritesThroughAnotherSiteMakeNoLargeFrame(t *testing.T) {
 
 // journal/bug-incomplete-payload-keeps-memory.md
 func TestIncompletePayloadOfARestartedNodeIsReleased(t *testing.T) {
-	c, snapshot := newCluster(t), makeLargeSnapshot(1, 1)
-	c.appendEdits(0, 1, "a")
-	budget := c.listRankedReplicas()[0].Environment().Admission
-	isReserved := func() bool { return budget.GetReservedBytes(admission.Background) >= len(snapshot.Data) }
-	c.startSnapshots(farSiteIndex, snapshot)
-	require.True(t, c.RunUntil(time.Minute, isReserved))
-	for _, node := range c.getSiteNodes(farSiteIndex) {
-		node.Crash()
-		node.Start()
+	for _, isRestarted := range []bool{true, false} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			c, snapshot := newCluster(t), makeLargeSnapshot(1, 1)
+			c.appendEdits(0, 1, "a")
+			budget := c.listRankedReplicas()[0].Environment().Admission
+			isReserved := func() bool { return budget.GetReservedBytes(admission.Background) >= len(snapshot.Data) }
+			c.startSnapshots(farSiteIndex, snapshot)
+			require.True(t, c.RunUntil(time.Minute, isReserved))
+			for _, node := range c.getSiteNodes(farSiteIndex) {
+				node.Crash()
+				if isRestarted {
+					node.Start()
+				}
+			}
+			c.RunFor(10 * time.Second)
+			require.False(t, isReserved())
+		})
 	}
-	c.RunFor(10 * time.Second)
-	var symptom error
-	if isReserved() {
-		symptom = fmt.Errorf("the owner still reserves %d bytes", len(snapshot.Data))
-	}
-	knownbug.ExpectFailure(t, symptom)
 }
