@@ -1,15 +1,20 @@
-# A node without memory discards the updates of a y-websocket client that has left
+# A node without memory discarded the updates of a y-websocket client that has left
 
 **Found by** a model acting as an independent tester. It was reproduced on a gateway with a full budget, and not on separate processes.
 
 **Symptom.** The memory budget, including the minimum of the class Edit, is in use for 5 s. A [held update](bug-yjs-change-overtakes-earlier-ones.md) of a closed connection is
 then discarded, although it should be retried for a minute (YWS-3).
 
-**Cause.** The update released its reservation when its check passed, and had to be admitted again.
+**Cause.** The update released its reservation when its check passed, and had to be admitted again. One that never had a reservation was discarded on purpose,
+because closed connections seemed to have no limit (I10). 6312968 discarded it as soon as it noticed the close.
 
-**Fix.** If the budget has no room, it takes back the bytes that it had reserved. The cost is that such an update also skips the wait for CPU time.
+**Fix.** If the budget has no room, an update takes back the bytes that it had reserved. One that had none is charged to the class Read regardless, so typing keeps the minimum of the class Edit.
+That is bounded: a connection reads no message after the first that does not fit, and a node whose budget is full admits no connection. An open connection could already hold that one message.
 
-**Still open.** An update that never had a reservation is discarded after 5 s. No node can keep every such update and stay within `memory_mb` (I10), because any number of
-clients can send one and leave, and closed connections have no limit. 6312968 discarded it as soon as it noticed the close.
+**Cost.** An update that takes its bytes back also skips the wait for CPU time. The others can keep a full node from admitting connections and reads for a minute instead of 5 s.
 
-**Tests.** `TestHeldChangeIsStoredAfterTheMemoryBudgetHasFilled`. `TestChangeThatArrivesWithoutMemoryIsRetriedAfterItsClientHasLeft` is expected to fail.
+A change that a full document has refused is still discarded if its decoded form, which can be 30 times as large, does not fit into the budget either.
+
+**Tests.** `TestHeldChangeIsStoredAfterTheMemoryBudgetHasFilled`, `TestChangeThatArrivesWithoutMemoryIsRetriedAfterItsClientHasLeft` and
+`TestOrderedChangeThatArrivesWithoutMemoryIsRetriedAfterItsConnectionHasClosed`. `TestChangesOfClosedConnectionsExceedTheMemoryBudgetByAtMostOne` checks the bound.
+It replaces a test that required the discard.

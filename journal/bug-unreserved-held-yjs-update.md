@@ -7,9 +7,7 @@ connections have no limit, so nothing bounded that memory (I10).
 
 **Cause.** `retryHeld` never repeated the failed reservation.
 
-**Fix.** It repeats the reservation before each wait, and after 5 s discards the last updates that the reservation does not cover.
+**Fix.** It repeats the reservation before each wait. At first it discarded what that did not cover after 5 s, which broke YWS-3. It now
+[charges the rest to the budget regardless](bug-held-yjs-update-discarded-without-memory.md), which stops the admission of connections.
 
-**Cost.** The [open bug of an update that never had a reservation](bug-held-yjs-update-discarded-without-memory.md) now also applies while the update
-waits for a dependency. For those 5 s, only the measurement of live memory counts it.
-
-**Tests.** `TestUnreservedChangeOfAClosedConnectionIsNotHeldUntilTheRetryTimeout` and `TestUnreservedChangeOfAClosedConnectionIsReservedOnceMemoryIsFree`.
+**Tests.** `TestChangesOfClosedConnectionsExceedTheMemoryBudgetByAtMostOne` and `TestUnreservedChangeOfAClosedConnectionIsReservedOnceMemoryIsFree`.

@@ -135,9 +135,8 @@ func (a *appender) admitEdit(ctx context.Context, sizeBytes int) bool {
 	return true
 }
 
-// admitEditAfterClose waits up to Limits.RetryTimeout. No connection limit bounds such waits, so the memory
-// budget must have room for the waitingBytes of this edit and the later ones. Otherwise an edit that wasReserved
-// takes its memory back without waiting.
+// admitEditAfterClose waits up to Limits.RetryTimeout, and meanwhile reserves the waitingBytes of this edit and the
+// later ones. If the memory budget has no room for those, an edit that wasReserved takes its memory back without waiting.
 func (a *appender) admitEditAfterClose(sizeBytes, waitingBytes int, wasReserved bool) bool {
 	h := a.connection.handler
 	memory := h.config.Gate.NewReservation(admission.Edit)
@@ -145,8 +144,14 @@ func (a *appender) admitEditAfterClose(sizeBytes, waitingBytes int, wasReserved 
 	ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
 	defer cancel()
 	waitingBytes += capacity.OperationBytes
-	if !wasReserved || memory.TryResize(waitingBytes) == nil {
-		return memory.WaitToResize(ctx, waitingBytes) == nil && a.admitEdit(ctx, sizeBytes)
+	if memory.TryResize(waitingBytes) == nil {
+		return a.admitEdit(ctx, sizeBytes)
+	}
+	if !wasReserved {
+		excess := h.newExcessReservation()
+		defer excess.Release()
+		excess.Resize(waitingBytes)
+		return a.admitEdit(ctx, sizeBytes)
 	}
 	memory.Resize(waitingBytes)
 	if a.connection.socket.AcquireWithContext(ctx, sizeBytes) != nil {
@@ -154,6 +159,13 @@ func (a *appender) admitEditAfterClose(sizeBytes, waitingBytes int, wasReserved 
 	}
 	h.config.Gate.ReserveEdit(sizeBytes)
 	return true
+}
+
+// newExcessReservation is for the received updates of a closed connection that do not fit into the memory budget.
+// A connection reads no message after the first such one, and Hub.Upgrade admits no connection while they keep
+// the budget full, which bounds their total. The class Read leaves typing the minimum of the class Edit.
+func (h *Handler) newExcessReservation() *capacity.Reservation {
+	return h.config.Gate.NewReservation(admission.Read)
 }
 
 func (a *appender) enqueueAdmitted(data []byte) (isQueued bool) {

@@ -2,7 +2,8 @@ package yjsocket_test
 
 import (
 	"context"
-	"errors"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +16,6 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -66,20 +66,50 @@ func TestChangeThatArrivesWithoutMemoryIsRetriedAfterItsClientHasLeft(t *testing
 	_ = author.socket.Close(websocket.StatusNormalClosure, "") // The node may close first.
 	time.Sleep(service.RequestTimeout + 4*settleDelay)
 	release()
-	f.waitForRelease()
-	var symptom error
-	if f.service.ReadAll(documentID).Seq == 1 {
-		symptom = errors.New("the update was discarded before Limits.RetryTimeout")
-	}
-	knownbug.AllowFailure(t, symptom)
+	f.requireStored(storedEdit, offlineEdit)
 }
 
-func TestUnreservedChangeOfAClosedConnectionIsNotHeldUntilTheRetryTimeout(t *testing.T) {
+func TestOrderedChangeThatArrivesWithoutMemoryIsRetriedAfterItsConnectionHasClosed(t *testing.T) {
 	loop := capacitytest.NewLoop()
-	f := startFixture(t, gateway.Config{Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: 2 * testTimeout}})
+	f := startFixture(t, gateway.Config{Gate: loop.Gate})
 	f.postEdits(storedEdit)
-	defer f.holdWithoutMemory(loop, laterChanges["replacement"])()
-	f.requireStored(storedEdit)
+	author := f.connectClient()
+	release := exhaustMemory(loop)
+	author.sendMessage(yjs.MessageUpdate, offlineEdit)
+	time.Sleep(settleDelay)
+	time.AfterFunc(service.RequestTimeout+4*settleDelay, release)
+	require.NoError(t, f.Shutdown(t.Context()))
+	f.requireStored(storedEdit, offlineEdit)
+}
+
+func TestChangesOfClosedConnectionsExceedTheMemoryBudgetByAtMostOne(t *testing.T) {
+	const changeBytes, freeBytes = 60 << 10, 1 << 20
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: time.Hour}})
+	f.postEdits(storedEdit)
+	release := exhaustMemory(loop)
+	expected := [][]byte{storedEdit, offlineEdit}
+	for index := 0; ; index++ {
+		socket, response, err := websocket.Dial(t.Context(), f.URL+"/yjs/notes", nil)
+		if err != nil {
+			require.NotNil(t, response, "%v", err)
+			require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
+			break
+		}
+		require.Less(t, index*changeBytes, freeBytes, "a full node has admitted a connection")
+		author, change := &client{t, t.Context(), socket}, encodeInsertion(2+index, 0, strings.Repeat("x", changeBytes))
+		author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 4}.Encode())
+		author.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+		author.expectMessage(yjs.MessageSyncStep2, emptyUpdate)
+		author.sendMessage(yjs.MessageUpdate, change)
+		author.expectClose(websocket.StatusTryAgainLater, "overloaded")
+		expected = append(expected, change)
+		f.waitUntil("the change is reserved", func() bool { return loop.GetReservedBytes(admission.Read) >= (index+1)*changeBytes })
+		time.Sleep(settleDelay)
+	}
+	release()
+	f.appendWithoutGateway(offlineEdit)
+	f.requireStored(expected...)
 }
 
 func TestUnreservedChangeOfAClosedConnectionIsReservedOnceMemoryIsFree(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/host/admission"
-	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // heldCheckInterval is the time between the checks of held updates whose sync step 2 has not arrived.
@@ -116,13 +115,13 @@ func (s *sequencer) retryHeld() {
 	h := s.connection.handler
 	ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
 	defer cancel()
-	reservationDeadline := time.Now().Add(service.RequestTimeout)
+	excess := h.newExcessReservation()
+	defer excess.Release()
+	s.reserveHeld(excess)
 	releaseReplacement := func() {}
 	defer func() { releaseReplacement() }()
 	for delay := retryDelay; !s.acceptHeldIfComplete(); delay = min(2*delay, heldCheckInterval) {
-		if s.reserveHeld(reservationDeadline); len(s.held) == 0 {
-			return
-		}
+		s.reserveHeld(excess)
 		switch failure := s.room.failure.Load(); {
 		case failure == nil:
 			s.room.inbox.updateEvents(func(pending *events) { pending.mayBeCreated = true })
@@ -141,21 +140,13 @@ func (s *sequencer) retryHeld() {
 	}
 }
 
-// reserveHeld repeats a reservation that has failed in handleUpdate. After deadline it discards the last
-// updates instead, until the reservation covers the rest, because nothing else bounds the memory of closed connections.
-func (s *sequencer) reserveHeld(deadline time.Time) {
+// reserveHeld repeats a reservation that has failed in handleUpdate. excess covers the bytes that still do not fit.
+func (s *sequencer) reserveHeld(excess *capacity.Reservation) {
 	sizeBytes := computeHeldBytes(s.held...)
-	if s.memory.TryResize(sizeBytes) == nil || time.Now().Before(deadline) {
-		return
-	}
-	count := len(s.held)
-	for ; sizeBytes > s.memory.GetSizeBytes(); count-- {
-		sizeBytes -= computeHeldBytes(s.held[count-1])
-	}
-	if count == 0 {
-		s.clearHeld()
+	if s.memory.TryResize(sizeBytes) == nil {
+		excess.Release()
 	} else {
-		s.held = slices.Delete(s.held, count, len(s.held))
+		excess.Resize(sizeBytes - s.memory.GetSizeBytes())
 	}
 }
 
