@@ -1,24 +1,29 @@
-# A stopping node discards the updates of a y-websocket client that has left
+# A stopping node discarded the updates of a y-websocket client that has left
 
 **Found by** a model acting as an independent tester.
 
 **Symptom.** A client connects, types and leaves, and its node gets SIGTERM. The node should retry the update for a minute (YWS-3).
 
-| fault | 6312968 | before the fix | after it |
-|---|---|---|---|
-| All peers are paused for 23 s | stored | lost | stored |
-| All peers are paused for 35 s | stored, after the node had exited | lost | lost |
-| The node has to load 100 MiB at an RTT of 600 ms | stored | not run | lost |
+| fault | 6312968 | before the fix |
+|---|---|---|
+| All peers are paused for 23 s | stored | lost |
+| All peers are paused for 35 s | stored, after the node had exited | lost |
+| The node has to load 100 MiB at an RTT of 600 ms | stored | lost |
 
 **Cause.** A stop waits 6 s for such updates, after up to `stop_timeout` for its quorums. A [held update](bug-yjs-change-overtakes-earlier-ones.md) is not sent until the node has the
 document. At a cut-off site the stop did not even wait those 6 s: it waited only for the document's current room, which a held update replaces after each failure.
 
-**Fix.** The stop waits for replaced rooms too. That costs a cut-off node up to 6 s more.
+**Fix.** The stop waits for replaced rooms too. It then writes the held and the unacknowledged updates of each connection to `YJS_UPDATES` in `data_dir`, with their subject, their history and
+the client's state vector. The next start replays them through a connection without a socket, once the node is healthy and its room is current. So they pass the same checks of order and history, and
+one whose ack was lost is not stored twice. The file stays until every retry has ended, so it outlasts another stop or a crash.
 
-**Still open.** An update that needs longer is discarded. A client that returns with its `Y.Doc` sends it again.
+| Rejected option | Reason |
+|---|---|
+| Wait 65 s | In a long outage the released systemd unit kills the node at 60 s. A node without a stop token blocks its documents while another member is down. |
+| Send the update unchecked, as 6312968 did | It overtakes offline edits, which destroys stored content. It also survives the stop only if it has reached a peer's socket. |
 
-- A build that waited 65 s stored the update after the pause of 35 s. In a longer outage its stop took over 60 s, at which the released systemd unit kills the node.
-  A node without a stop token blocks its documents while another member is down.
-- Sending the update unchecked lets it overtake offline edits again, which destroys stored content.
+**Cost.** A cut-off node needs up to 6 s more to stop, and one more sync. Such an update is stored only after the next start, however late that is, like an offline edit. It is lost if that
+`data_dir` never starts again, or if the disk has no room for the file. The file can hold updates of a deleted document until the retries end.
 
-**Tests.** `TestShutdownWaitsForAHeldChangeWhoseRoomWasReplaced`. `TestStoppingNodeRetriesTheUpdateOfAClientThatHasLeft` is expected to fail.
+**Tests.** `TestShutdownWaitsForAHeldChangeWhoseRoomWasReplaced`, those of `unstored_test.go` in `internal/gateway/yjsocket`, and `TestDamagedFileYieldsNoChangedYjsUpdate`.
+`TestStoppingNodeRetriesTheUpdateOfAClientThatHasLeft` runs the pause of 35 s on separate processes. It used to read the document once after the restart, and now polls for up to 25 s.

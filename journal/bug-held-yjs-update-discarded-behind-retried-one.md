@@ -17,8 +17,8 @@ A review of every path that discards a received update found five more faults:
 - After a full document had refused an update, ten retryable errors ended its attempts. Only refusals count now.
 - A room that replaced a failed one never subscribed to a document that was created later.
 
-An update is still discarded after a terminal error, after a minute without progress or without the content that it follows, [when the node stops](bug-held-yjs-update-discarded-at-stop.md), and
-when its connection is closed and [the memory budget has never had room for it](bug-held-yjs-update-discarded-without-memory.md).
+An update is still discarded after a terminal error, and after a minute without progress or without the content that it follows.
+[A stop](bug-held-yjs-update-discarded-at-stop.md) and [a full memory budget](bug-held-yjs-update-discarded-without-memory.md) have their own entries.
 
 **Cost.** A client that leaves before it has sent its offline edits keeps its room and its held updates in memory for up to a minute. The compaction
 after the last writer waits for that, and a graceful stop waits up to 6 s.

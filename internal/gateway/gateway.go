@@ -116,6 +116,9 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	return g.hub.Shutdown(ctx)
 }
 
+// GetYjsHandler returns the handler of y-websocket clients, whose unstored updates outlive the process.
+func (g *Gateway) GetYjsHandler() *yjsocket.Handler { return g.yjs }
+
 // routeRequest does not use http.ServeMux, which would clean the "." and ".." segments of a
 // document ID and redirect to another document.
 func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {

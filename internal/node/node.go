@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -63,6 +64,8 @@ type node struct {
 	peerListener              net.Listener
 	clientServer, adminServer *httpServer
 	isStopping                atomic.Bool
+	// yjsUpdatesMutex orders the calls of saveYjsUpdates.
+	yjsUpdatesMutex sync.Mutex
 	// failures receives the errors after which the node cannot continue.
 	failures chan error
 }
@@ -124,6 +127,7 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 	n.logger.Info("node started", "version", version.Get(), "failure_domain", n.self.FailureDomain,
 		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise,
 		"max_connections", n.getMaxWebSockets())
+	n.resumeYjsUpdates()
 	n.runPeriodicTasks(ctx, reloadRequests)
 	n.stopGracefully()
 	return nil

@@ -45,6 +45,7 @@ func (n *node) stopGracefully() {
 	n.haltFabric()
 	n.loop.Stop()
 	n.transport.Shutdown()
+	n.saveYjsUpdates()
 	n.store.Drain()
 	n.logger.Info("node stopped")
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -110,14 +111,33 @@ func markCorrupt(fs vfs.FS, directory string, cause error) error {
 
 func writeLine(fs vfs.FS, path, line string) error { return replaceFile(fs, path, []byte(line+"\n")) }
 
-// replaceFile replaces the file at path atomically and durably.
 func replaceFile(fs vfs.FS, path string, data []byte) error {
+	return WriteFile(fs, path, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// RemoveFile durably removes whatever a complete or an interrupted WriteFile has left of path.
+func RemoveFile(fs vfs.FS, path string) error {
+	for _, name := range []string{path + temporarySuffix, path} {
+		if _, err := fs.Stat(name); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if err := errors.Join(fs.Remove(name), syncDirectory(fs, fs.PathDir(path))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteFile replaces the file at path with the output of write, atomically and durably.
+func WriteFile(fs vfs.FS, path string, write func(io.Writer) error) error {
 	file, err := fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := fs.Rename(path+temporarySuffix, path); err != nil {

@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
@@ -46,10 +44,9 @@ func TestStoppingNodeRetriesTheUpdateOfAClientThatHasLeft(t *testing.T) {
 	require.NoError(t, stopping.Start())
 	require.NoError(t, stopping.WaitReady(t.Context()))
 	var page struct{ Seq int }
-	retryRequest(t, http.MethodGet, others[0].ClientURL+"/v1/docs/notes", "", &page)
-	var symptom error
-	if page.Seq == 1 {
-		symptom = errors.New("the stopping node has discarded the update")
+	// The update has the rest of its minute.
+	for deadline := time.Now().Add(time.Minute - outageDuration); page.Seq < 2 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		retryRequest(t, http.MethodGet, others[0].ClientURL+"/v1/docs/notes", "", &page)
 	}
-	knownbug.AllowFailure(t, symptom)
+	require.Equal(t, 2, page.Seq, "the stopping node has discarded the update")
 }

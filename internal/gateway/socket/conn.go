@@ -95,6 +95,13 @@ func newConn(hub *Hub, stream net.Conn, early []byte, options Options) (c *Conn,
 	return c, nil
 }
 
+// NewDetachedConn returns a connection without a client, which discards its output. The caller must not call Serve.
+func (h *Hub) NewDetachedConn() *Conn {
+	c := &Conn{hub: h, output: &backlogConn{}, closing: true, unfinished: semaphore.NewWeighted(maxUnfinishedBytes)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
 // Context ends when the connection starts to close.
 func (c *Conn) Context() context.Context { return c.ctx }
 

@@ -58,6 +58,9 @@ type appender struct {
 	// historyID is the first history that recordHistory has received, or 0. isHistoryChanged is set after a second one.
 	historyID        uint64
 	isHistoryChanged bool
+	// interruptedEdits were discarded by Shutdown. hasLostEdits is set if others were discarded earlier, which they must not overtake.
+	interruptedEdits [][]byte
+	hasLostEdits     bool
 	// signal wakes the worker. Both exist only while edits are unacknowledged.
 	signal chan struct{}
 }
@@ -105,12 +108,14 @@ func (a *appender) enqueueEdits(releasedBytes int, edits ...[]byte) {
 	c.socket.RecordClass(admission.Edit)
 	remainingBytes := sumLengths(edits)
 	for _, data := range edits {
-		if a.hasDiscarded {
-			return
-		}
 		releasedBytes -= len(data) + capacity.OperationBytes
-		isAdmitted := a.admitEdit(c.socket.Context(), len(data)) || a.admitEditAfterClose(len(data), remainingBytes, releasedBytes >= 0)
-		a.hasDiscarded = !isAdmitted || !a.enqueueAdmitted(data)
+		if !a.hasDiscarded {
+			isAdmitted := a.admitEdit(c.socket.Context(), len(data)) || a.admitEditAfterClose(len(data), remainingBytes, releasedBytes >= 0)
+			a.hasDiscarded = !isAdmitted || !a.enqueueAdmitted(data)
+		}
+		if a.hasDiscarded {
+			a.recordDiscarded(data)
+		}
 		remainingBytes -= len(data)
 	}
 }
@@ -387,5 +392,6 @@ func (a *appender) discardEdits() {
 	a.mutex.Lock()
 	a.hasFailed = true
 	a.mutex.Unlock()
-	a.takeAllEdits()
+	edits, _ := a.takeAllEdits()
+	a.recordDiscarded(edits...)
 }

@@ -57,16 +57,23 @@ type connection struct {
 	// appender and sequencer are nil for a read-only client.
 	appender  *appender
 	sequencer *sequencer
+	isBot     bool
+	// resumed is the entry of Handler.unstored that the connection has replayed, or nil.
+	resumed *UnstoredUpdates
 
 	// room.mutex guards member.
 	member member
 }
 
+func (h *Handler) newConnection(roomName string) *connection {
+	return &connection{handler: h, openedAt: time.Now(), identity: clientIdentity{
+		requestHash: maphash.String(h.refusals.seed, roomName), isKnown: make(chan struct{}),
+	}}
+}
+
 // ServeSocket serves the WebSocket handshake for a percent-encoded document ID.
 func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID string) {
-	c := &connection{handler: h, openedAt: time.Now(), identity: clientIdentity{
-		requestHash: maphash.String(h.refusals.seed, escapedID), isKnown: make(chan struct{}),
-	}}
+	c := h.newConnection(escapedID)
 	// A browser cannot read the status of a refused handshake, so refusals are close codes.
 	var err error
 	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true}); err != nil {
@@ -95,30 +102,36 @@ func (c *connection) handleDrain() {
 }
 
 func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDeleted bool) {
-	h := c.handler
-	c.room, c.sessionID, c.subject = h.acquireRoom(documentID), generateClientID(), grant.Subject()
-
-	options := service.OpenOptions{DocumentID: documentID, ClientID: c.sessionID, Subject: c.subject, SkipHistory: true, IgnoresPresence: true}
+	options := service.OpenOptions{DocumentID: documentID, Subject: grant.Subject()}
 	if grant.Allows(documentID, auth.Write) {
 		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
-		h.compactor.addWriter(documentID)
+	}
+	c.joinRoom(options)
+	c.stopWatchingToken = c.handler.config.Verifier.Watch(grant, nil, c.handleTokenEnd)
+	c.socket.Serve(c)
+}
+
+// joinRoom takes the options that the client and its token determine. closeDocument must follow.
+func (c *connection) joinRoom(options service.OpenOptions) {
+	h := c.handler
+	c.room, c.sessionID, c.subject, c.isBot = h.acquireRoom(options.DocumentID), generateClientID(), options.Subject, options.IsBot
+	options.ClientID, options.SkipHistory, options.IgnoresPresence = c.sessionID, true, true
+	if options.Editor {
+		h.writerCount.Add(1)
+		h.compactor.addWriter(options.DocumentID)
 		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.
-		c.appender, c.sequencer = newAppender(c, getAppendFlags(keepsDeleted)), newSequencer(c)
+		c.appender, c.sequencer = newAppender(c, getAppendFlags(options.KeepsDeleted)), newSequencer(c)
 	}
 	c.room.addMember(c)
-	c.stopWatchingToken = h.config.Verifier.Watch(grant, nil, c.handleTokenEnd)
 	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
-	c.socket.Serve(c)
 }
 
 // closeDocument waits until the connection's updates are stored.
 func (c *connection) closeDocument() {
-	c.stopWatchingToken()
 	c.room.removeMember(c)
 	c.session.Close()
 	if c.appender != nil {
-		c.sequencer.finish()
-		c.appender.waitUntilFinished()
+		c.finishWriting()
 		c.handler.compactor.removeWriter(c.room.documentID)
 	}
 	c.handler.releaseRoom(c.room)
@@ -128,6 +141,7 @@ func (c *connection) closeDocument() {
 func (c *connection) HandleEnd(err error) {
 	if c.room != nil {
 		defer c.closeDocument()
+		defer c.stopWatchingToken()
 	}
 	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
 		c.closeWithCode(terminalCloseBase+http.StatusBadRequest, newViolation(err))

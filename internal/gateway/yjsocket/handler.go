@@ -85,9 +85,11 @@ type Handler struct {
 	histories   historyQueue
 	// roomBytes is the memory of all rooms.
 	roomBytes atomic.Int64
-	compactor *compactor
-	eraser    *eraser
-	refusals  *refusals
+	// writerCount counts the connections for which finishWriting has not returned.
+	writerCount atomic.Int64
+	compactor   *compactor
+	eraser      *eraser
+	refusals    *refusals
 	// markings is indexed by document ID.
 	markings singleflight.Group
 	// unfinishedDownloads holds the start of each client's first transfer since its last complete one.
@@ -98,6 +100,8 @@ type Handler struct {
 	idleAuthors *simplelru.LRU[authorKey, author]
 	// unreleasedRooms also has the failed rooms that others have replaced in rooms.
 	unreleasedRooms map[*room]struct{}
+	// unstored has the updates that Shutdown has interrupted, and those that ResumeUpdates is retrying.
+	unstored map[*UnstoredUpdates]struct{}
 }
 
 // authorKey has the subject because a client ID belongs to one.
@@ -119,7 +123,7 @@ func New(config Config) *Handler {
 	config.Limits.RetryTimeout = cmp.Or(config.Limits.RetryTimeout, time.Minute)
 	h := &Handler{
 		config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, refusals: newRefusals(),
-		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate},
+		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate}, unstored: map[*UnstoredUpdates]struct{}{},
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
@@ -130,7 +134,7 @@ func New(config Config) *Handler {
 }
 
 // Shutdown waits until the updates of the closed connections are stored and the pending compactions
-// have ended, or until ctx ends.
+// have ended, or until ctx ends. ListUnstoredUpdates then returns the remaining updates.
 func (h *Handler) Shutdown(ctx context.Context) {
 	defer h.cancel()
 	defer context.AfterFunc(ctx, h.cancel)()

@@ -31,9 +31,16 @@ func (a *appender) storeOverflow() (failure *protocol.Error) {
 	h := a.connection.handler
 	o := &overflow{appender: a, memory: h.config.Gate.NewReservation(admission.Edit)}
 	defer o.memory.Release()
+	var takenEdits [][]byte
+	defer func() {
+		if failure != nil {
+			a.recordDiscarded(takenEdits...)
+		}
+	}()
 	a.renewAuthor()
 	for refusalCount, progressAt := 0, time.Now(); refusalCount < overflowAttemptCount; {
 		edits, isFinishing := a.takeAllEdits()
+		takenEdits = append(takenEdits, edits...)
 		if failure := o.addEdits(edits); failure != nil {
 			return failure
 		}

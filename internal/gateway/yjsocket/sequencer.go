@@ -100,13 +100,20 @@ func (s *sequencer) checkHeld() {
 }
 
 // finish follows the connection's last message. The client offers what is discarded here when it reconnects.
-func (s *sequencer) finish() {
+// The result has the sequencer's state, and the held updates whose retries Shutdown has ended.
+func (s *sequencer) finish() *UnstoredUpdates {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.held) > 0 {
 		s.retryHeld()
-		s.clearHeld()
 	}
+	unstored := &UnstoredUpdates{Claimed: s.claimed, IsOrdered: s.isOrdered}
+	if len(s.held) > 0 && s.connection.handler.ctx.Err() != nil {
+		s.connection.appender.recordHistory(s.room.inbox.historyID.Load())
+		unstored.Held = s.held
+	}
+	s.clearHeld()
+	return unstored
 }
 
 // retryHeld waits up to Limits.RetryTimeout for the content that the held updates follow. Even a current room

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/node/config"
+	"github.com/bivane/fabric/internal/storage"
+)
+
+func TestDamagedFileYieldsNoChangedYjsUpdate(t *testing.T) {
+	n := &node{config: &config.Config{DataDirectory: t.TempDir()}, platform: Platform{FS: storage.DiskFS}}
+	expected := []*yjsocket.UnstoredUpdates{
+		{DocumentID: "a", Subject: "user", Held: [][]byte{[]byte("held")}, Claimed: yjs.StateVector{1: 3}},
+		{DocumentID: "b", HistoryID: 7, Accepted: [][]byte{[]byte("accepted")}, IsOrdered: true},
+	}
+	var encoded bytes.Buffer
+	require.NoError(t, encodeYjsUpdates(&encoded, expected))
+	checkFile := func(data []byte) error {
+		require.NoError(t, os.WriteFile(n.getYjsUpdatesPath(), data, 0o600))
+		saved, err := n.readYjsUpdates()
+		if err == nil || saved != nil {
+			require.Equal(t, expected, saved)
+		}
+		return err
+	}
+	require.NoError(t, checkFile(encoded.Bytes()))
+	for index := range encoded.Len() {
+		require.Error(t, checkFile(encoded.Bytes()[:index]))
+		for bit := range 8 {
+			damaged := bytes.Clone(encoded.Bytes())
+			damaged[index] ^= 1 << bit
+			_ = checkFile(damaged) // Some bits of the gzip header have no effect.
+		}
+	}
+}
