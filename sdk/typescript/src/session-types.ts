@@ -51,6 +51,8 @@ export interface EditSource {
   adoptEdits(restored: RestoredEdits, metadata?: QueueMetadata): Promise<void> | undefined;
   /** Returns a smaller equivalent of `edits`, whose write has failed. Its last clientSeq is the same. */
   mergeEdits?(edits: PendingEdit[]): PendingEdit[];
+  /** The store has given its edits to adoptEdits, or has failed. It may be called repeatedly. */
+  handleStoreRead?(): void;
   /** The session has dropped its pending edits. After "history_lost", pages start from seq 0. */
   handleRestart(reason: BivaneError): void;
 }

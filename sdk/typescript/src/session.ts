@@ -283,6 +283,7 @@ export class Session extends StateEmitter<SessionEvents> {
       handleProgress: () => {
         this.attachOutbox();
         this.emitState();
+        if (!this.persistence?.isBlocking) source?.handleStoreRead?.();
       },
       handleWarning: (error) => this.emit("warning", error),
       handleEdit: () => this.attributeEdits(),

@@ -149,7 +149,8 @@ test("keeps a stored update whose IDs the document has for other content", async
   const update = captureTransaction(copy, () => copy.getText().insert(0, "a longer draft"));
   const store = new FixedStore(getDocumentId(), [[update]]);
   const claimQueues = store.claimQueues.bind(store);
-  store.claimQueues = () => provider.waitSynced().then(claimQueues);
+  const waitForPages = () => provider.session.waitSynced();
+  store.claimQueues = () => Promise.resolve().then(waitForPages).then(claimQueues);
   const client = createClient({ sites: selectSite(getCluster()), store });
   const provider: YjsProvider = new YjsProvider(client, getDocumentId(), new Y.Doc(), {
     connect: false,

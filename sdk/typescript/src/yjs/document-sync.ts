@@ -70,6 +70,7 @@ export class DocumentSync {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
         this.adoptEdits(restored, metadata),
       mergeEdits: (edits: PendingEdit[]) => this.mergeEdits(edits),
+      handleStoreRead: () => this.releaseUpdates(),
       handleRestart: (reason: BivaneError) => this.handleRestart(reason),
     };
     const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
@@ -124,14 +125,19 @@ export class DocumentSync {
     const { tracker, session, restored } = this;
     const { conflict } = this.detector;
     const isRestoring = restored.pendingCount > 0 || session.persistence?.isRestoring;
-    const { isSynced, refusal, error } = session.state;
+    const { refusal, error } = session.state;
     return {
-      isSynced: isSynced && this.receivedUpdates.length === 0,
+      isSynced: this.hasAllUpdates && this.receivedUpdates.length === 0,
       isSaved: tracker.isSaved && !isRestoring && !conflict,
       pendingCount: tracker.queuedCount - tracker.savedCount + restored.pendingCount,
       refusal: conflict ?? this.sender.refusal ?? restored.refusal ?? refusal,
       error,
     };
+  }
+
+  /** Both the document and the local store have been read. An application would act on content that lacks either. */
+  private get hasAllUpdates(): boolean {
+    return this.session.state.isSynced && !this.session.persistence?.isBlocking;
   }
 
   destroy(): void {
@@ -259,6 +265,10 @@ export class DocumentSync {
         this.context.reportWarning(new BivaneError("invalid_update", message));
       }
     }
+    this.releaseUpdates();
+  }
+
+  private releaseUpdates(): void {
     this.isReleaseDue = true;
     this.processChanges();
   }
@@ -271,10 +281,7 @@ export class DocumentSync {
     if (!updates.every((update) => update !== undefined)) return undefined;
     const saved = this.restored.addQueue(clientId, updates, metadata);
     // The other queues of the store follow at once, and this one may depend on them.
-    queueMicrotask(() => {
-      this.isReleaseDue = true;
-      this.processChanges();
-    });
+    queueMicrotask(() => this.releaseUpdates());
     return saved;
   }
 
@@ -295,7 +302,8 @@ export class DocumentSync {
   /** Applies the received and restored updates that are due, in one transaction. */
   private applyUpdates(): void {
     const { doc, context, tracker, detector, restored } = this;
-    const { isSynced, error } = this.session.state;
+    const isSynced = this.hasAllUpdates;
+    const { error } = this.session.state;
     const updates = isSynced ? this.receivedUpdates.splice(0) : [];
     const isReleaseDue = this.isReleaseDue && !restored.isEmpty && !error;
     this.isReleaseDue = false;

@@ -9,7 +9,7 @@ const IDLE_STATE: SessionState = { isSynced: true, isSaved: true, pendingCount: 
 /** Synchronises the subdocuments of a Y.Doc, at any depth, once they are loaded or changed. */
 export class Subdocuments {
   private readonly children = new Map<Y.Doc, Subdocument>();
-  /** The children that are not both synced and saved. A keystroke visits only these. */
+  /** The children that are not both synced and saved, or have a running transaction. A keystroke visits only these. */
   private readonly busyChildren = new Set<Subdocument>();
 
   constructor(
@@ -24,8 +24,9 @@ export class Subdocuments {
   /** Returns the state of the root document and all subdocuments together. */
   mergeState(rootState: SessionState): SessionState {
     const merged = { ...rootState };
-    for (const { state } of this.busyChildren) {
-      merged.isSynced &&= state.isSynced;
+    merged.isSynced &&= !isLoadingSubdocuments(this.root);
+    for (const { doc, state } of this.busyChildren) {
+      merged.isSynced &&= state.isSynced && !isLoadingSubdocuments(doc);
       merged.isSaved &&= state.isSaved;
       merged.pendingCount += state.pendingCount;
       merged.refusal ??= state.refusal;
@@ -52,10 +53,16 @@ export class Subdocuments {
   private addChild(doc: Y.Doc, isLoaded: boolean): void {
     if (!this.children.has(doc)) {
       const documentId = `${this.rootDocumentId}/${doc.guid}`;
-      const child: Subdocument = new Subdocument(this.context, documentId, doc, () => {
-        this.updateChild(child);
-        this.handleChange();
-      });
+      const child: Subdocument = new Subdocument(
+        this.context,
+        documentId,
+        doc,
+        () => this.busyChildren.add(child),
+        () => {
+          this.updateChild(child);
+          this.handleChange();
+        },
+      );
       this.children.set(doc, child);
       this.watchDocument(doc);
     }
@@ -68,10 +75,16 @@ export class Subdocuments {
     const { isSynced, isSaved } = child.state;
     // The last changes of a subdocument that was unloaded or removed are still sent.
     const isFinished = child.isUnloaded && (isSaved || this.context.readOnly);
-    if (isFinished || (isSynced && isSaved)) this.busyChildren.delete(child);
+    const isIdle = isSynced && isSaved && child.doc._transactionCleanups.length === 0;
+    if (isFinished || isIdle) this.busyChildren.delete(child);
     else this.busyChildren.add(child);
     if (isFinished && this.children.delete(child.doc)) child.destroy();
   }
+}
+
+/** Yjs reports the subdocuments that a transaction has loaded only after its observers have run. */
+function isLoadingSubdocuments(doc: Y.Doc): boolean {
+  return doc._transactionCleanups.some(({ subdocsLoaded }) => subdocsLoaded.size > 0);
 }
 
 /** One subdocument. Its failure is an error only while it has changes that are not stored. */
@@ -87,10 +100,12 @@ class Subdocument {
     private readonly context: SyncContext,
     private readonly documentId: string,
     readonly doc: Y.Doc,
+    private readonly handleTransactionStart: () => void,
     private readonly handleChange: () => void,
   ) {
     doc.on("beforeTransaction", this.startSync);
-    doc.on("afterTransaction", handleChange);
+    doc.on("beforeAllTransactions", handleTransactionStart);
+    doc.on("afterAllTransactions", handleChange);
     doc.on("destroy", this.handleUnload);
   }
 
@@ -109,7 +124,8 @@ class Subdocument {
   destroy(): void {
     clearTimeout(this.retryTimer);
     this.doc.off("beforeTransaction", this.startSync);
-    this.doc.off("afterTransaction", this.handleChange);
+    this.doc.off("beforeAllTransactions", this.handleTransactionStart);
+    this.doc.off("afterAllTransactions", this.handleChange);
     this.doc.off("destroy", this.handleUnload);
     this.sync?.destroy();
   }
