@@ -70,7 +70,7 @@ export class DocumentSync {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
         this.adoptEdits(restored, metadata),
       mergeEdits: (edits: PendingEdit[]) => this.mergeEdits(edits),
-      handleStoreRead: () => this.releaseUpdates(),
+      handleStoreRead: this.scheduleRelease,
       handleRestart: (reason: BivaneError) => this.handleRestart(reason),
     };
     const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
@@ -273,6 +273,9 @@ export class DocumentSync {
     this.processChanges();
   }
 
+  /** The queues of the store arrive in one task, and each may depend on the others. */
+  private readonly scheduleRelease = coalesceCalls(() => this.releaseUpdates());
+
   private adoptEdits(
     { clientId, edits }: RestoredEdits,
     metadata?: QueueMetadata,
@@ -280,8 +283,7 @@ export class DocumentSync {
     const updates = edits.map(({ data }) => parseUpdate(data));
     if (!updates.every((update) => update !== undefined)) return undefined;
     const saved = this.restored.addQueue(clientId, updates, metadata);
-    // The other queues of the store follow at once, and this one may depend on them.
-    queueMicrotask(() => this.releaseUpdates());
+    this.scheduleRelease();
     return saved;
   }
 
@@ -302,8 +304,9 @@ export class DocumentSync {
   /** Applies the received and restored updates that are due, in one transaction. */
   private applyUpdates(): void {
     const { doc, context, tracker, detector, restored } = this;
-    const isSynced = this.hasAllUpdates;
-    const { error } = this.session.state;
+    const { isSynced, error } = this.session.state;
+    // Restored updates must not overtake pages that wait for the store.
+    if (isSynced && !this.hasAllUpdates) return;
     const updates = isSynced ? this.receivedUpdates.splice(0) : [];
     const isReleaseDue = this.isReleaseDue && !restored.isEmpty && !error;
     this.isReleaseDue = false;
