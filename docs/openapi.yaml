@@ -79,6 +79,10 @@ paths:
         - $ref: "#/components/parameters/FenceCount"
         - $ref: "#/components/parameters/IsRetry"
         - { name: seq, in: query, required: true, schema: { type: integer, minimum: 1 } }
+        - name: snapshot_index
+          in: query
+          description: From the document's location. The request does not replace a snapshot of the same seq that was written since.
+          schema: { $ref: "#/components/schemas/Number" }
       requestBody:
         description: The snapshot, of up to 128 MiB.
         content: { application/octet-stream: {} }
@@ -250,6 +254,7 @@ components:
         path: { $ref: "#/components/schemas/Strings" }
         reason: { type: string }
         fence_count: { $ref: "#/components/schemas/Number" }
+        snapshot_index: { $ref: "#/components/schemas/Number" }
         size_bytes: { $ref: "#/components/schemas/Number" }
     Sites:
       type: object

@@ -6,11 +6,27 @@
 
 **Cause.** Chromium resends a request whose reused connection closes, and `fetch` reports nothing. The copy had `is_retry=false`, so it did not raise the fence count.
 
-**Fix.** The TypeScript library sends `is_retry=true` with every attempt of a snapshot.
+**First fix.** The TypeScript library sent `is_retry=true` with every attempt. A second model tester showed that periodic snapshots then starved any snapshot or manual move
+that took longer than their period. With a period of 2 s, 1 MB at 4 Mbit/s timed out, and with 250 ms, moves did.
 
-**Cost.** Concurrent snapshots and moves of one document fence each other and are retried. Twenty snapshots at once took 3.1 s instead of 0.13.
+**Fix.** A first attempt carries the location's `snapshot_index`, and raises no count. The invariant is that an attempt for seq S with index V has no effect once the
+document has a snapshot of at least S other than V. Neither the seq nor the index of a document's snapshot decreases, so that condition is permanent.
 
-**Still open.** A second model tester showed that periodic snapshots starve any snapshot or manual move that takes longer than their period. With a period of 2 s, 1 MB at 4 Mbit/s timed out, and
-with 250 ms, moves did. The fix was kept, because the old bug lost an acknowledged snapshot. Raising the count only for an overwrite of the same seq was not tried.
+| Result of the attempt | What excludes its copies |
+|---|---|
+| Success | It has written such a snapshot, or has found one, or is obsolete. |
+| Terminal error | The library repeats it with `is_retry=true`, and reports that result. |
+| Retryable error or none | The count has changed, or the retry raises it. |
 
-**Test.** `sdk/typescript/test/repeated-snapshot.test.ts`. Its "the slower snapshot succeeds" is expected to fail.
+An attempt that finds another snapshot at S succeeds. That one was applied during the call, so the order in which it came second is a valid one.
+An attempt that adds Yjs content gets `unavailable` instead, because an overwrite would not have removed that content.
+
+| Rejected option | Reason |
+|---|---|
+| A fence for each seq, and one for moves | An attempt with another count could succeed, against the documented rule. Periodic snapshots of an idle document would still starve a slower one. |
+| Refusing the second of two concurrent snapshots at S | Clients that all write a snapshot at S would fence each other's retries. |
+
+**Cost.** The API has one more parameter and location field. A refused TypeScript snapshot is uploaded twice. Of two concurrent ones with the same seq, the first to arrive stays.
+Against nodes of 6312968, the library still raises the count with every snapshot.
+
+**Tests.** `sdk/typescript/test/repeated-snapshot.test.ts`, and `testLateYjsSnapshots` in `internal/gateway/endtoend`.

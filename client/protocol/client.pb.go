@@ -2851,7 +2851,9 @@ type Location struct {
 	Reason    string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	SizeBytes uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// See Fence.
-	FenceCount    uint64 `protobuf:"varint,7,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
+	FenceCount uint64 `protobuf:"varint,7,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
+	// Identifies the stored snapshot, for the HTTP parameter of this name. Unset if the node lacks that parameter.
+	SnapshotIndex *uint64 `protobuf:"varint,8,opt,name=snapshot_index,json=snapshotIndex,proto3,oneof" json:"snapshot_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2931,6 +2933,13 @@ func (x *Location) GetSizeBytes() uint64 {
 func (x *Location) GetFenceCount() uint64 {
 	if x != nil {
 		return x.FenceCount
+	}
+	return 0
+}
+
+func (x *Location) GetSnapshotIndex() uint64 {
+	if x != nil && x.SnapshotIndex != nil {
+		return *x.SnapshotIndex
 	}
 	return 0
 }
@@ -3483,7 +3492,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12$\n" +
 	"\vdocument_id\x18\x0f \x01(\tH\x00R\n" +
 	"documentId\x88\x01\x01B\x0e\n" +
-	"\f_document_id\"\xd9\x01\n" +
+	"\f_document_id\"\x98\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -3493,7 +3502,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\a \x01(\x04R\n" +
-	"fenceCount\"h\n" +
+	"fenceCount\x12*\n" +
+	"\x0esnapshot_index\x18\b \x01(\x04H\x00R\rsnapshotIndex\x88\x01\x01B\x11\n" +
+	"\x0f_snapshot_index\"h\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12%\n" +
@@ -3678,6 +3689,7 @@ func file_bivane_client_v1_client_proto_init() {
 	file_bivane_client_v1_client_proto_msgTypes[29].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[31].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[34].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

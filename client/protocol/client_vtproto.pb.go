@@ -1137,6 +1137,10 @@ func (m *Location) CloneVT() *Location {
 		copy(tmpContainer, rhs)
 		r.Path = tmpContainer
 	}
+	if rhs := m.SnapshotIndex; rhs != nil {
+		tmpVal := *rhs
+		r.SnapshotIndex = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3846,6 +3850,11 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SnapshotIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SnapshotIndex))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FenceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceCount))
 		i--
@@ -5304,6 +5313,9 @@ func (m *Location) SizeVT() (n int) {
 	}
 	if m.FenceCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceCount))
+	}
+	if m.SnapshotIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SnapshotIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11463,6 +11475,26 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,20 @@ func (s *Split) WriteSnapshot(snapshot *wire.Snapshot, reply func(*wire.Response
 // SnapshotFenceCount returns the applied fence count for snapshots and moves.
 func (s *Split) SnapshotFenceCount() uint64 { return s.state.FenceCounts.GetOthers() }
 
+// SnapshotIndex returns the log index of the applied snapshot, or 0.
+func (s *Split) SnapshotIndex() uint64 { return s.state.SnapshotIndex }
+
+// hasSnapshotSince reports whether the owner has accepted a snapshot after the one at snapshotIndex.
+func (s *Split) hasSnapshotSince(snapshotIndex uint64) bool {
+	return snapshotIndex != s.state.SnapshotIndex || slices.ContainsFunc(s.pipeline.batches, func(b *batch) bool { return b.command.Snapshot != nil })
+}
+
+// isSuperseded reports whether a snapshot of at least base.Seq was accepted after the client read base, which may be nil.
+// That stays true for every attempt of a request once one has succeeded, so its success needs no fence (I11).
+func (s *Split) isSuperseded(base *wire.SnapshotBase) bool {
+	return base != nil && s.pipeline.state.SnapshotSeq >= base.Seq && s.hasSnapshotSince(base.SnapshotIndex)
+}
+
 func (s *Split) acceptSnapshot(snapshot *wire.Snapshot, partIndexes []uint64, next *wire.DocumentState) {
 	command := s.reserveBatch(min(len(snapshot.Data), partBytes) + editOverheadBytes)
 	setSnapshot(command, snapshot, partIndexes)
@@ -47,8 +61,7 @@ func (s *Split) checkSource(source *wire.CompactionSource) *wire.Error {
 	if source == nil {
 		return nil
 	}
-	hasPendingSnapshot := slices.ContainsFunc(s.pipeline.batches, func(b *batch) bool { return b.command.Snapshot != nil })
-	if source.SnapshotIndex == s.state.SnapshotIndex && !hasPendingSnapshot && source.Flags == s.pipeline.state.Flags {
+	if !s.hasSnapshotSince(source.SnapshotIndex) && source.Flags == s.pipeline.state.Flags {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "the document's snapshot or flags have changed since the compaction read them")
@@ -72,6 +85,12 @@ func (s *Split) validateSnapshot(snapshot *wire.Snapshot) (*wire.DocumentState, 
 	}
 	if snapshot.Seq == 0 || snapshot.Seq < pipeline.state.SnapshotSeq {
 		return nil, nil
+	}
+	if s.isSuperseded(snapshot.Base) {
+		if snapshot.Seq > pipeline.state.SnapshotSeq {
+			return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "another snapshot was written at seq %d", snapshot.Base.Seq)
+		}
+		return nil, nil // The two are concurrent, so the stored one counts as the later.
 	}
 	if failure := pipeline.checkCapacity(); failure != nil {
 		return nil, failure

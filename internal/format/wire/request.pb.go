@@ -910,8 +910,10 @@ type SnapshotGuard struct {
 	FenceCount *uint64 `protobuf:"varint,3,opt,name=fence_count,json=fenceCount,proto3,oneof" json:"fence_count,omitempty"`
 	// The snapshot also replaces the edit if that gets seq + 1.
 	ReplacesNextEdit bool `protobuf:"varint,4,opt,name=replaces_next_edit,json=replacesNextEdit,proto3" json:"replaces_next_edit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Snapshot.base.
+	Base          *SnapshotBase `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotGuard) Reset() {
@@ -970,6 +972,13 @@ func (x *SnapshotGuard) GetReplacesNextEdit() bool {
 		return x.ReplacesNextEdit
 	}
 	return false
+}
+
+func (x *SnapshotGuard) GetBase() *SnapshotBase {
+	if x != nil {
+		return x.Base
+	}
+	return nil
 }
 
 // CompactedSize is the size of a snapshot of the edits up to seq and the appended one.
@@ -1418,7 +1427,9 @@ type Snapshot struct {
 	// The gateway did not recognise data, so it will not check the next snapshot against it. Of the pages, only a Backup's has it.
 	IsOpaque bool `protobuf:"varint,3,opt,name=is_opaque,json=isOpaque,proto3" json:"is_opaque,omitempty"`
 	// Set if a node has computed data from the document's Yjs updates. Never set in a Page.
-	Source        *CompactionSource `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
+	Source *CompactionSource `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
+	// Set if the client has passed snapshot_index. Never set in a Page.
+	Base          *SnapshotBase `protobuf:"bytes,21,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,6 +1492,69 @@ func (x *Snapshot) GetSource() *CompactionSource {
 	return nil
 }
 
+func (x *Snapshot) GetBase() *SnapshotBase {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+// SnapshotBase makes a snapshot request idempotent. The request has no effect once the document
+// has a snapshot of at least seq other than the one at snapshot_index.
+type SnapshotBase struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The seq that the client has requested. A gateway may raise Snapshot.seq above it.
+	Seq uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// Location.snapshot_index, read before the attempt.
+	SnapshotIndex uint64 `protobuf:"varint,2,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotBase) Reset() {
+	*x = SnapshotBase{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotBase) ProtoMessage() {}
+
+func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotBase.ProtoReflect.Descriptor instead.
+func (*SnapshotBase) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SnapshotBase) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *SnapshotBase) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
 // CompactionSource is the state that a compaction has read. The owner refuses its snapshot with
 // EXPECTED_SEQ_MISMATCH if either field has changed since.
 type CompactionSource struct {
@@ -1493,7 +1567,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1579,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1592,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -1546,7 +1620,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1632,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1645,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -1590,7 +1664,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1676,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1689,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -1627,7 +1701,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1713,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1726,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -1665,7 +1739,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1751,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1764,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Move) GetSite() string {
@@ -1711,7 +1785,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1797,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1810,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -1772,7 +1846,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1858,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1871,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -1845,7 +1919,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1931,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1944,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -1892,7 +1966,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1978,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1991,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -1940,7 +2014,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2026,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2039,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -2006,7 +2080,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2092,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2105,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -2054,7 +2128,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2140,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2153,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -2120,7 +2194,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2206,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2219,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -2185,7 +2259,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2271,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2284,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -2281,7 +2355,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2367,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2380,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -2368,7 +2442,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2454,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2467,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -2489,7 +2563,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2575,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2588,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Response) GetError() *Error {
@@ -2715,7 +2789,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2801,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2814,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -2799,7 +2873,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2885,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2898,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -2887,7 +2961,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2973,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2986,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -2995,14 +3069,16 @@ type Location struct {
 	Reason    string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	SizeBytes uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The document's fence count for snapshots and moves.
-	FenceCount    uint64 `protobuf:"varint,5,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
+	FenceCount uint64 `protobuf:"varint,5,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
+	// The log index of the document's snapshot, or 0.
+	SnapshotIndex uint64 `protobuf:"varint,6,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3090,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3103,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -3065,6 +3141,13 @@ func (x *Location) GetFenceCount() uint64 {
 	return 0
 }
 
+func (x *Location) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
 // Error is a failed request.
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3090,7 +3173,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3185,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3198,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -3203,7 +3286,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3298,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3311,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -3300,7 +3383,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3395,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3408,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -3445,14 +3528,15 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0esnapshot_guard\x18\x1e \x01(\v2\x1d.bivane.wire.v1.SnapshotGuardR\rsnapshotGuardB\x0f\n" +
 	"\r_expected_seqB\f\n" +
 	"\n" +
-	"_known_seq\"\xa4\x01\n" +
+	"_known_seq\"\xd6\x01\n" +
 	"\rSnapshotGuard\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12$\n" +
 	"\vfence_count\x18\x03 \x01(\x04H\x00R\n" +
 	"fenceCount\x88\x01\x01\x12,\n" +
-	"\x12replaces_next_edit\x18\x04 \x01(\bR\x10replacesNextEditB\x0e\n" +
+	"\x12replaces_next_edit\x18\x04 \x01(\bR\x10replacesNextEdit\x120\n" +
+	"\x04base\x18\x05 \x01(\v2\x1c.bivane.wire.v1.SnapshotBaseR\x04baseB\x0e\n" +
 	"\f_fence_count\"@\n" +
 	"\rCompactedSize\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
@@ -3495,12 +3579,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12+\n" +
 	"\x05error\x18\a \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12\x1d\n" +
 	"\n" +
-	"is_aborted\x18\b \x01(\bR\tisAborted\"\x87\x01\n" +
+	"is_aborted\x18\b \x01(\bR\tisAborted\"\xb9\x01\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
 	"\tis_opaque\x18\x03 \x01(\bR\bisOpaque\x128\n" +
-	"\x06source\x18\x14 \x01(\v2 .bivane.wire.v1.CompactionSourceR\x06source\"O\n" +
+	"\x06source\x18\x14 \x01(\v2 .bivane.wire.v1.CompactionSourceR\x06source\x120\n" +
+	"\x04base\x18\x15 \x01(\v2\x1c.bivane.wire.v1.SnapshotBaseR\x04base\"G\n" +
+	"\fSnapshotBase\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
+	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\"O\n" +
 	"\x10CompactionSource\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\"+\n" +
@@ -3634,7 +3722,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05flags\x18\r \x01(\rR\x05flags\x12%\n" +
 	"\x0esnapshot_index\x18\x0e \x01(\x04R\rsnapshotIndex\x12\"\n" +
-	"\rhas_no_editor\x18\f \x01(\bR\vhasNoEditor\"\xa6\x01\n" +
+	"\rhas_no_editor\x18\f \x01(\bR\vhasNoEditor\"\xcd\x01\n" +
 	"\bLocation\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x16\n" +
@@ -3642,7 +3730,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\x05 \x01(\x04R\n" +
-	"fenceCount\"\xe1\x02\n" +
+	"fenceCount\x12%\n" +
+	"\x0esnapshot_index\x18\x06 \x01(\x04R\rsnapshotIndex\"\xe1\x02\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -3720,7 +3809,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),          // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),             // 1: bivane.wire.v1.ErrorCode
@@ -3735,92 +3824,95 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Fragment)(nil),           // 10: bivane.wire.v1.Fragment
 	(*ContentChunk)(nil),       // 11: bivane.wire.v1.ContentChunk
 	(*Snapshot)(nil),           // 12: bivane.wire.v1.Snapshot
-	(*CompactionSource)(nil),   // 13: bivane.wire.v1.CompactionSource
-	(*Create)(nil),             // 14: bivane.wire.v1.Create
-	(*Delete)(nil),             // 15: bivane.wire.v1.Delete
-	(*Locate)(nil),             // 16: bivane.wire.v1.Locate
-	(*Move)(nil),               // 17: bivane.wire.v1.Move
-	(*Relocate)(nil),           // 18: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),       // 19: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),          // 20: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),     // 21: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil), // 22: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),          // 23: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),       // 24: bivane.wire.v1.ShardListing
-	(*Backup)(nil),             // 25: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),      // 26: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),       // 27: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),            // 28: bivane.wire.v1.Restore
-	(*Response)(nil),           // 29: bivane.wire.v1.Response
-	(*Ack)(nil),                // 30: bivane.wire.v1.Ack
-	(*Edit)(nil),               // 31: bivane.wire.v1.Edit
-	(*Page)(nil),               // 32: bivane.wire.v1.Page
-	(*Location)(nil),           // 33: bivane.wire.v1.Location
-	(*Error)(nil),              // 34: bivane.wire.v1.Error
-	(*Interest)(nil),           // 35: bivane.wire.v1.Interest
-	(*Delivery)(nil),           // 36: bivane.wire.v1.Delivery
-	(*Node)(nil),               // 37: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),        // 38: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),             // 39: bivane.wire.v1.Record
+	(*SnapshotBase)(nil),       // 13: bivane.wire.v1.SnapshotBase
+	(*CompactionSource)(nil),   // 14: bivane.wire.v1.CompactionSource
+	(*Create)(nil),             // 15: bivane.wire.v1.Create
+	(*Delete)(nil),             // 16: bivane.wire.v1.Delete
+	(*Locate)(nil),             // 17: bivane.wire.v1.Locate
+	(*Move)(nil),               // 18: bivane.wire.v1.Move
+	(*Relocate)(nil),           // 19: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),       // 20: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),          // 21: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),     // 22: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil), // 23: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),          // 24: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),       // 25: bivane.wire.v1.ShardListing
+	(*Backup)(nil),             // 26: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),      // 27: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),       // 28: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),            // 29: bivane.wire.v1.Restore
+	(*Response)(nil),           // 30: bivane.wire.v1.Response
+	(*Ack)(nil),                // 31: bivane.wire.v1.Ack
+	(*Edit)(nil),               // 32: bivane.wire.v1.Edit
+	(*Page)(nil),               // 33: bivane.wire.v1.Page
+	(*Location)(nil),           // 34: bivane.wire.v1.Location
+	(*Error)(nil),              // 35: bivane.wire.v1.Error
+	(*Interest)(nil),           // 36: bivane.wire.v1.Interest
+	(*Delivery)(nil),           // 37: bivane.wire.v1.Delivery
+	(*Node)(nil),               // 38: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),        // 39: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),             // 40: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
 	8,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
 	12, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	14, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	15, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	16, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	17, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	19, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	20, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	21, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	23, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	28, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	18, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	15, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	16, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	17, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	18, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	20, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	21, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	22, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	24, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	29, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	19, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
 	3,  // 13: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
 	7,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
 	6,  // 15: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	35, // 16: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	9,  // 17: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	25, // 18: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	32, // 19: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	10, // 20: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	34, // 21: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	13, // 22: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	37, // 23: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	38, // 24: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	38, // 25: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	38, // 26: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	39, // 27: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	22, // 28: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	38, // 29: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	26, // 30: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	12, // 31: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	31, // 32: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	27, // 33: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	34, // 34: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	39, // 35: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	30, // 36: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	32, // 37: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	33, // 38: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	39, // 39: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	10, // 40: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	24, // 41: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	26, // 42: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	25, // 43: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	12, // 44: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	31, // 45: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	39, // 46: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 47: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 48: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 49: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	32, // 50: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	34, // 51: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	13, // 16: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	36, // 17: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	9,  // 18: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	26, // 19: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	33, // 20: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	10, // 21: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	35, // 22: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	14, // 23: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	13, // 24: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	38, // 25: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	39, // 26: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	39, // 27: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	39, // 28: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	40, // 29: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	23, // 30: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	39, // 31: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	27, // 32: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	12, // 33: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	32, // 34: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	28, // 35: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	35, // 36: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	40, // 37: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	31, // 38: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	33, // 39: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	34, // 40: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	40, // 41: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	10, // 42: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	25, // 43: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	27, // 44: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	26, // 45: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	12, // 46: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	32, // 47: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	40, // 48: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 49: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 50: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 51: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	33, // 52: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	35, // 53: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -3847,15 +3939,15 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[22].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[23].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

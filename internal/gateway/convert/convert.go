@@ -41,7 +41,7 @@ func Location(found *wire.Location) *protocol.Location {
 	record := found.Record
 	converted := &protocol.Location{
 		Owner: location.Owner(record).GetSite(), Epoch: record.Epoch, Path: found.Path, Reason: found.Reason, SizeBytes: found.SizeBytes,
-		FenceCount: found.FenceCount,
+		FenceCount: found.FenceCount, SnapshotIndex: new(found.SnapshotIndex),
 	}
 	otherHalf := wire.Role_ROLE_INCOMING
 	if location.FindMember(record.Configuration, record.OwnerId).GetRole() == wire.Role_ROLE_INCOMING {

@@ -51,6 +51,10 @@ func testLateYjsSnapshots(t *testing.T, cluster *launcher.Cluster) {
 		{"GET /v1/docs/late", "", 200, `{"seq": 3}`},
 		{snapshot + "seq=4&fence_count=1&is_retry=true", changed, 409, `{"code": "snapshot_beyond_end", "seq": 3}`},
 		{"GET /v1/docs/late/location", "", 200, `{"fence_count": 2}`},
+		// The second of these is superseded, and must not succeed without its added content.
+		{snapshot + "seq=3&snapshot_index=0", changed, 200, `{"seq": 3}`},
+		{snapshot + "seq=3&snapshot_index=0", mergeUpdates(changed, encodeInsertion(4, "added")), 503, `{"code": "unavailable"}`},
+		{"GET /v1/docs/late", "", 200, `{"seq": 3}`},
 	})
 }
 

@@ -148,7 +148,7 @@ func (c *call) readDocument() *protocol.Error {
 
 func (c *call) writeSnapshot() *protocol.Error {
 	query := c.query
-	seq, fence := query.getNumber("seq", 1), query.getFence()
+	seq, snapshotIndex, fence := query.getNumber("seq", 1), query.getNumber("snapshot_index", 0), query.getFence()
 	if seq == nil {
 		query.recordError("the parameter seq is required")
 	}
@@ -160,6 +160,16 @@ func (c *call) writeSnapshot() *protocol.Error {
 		return failure
 	}
 	snapshot := &wire.Snapshot{Seq: *seq, Data: data}
+	if snapshotIndex != nil {
+		snapshot.Base = &wire.SnapshotBase{Seq: *seq, SnapshotIndex: *snapshotIndex}
+	}
+	if failure = c.submitSnapshot(snapshot, fence); failure.GetCode() == protocol.CodeExpectedSeqMismatch {
+		return protocol.NewError(protocol.CodeUnavailable, "%s", failure.Message)
+	}
+	return failure
+}
+
+func (c *call) submitSnapshot(snapshot *wire.Snapshot, fence *protocol.Fence) (failure *protocol.Error) {
 	c.target.ReceivedAt = c.receivedAt
 	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), &c.target, snapshot, fence); failure != nil {
 		return failure
@@ -169,7 +179,7 @@ func (c *call) writeSnapshot() *protocol.Error {
 	if checkDuration > routing.GetTimeout(0) {
 		checkDuration = routing.GetTimeout(0) - time.Second
 	}
-	c.receivedAt, c.deadline = time.Now(), time.After(routing.GetTimeout(len(data))-checkDuration+replyMargin)
+	c.receivedAt, c.deadline = time.Now(), time.After(routing.GetTimeout(len(snapshot.Data))-checkDuration+replyMargin)
 	_, failure = c.submitRequest(convert.ApplyFence(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, fence))
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: snapshot.Seq})

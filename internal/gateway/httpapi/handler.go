@@ -53,7 +53,7 @@ var (
 		permission: auth.Write, serve: (*call).appendEdit, parameters: []string{"client_id", "client_seq", "expected_seq", "known_seq"}, hasBody: true,
 	}
 	snapshotEndpoint = endpoint{
-		permission: auth.Snapshot, serve: (*call).writeSnapshot, parameters: []string{"seq", "fence_count", "is_retry"}, hasBody: true,
+		permission: auth.Snapshot, serve: (*call).writeSnapshot, parameters: []string{"seq", "fence_count", "is_retry", "snapshot_index"}, hasBody: true,
 	}
 	moveEndpoint = endpoint{
 		permission: auth.Admin, serve: (*call).moveDocument, parameters: []string{"site", "fence_count", "is_retry"},

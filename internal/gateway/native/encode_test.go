@@ -14,7 +14,8 @@ import (
 func describeFields(message protoreflect.MessageDescriptor) (description []any) {
 	for index := range message.Fields().Len() {
 		field := message.Fields().Get(index)
-		if name := field.FullName(); name == "bivane.wire.v1.Snapshot.is_opaque" || name == "bivane.wire.v1.Snapshot.source" {
+		if name := field.FullName(); name == "bivane.wire.v1.Snapshot.is_opaque" || name == "bivane.wire.v1.Snapshot.source" ||
+			name == "bivane.wire.v1.Snapshot.base" {
 			continue // It is never set in a page.
 		}
 		if message.FullName() == "bivane.wire.v1.Page" &&

@@ -143,7 +143,9 @@ func (h *Handler) appendAddedContent(
 		return failure
 	}
 	// A large import would otherwise be stored and read twice.
-	guard := &wire.SnapshotGuard{Seq: snapshot.Seq, SizeBytes: uint64(len(snapshot.Data)), ReplacesNextEdit: len(request.Edits[0]) > largeInputBytes}
+	guard := &wire.SnapshotGuard{
+		Seq: snapshot.Seq, SizeBytes: uint64(len(snapshot.Data)), ReplacesNextEdit: len(request.Edits[0]) > largeInputBytes, Base: snapshot.Base,
+	}
 	if fence != nil {
 		guard.FenceCount = new(fence.GetCount())
 	}
@@ -152,7 +154,8 @@ func (h *Handler) appendAddedContent(
 	}
 	request.SnapshotGuard = guard
 	seq, failure := h.submitAppend(ctx, target, loaded, request)
-	if failure.GetCode() == protocol.CodeExpectedSeqMismatch {
+	// A superseded snapshot would succeed without its added content.
+	if failure.GetCode() == protocol.CodeExpectedSeqMismatch && snapshot.Base == nil {
 		return nil // The snapshot is fenced or obsolete for good, and the owner answers it accordingly.
 	}
 	if guard.ReplacesNextEdit && seq == snapshot.Seq+1 {

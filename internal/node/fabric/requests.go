@@ -68,7 +68,10 @@ func (w wiring) serveDocument(
 			// The move in progress would undo a success (I11).
 			w.migrator.AwaitMoveEnd(replica, func() { reply(replication.NewRedirect()) })
 		default:
-			found := &wire.Location{Reason: w.placer.DescribeReason(replica), SizeBytes: split.ContentBytes(), FenceCount: split.SnapshotFenceCount()}
+			found := &wire.Location{
+				Reason: w.placer.DescribeReason(replica), SizeBytes: split.ContentBytes(),
+				FenceCount: split.SnapshotFenceCount(), SnapshotIndex: split.SnapshotIndex(),
+			}
 			w.locateGroup(replica, found, reply)
 		}
 	case *wire.Request_Relocate:

@@ -8,17 +8,12 @@ import { Emitter } from "./emitter.ts";
 import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
 import { DEFAULT_RETURN_INTERVAL_MS } from "./nearer-site.ts";
 import type * as protocol from "./protocol.ts";
-import {
-  Fencer,
-  retryRequest,
-  sendHttpRequest,
-  sendRequest,
-  type RequestOptions,
-} from "./requests.ts";
+import { Fencer, retryRequest, sendRequest, type RequestOptions } from "./requests.ts";
 import type { UploadOptions } from "./resend.ts";
 import type { SessionContext, SessionOptions } from "./session-types.ts";
 import { Session } from "./session.ts";
 import { SiteRanking, type Site } from "./sites.ts";
+import { SnapshotRequest } from "./snapshot-request.ts";
 import { StoredEdits } from "./stored-edits.ts";
 import { readSubject, validateSubject, type Credentials } from "./subject.ts";
 import { getPageEnd } from "./subscription.ts";
@@ -218,16 +213,12 @@ export class Client extends Emitter<ClientEvents> {
   ): Promise<void> {
     validation.validateInteger("seq", seq);
     validation.validateBytes(data, validation.MAX_DOCUMENT_BYTES, "document_too_large");
-    const body = new Uint8Array(data);
-    const fencer = new Fencer(documentId);
-    await this.runRequest(documentId, options, async (connection, { token }, signal) => {
-      const { count } = await fencer.fetchFence(connection, token, signal);
-      // A browser may repeat a request without telling its caller, so every attempt raises the count.
-      let query = `seq=${seq}&fence_count=${count}&is_retry=true`;
-      if (options.historyId) query += `&history_id=${encodeURIComponent(options.historyId)}`;
-      const path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?${query}`;
-      return sendHttpRequest(connection, { method: "PUT", path, token, body }, signal);
-    });
+    let path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?seq=${seq}`;
+    if (options.historyId) path += `&history_id=${encodeURIComponent(options.historyId)}`;
+    const request = new SnapshotRequest(documentId, path, new Uint8Array(data));
+    await this.runRequest(documentId, options, (connection, { token }, signal) =>
+      request.sendAttempt(connection, token, signal),
+    );
   }
 
   /** Has a node replace the edits of a Yjs document with a snapshot, and returns its size. */

@@ -118,7 +118,22 @@ function markInterruption(reason: BivaneError): BivaneError {
   return reason.retryable ? reason : markOutcomeUnknown(reason);
 }
 
-/** Keeps the attempts of one snapshot or move from taking effect after its result. */
+/** Returns the location for an attempt of a snapshot or move, or undefined if the document is missing. */
+export async function fetchLocation(
+  connection: Connection,
+  documentId: string,
+  token: string,
+  signal: AbortSignal,
+): Promise<protocol.Location | undefined> {
+  const request = { documentId, token, locate: {} };
+  const response = await sendRequest(connection, request, signal).catch((error: unknown) => {
+    // The attempt itself finds out whether a missing document is a lost history.
+    if (!hasErrorCode(error, "not_found")) throw error;
+  });
+  return response?.location;
+}
+
+/** Keeps the attempts of one move from taking effect after its result. */
 export class Fencer {
   private hasAttempt = false;
 
@@ -130,12 +145,8 @@ export class Fencer {
     token: string,
     signal: AbortSignal,
   ): Promise<protocol.Fence> {
-    const request = { documentId: this.documentId, token, locate: {} };
-    const response = await sendRequest(connection, request, signal).catch((error: unknown) => {
-      // The attempt itself finds out whether a missing document is a lost history.
-      if (!hasErrorCode(error, "not_found")) throw error;
-    });
-    const fence = { count: response?.location?.fenceCount ?? 0, isRetry: this.hasAttempt };
+    const location = await fetchLocation(connection, this.documentId, token, signal);
+    const fence = { count: location?.fenceCount ?? 0, isRetry: this.hasAttempt };
     this.hasAttempt = true;
     return fence;
   }

@@ -13,7 +13,7 @@ test("a copy of a snapshot's request that a browser has repeated cannot overwrit
   await client.writeSnapshot("notes", 1, Buffer.from("corrected"));
   const { status } = await fetch(url, { method: "PUT", body: Buffer.from("first") });
   const { snapshot } = await client.read("notes");
-  expect([status, Buffer.from(snapshot!.data).toString()]).toEqual([503, "corrected"]);
+  expect([status, Buffer.from(snapshot!.data).toString()]).toEqual([200, "corrected"]);
 });
 
 test("concurrent snapshots of one document all succeed", async () => {
@@ -23,7 +23,36 @@ test("concurrent snapshots of one document all succeed", async () => {
   await expect(Promise.all(Array.from({ length: 5 }, writeSnapshot))).resolves.toHaveLength(5);
 });
 
-// journal/bug-browser-repeats-snapshot.md
+test("a copy of a refused snapshot's request has no effect", async () => {
+  const client = createClient({ sites: selectSite(getCluster()) });
+  const session = client.open("refused");
+  await session.append(Buffer.from("a"));
+  const fetchSpy = vi.spyOn(globalThis, "fetch");
+  onTestFinished(() => fetchSpy.mockRestore());
+  const result = client.writeSnapshot("refused", 2, Buffer.from("early"));
+  await expect(result).rejects.toMatchObject({
+    code: "snapshot_beyond_end",
+    isOutcomeUnknown: false,
+  });
+  const [url] = fetchSpy.mock.calls.find(([, options]) => options?.method === "PUT")!;
+  await session.append(Buffer.from("b"));
+  expect((await fetch(url, { method: "PUT", body: Buffer.from("early") })).status).toBe(503);
+  expect((await client.read("refused")).snapshot).toBeUndefined();
+});
+
+test("only the retry of an attempt that may still take effect raises the fence count", async () => {
+  const client = createClient({ sites: selectSite(getCluster()) });
+  await client.open("periodic").append(Buffer.from("edit"));
+  const writeSnapshot = () => client.writeSnapshot("periodic", 1, Buffer.from("snapshot"));
+  await writeSnapshot();
+  await Promise.all([writeSnapshot(), writeSnapshot()]);
+  expect((await client.locate("periodic")).fenceCount).toBe(0);
+  const fetchSpy = vi.spyOn(globalThis, "fetch").mockRejectedValueOnce(new TypeError("injected"));
+  onTestFinished(() => fetchSpy.mockRestore());
+  await writeSnapshot();
+  expect((await client.locate("periodic")).fenceCount).toBe(1);
+});
+
 describe("another client writes a snapshot during each upload", () => {
   let hasSucceeded: boolean;
   beforeEach(async () => {
@@ -45,5 +74,5 @@ describe("another client writes a snapshot during each upload", () => {
     expect([200, 503]).toContain(statuses.at(-1));
     hasSucceeded = statuses.includes(200);
   });
-  test.fails("the slower snapshot succeeds", () => expect(hasSucceeded).toBe(true));
+  test("the slower snapshot succeeds", () => expect(hasSucceeded).toBe(true));
 });

@@ -551,6 +551,8 @@ export interface Location {
   sizeBytes: number;
   /** See Fence. */
   fenceCount: number;
+  /** Identifies the stored snapshot, for the HTTP parameter of this name. Unset if the node lacks that parameter. */
+  snapshotIndex?: number | undefined;
 }
 
 /** Replica is one voting copy of a document. */
@@ -3451,7 +3453,16 @@ export const Response: MessageFns<Response> = {
 };
 
 function createBaseLocation(): Location {
-  return { owner: "", epoch: 0, replicas: [], path: [], reason: "", sizeBytes: 0, fenceCount: 0 };
+  return {
+    owner: "",
+    epoch: 0,
+    replicas: [],
+    path: [],
+    reason: "",
+    sizeBytes: 0,
+    fenceCount: 0,
+    snapshotIndex: undefined,
+  };
 }
 
 export const Location: MessageFns<Location> = {
@@ -3476,6 +3487,9 @@ export const Location: MessageFns<Location> = {
     }
     if (message.fenceCount !== 0) {
       writer.uint32(56).uint64(message.fenceCount);
+    }
+    if (message.snapshotIndex !== undefined) {
+      writer.uint32(64).uint64(message.snapshotIndex);
     }
     return writer;
   },
@@ -3547,6 +3561,14 @@ export const Location: MessageFns<Location> = {
             }
 
             message.fenceCount = longToNumber(reader.uint64());
+            continue;
+          }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.snapshotIndex = longToNumber(reader.uint64());
             continue;
           }
         }
