@@ -22,6 +22,8 @@ have any prefix of those.
 |---|---|
 | Only keep the last part whole | Rejected. A cache that loads after sync step 1 still releases pending parts. |
 | A placeholder struct in front of each author's pieces, which depends on an ID that comes last | Rejected from the source of Yjs, and not run. One of length 1 can replace the real element when pending updates merge, and one of length 0 is dropped from them. |
+| Parts that are each a state that the document once had | Rejected by reasoning, and not run. A snapshot has neither the boundaries of its changes nor the content that they deleted, so a causally complete prefix can show a parent without its required children. One change can also exceed 30 s alone. |
+| Keepalives between the fragments of one message | Impossible. WebSocket allows only control frames there, and y-websocket does not see those. |
 | Always one message | Atomic for every receiver, but a download of over 30 s never ends, because y-websocket reconnects. |
 | One message, and parts for every client after that has failed | Built first, and replaced. It still lost content, as described below. |
 | One message, and parts after a failure only where no other provider can do harm | Chosen. |

@@ -24,6 +24,7 @@ one whose ack was lost is not stored twice. The file stays until every retry has
 
 **Cost.** A cut-off node needs up to 6 s more to stop, and one more sync. Such an update is stored only after the next start, however late that is, like an offline edit. It is lost if that
 `data_dir` never starts again, or if the disk has no room for the file. The file can hold updates of a deleted document until the retries end.
+An append of the stopped process that commits during the replay leaves a second edit with the same elements, which Yjs ignores.
 
 **Tests.** `TestShutdownWaitsForAHeldChangeWhoseRoomWasReplaced`, those of `unstored_test.go` in `internal/gateway/yjsocket`, and `TestDamagedFileYieldsNoChangedYjsUpdate`.
 `TestStoppingNodeRetriesTheUpdateOfAClientThatHasLeft` runs the pause of 35 s on separate processes. It used to read the document once after the restart, and now polls for up to 25 s.

@@ -26,6 +26,7 @@ const (
 //
 // A history grows page by page, so requests that each hold a part of the limit could all wait for more.
 // The oldest request therefore never waits, whatever its size, and counts toward the limit only while it waits for the memory budget.
+// Meanwhile a younger request that holds memory is refused instead of waiting, because the two would wait for each other.
 type historyQueue struct {
 	gate *capacity.Gate
 
@@ -43,7 +44,10 @@ type historyMemory struct {
 	granted chan struct{}
 	// historyQueue.mutex guards these fields.
 	requestedBytes, grantedBytes int
-	isResizing                   bool
+	// isResizing is set while the request waits for the memory budget.
+	isResizing bool
+	// cancelWait is nil unless the request waits for that or for its share.
+	cancelWait context.CancelFunc
 }
 
 func (h *Handler) newHistoryMemory() *historyMemory {
@@ -80,6 +84,8 @@ func (m *historyMemory) updateShare(sizeBytes int, isAllocated bool) (isGranted 
 func (m *historyMemory) waitForShare(ctx context.Context) *protocol.Error {
 	ctx, cancel := limitWait(ctx)
 	defer cancel()
+	ctx, endWait := m.beginWait(ctx, false)
+	defer endWait()
 	select {
 	case <-m.granted:
 		return nil
@@ -89,19 +95,40 @@ func (m *historyMemory) waitForShare(ctx context.Context) *protocol.Error {
 	return capacity.ErrNoMemory
 }
 
+// TryResize does not refuse an admitted request up to capacity.MaxSmallInputBytes, as for its body. Requests
+// on small documents would otherwise fail whenever the oldest request has filled the class Background.
+func (m *historyMemory) TryResize(sizeBytes int) *protocol.Error {
+	if sizeBytes > capacity.MaxSmallInputBytes {
+		return m.Reservation.TryResize(sizeBytes)
+	}
+	m.Resize(sizeBytes)
+	return nil
+}
+
 // resizeReservation is resizeBeforeDeadline. Meanwhile, younger requests cannot keep taking the memory that the oldest one needs.
 func (m *historyMemory) resizeReservation(ctx context.Context, sizeBytes int) *protocol.Error {
-	if m.granted != nil {
-		m.setResizing(true)
-		defer m.setResizing(false)
+	if m.TryResize(sizeBytes) == nil {
+		return nil
 	}
+	ctx, endWait := m.beginWait(ctx, true)
+	defer endWait()
 	return resizeBeforeDeadline(ctx, m.Reservation, sizeBytes)
 }
 
-func (m *historyMemory) setResizing(isResizing bool) {
+// beginWait returns a context that ends if the oldest request needs the memory of this one.
+func (m *historyMemory) beginWait(ctx context.Context, isResizing bool) (_ context.Context, endWait func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	m.setWait(isResizing, cancel)
+	return ctx, func() {
+		m.setWait(false, nil)
+		cancel()
+	}
+}
+
+func (m *historyMemory) setWait(isResizing bool, cancelWait context.CancelFunc) {
 	m.queue.mutex.Lock()
 	defer m.queue.mutex.Unlock()
-	m.isResizing = isResizing
+	m.isResizing, m.cancelWait = isResizing, cancelWait
 	m.queue.grantWaiting()
 }
 
@@ -127,6 +154,10 @@ func (q *historyQueue) grantWaiting() {
 		addedBytes := request.requestedBytes - request.grantedBytes
 		if addedBytes > 0 && (index == 0 || q.countSharedBytes()+addedBytes <= limitBytes) {
 			q.grantRequest(request)
+		}
+		isWaiting := request.cancelWait != nil && (request.isResizing || request.requestedBytes > request.grantedBytes)
+		if index > 0 && q.requests[0].isResizing && isWaiting && request.grantedBytes > 0 {
+			request.cancelWait()
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -69,11 +68,17 @@ func TestWaitingRequestDoesNotKeepMemoryFromTheOldest(t *testing.T) {
 			_ = younger.waitForShare(t.Context())
 		}
 		younger.Release()
-		var symptom error
-		if failure := <-results; failure != nil {
-			symptom = failure
-		}
-		require.Nil(t, oldest.resizeReservation(t.Context(), 5*shareBytes), "the request fits alone")
-		knownbug.ExpectFailure(t, symptom)
+		require.Nil(t, <-results)
 	})
+}
+
+func TestSmallHistoryDoesNotWaitForTheMemoryOfALargeOne(t *testing.T) {
+	const capacityBytes = 600 << 20
+	loop := capacitytest.NewLoop()
+	loop.SetMemory(capacityBytes, 0)
+	loop.Reserve(admission.Background, capacityBytes*9/10)
+	small := &historyMemory{Reservation: loop.NewReservation(admission.Background)}
+	require.Nil(t, small.TryResize(largeInputBytes))
+	require.Equal(t, largeInputBytes, small.GetSizeBytes())
+	require.NotNil(t, small.TryResize(largeInputBytes+1))
 }
