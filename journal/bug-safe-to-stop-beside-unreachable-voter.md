@@ -37,3 +37,16 @@ very busy can add 3 s. With five replicas, one stopping co-voter clears `safe_to
 
 **Tests.** `TestStatusCountsSplitsOfSilentlyFailedNode`, `TestSiteStatusDetectsSilentlyFailedCoVoter` and `TestSiteStatusDetectsStoppingCoVoter`, each with a fresh and a cached census,
 and `TestCoVoterOfStoppingNodeIsNotSafeToStop` for every state.
+
+## A silent partition between the other voters
+
+**Symptom.** The model that made the previous fix looked for the same mistake. Just after the link between two sites of `bivane dev --sites 3` was cut, the third was still `safe_to_stop`, in 2 of 2 tries.
+
+**Cause.** A co-voter announces a cut link only one second after it has missed a keepalive.
+
+**Fix.** The probe of a fresh query sets `check_links`. Its receiver probes its own co-voters, and announces its suspicions before it answers. A new suspicion repeats the census.
+`fresh=false` and the metrics accept a recent state and are polled, so they do not cause this second round.
+
+**Cost.** A fresh status takes 50 ms and one round trip more. With both fixes, it takes 0.78 s instead of 0.35 s for 12 emulated sites on three continents.
+
+**Test.** `TestStatusDetectsASilentPartitionBetweenCoVoters`.

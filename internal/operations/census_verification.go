@@ -7,12 +7,18 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/placement/repair"
 )
 
-// coVoterProbeTimeout exceeds the time until a silent peer is suspected. Together with two waits for a
-// census, it stays below repeatedQueryTimeout.
-const coVoterProbeTimeout = 3 * time.Second
+const (
+	// coVoterProbeTimeout, together with two waits for a census, stays below repeatedQueryTimeout.
+	coVoterProbeTimeout = 3 * time.Second
+	// linkCheckTimeout exceeds the time until a silent peer is suspected.
+	linkCheckTimeout = coVoterProbeTimeout / 2
+	// linkCheckDelay lets the requests that one status query causes share a few rounds of probes.
+	linkCheckDelay = 50 * time.Millisecond
+)
 
 // verifiedCensus is a census whose co-voters have been probed.
 type verifiedCensus struct {
@@ -20,11 +26,15 @@ type verifiedCensus struct {
 	isSafeToStop bool
 }
 
-// verifyCensus probes the co-voters of the result of getCensus, and calls getCensus once more if one has failed.
+// verifyCensus sends probe to the co-voters of the result of getCensus, and calls getCensus once more if one has failed.
 // A census reads link state, which would otherwise show a silent failure only after a missed keepalive.
-func (m *Manager) verifyCensus(getCensus func(func(repair.Census)), done func(verifiedCensus)) {
+func (m *Manager) verifyCensus(getCensus func(func(repair.Census)), probe *wire.OperatorRequest, done func(verifiedCensus)) {
 	getCensus(func(first repair.Census) {
-		m.probeCoVoters(first, func(isUnanswered map[string]bool) {
+		var peers []*link.Peer
+		for _, name := range slices.Sorted(maps.Keys(first.CoVoters)) {
+			peers = append(peers, first.CoVoters[name].Peer)
+		}
+		m.probePeers(peers, probe, coVoterProbeTimeout, func(isUnanswered map[*link.Peer]bool) {
 			finish := func(census repair.Census) { done(verifiedCensus{census, m.isSafeToStop(census, isUnanswered)}) }
 			if !m.Repairer.IsCensusOutdated(first) {
 				finish(first)
@@ -38,15 +48,36 @@ func (m *Manager) verifyCensus(getCensus func(func(repair.Census)), done func(ve
 	})
 }
 
-// probeCoVoters passes the names of the co-voters that have not answered within coVoterProbeTimeout to done.
-func (m *Manager) probeCoVoters(census repair.Census, done func(isUnanswered map[string]bool)) {
-	names := slices.Sorted(maps.Keys(census.CoVoters))
-	isUnanswered := makeSet(names)
+// checkLinks probes the peers that share a group with this node, and announces those that it suspects.
+func (m *Manager) checkLinks(done func()) {
+	m.linkCheckWaiters = append(m.linkCheckWaiters, done)
+	if len(m.linkCheckWaiters) > 1 {
+		return
+	}
+	m.Env.Clock.AfterFunc(linkCheckDelay, func() {
+		waiters := m.linkCheckWaiters
+		m.linkCheckWaiters = nil
+		peers := slices.DeleteFunc(slices.Clone(m.Links.Peers()), func(peer *link.Peer) bool {
+			return m.Engine.SharedCount(peer) == 0 || peer.IsSuspected()
+		})
+		m.probePeers(peers, &wire.OperatorRequest{}, linkCheckTimeout, func(map[*link.Peer]bool) {
+			m.Repairer.Recovery.AnnounceSuspicions()
+			for _, done := range waiters {
+				done()
+			}
+		})
+	})
+}
+
+// probePeers sends probe to peers, and passes those that have not answered within timeout to done.
+func (m *Manager) probePeers(peers []*link.Peer, probe *wire.OperatorRequest, timeout time.Duration, done func(map[*link.Peer]bool)) {
+	isUnanswered := map[*link.Peer]bool{}
 	// The timer bounds all attempts of callPeer together.
-	timer := m.Env.Clock.AfterFunc(coVoterProbeTimeout, func() { done(isUnanswered) })
-	host.RunForEach(names, func(name string, finish func()) {
-		callPeer(census.CoVoters[name].Peer, &wire.OperatorRequest{}, coVoterProbeTimeout, func(_ *wire.Message, err error) {
-			isUnanswered[name] = err != nil
+	timer := m.Env.Clock.AfterFunc(timeout, func() { done(isUnanswered) })
+	host.RunForEach(peers, func(peer *link.Peer, finish func()) {
+		isUnanswered[peer] = true
+		callPeer(peer, probe, timeout, func(_ *wire.Message, err error) {
+			isUnanswered[peer] = err != nil
 			finish()
 		})
 	}, func() {
@@ -56,9 +87,9 @@ func (m *Manager) probeCoVoters(census repair.Census, done func(isUnanswered map
 	})
 }
 
-func (m *Manager) isSafeToStop(census repair.Census, isUnanswered map[string]bool) bool {
-	for name, voter := range census.CoVoters {
-		if voter.IsServing && (isUnanswered[name] || voter.Peer.IsStopping()) {
+func (m *Manager) isSafeToStop(census repair.Census, isUnanswered map[*link.Peer]bool) bool {
+	for _, voter := range census.CoVoters {
+		if voter.IsServing && (isUnanswered[voter.Peer] || voter.Peer.IsStopping()) {
 			return false
 		}
 	}

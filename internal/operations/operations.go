@@ -46,6 +46,8 @@ type Manager struct {
 	activity   activity
 	// statusWaiters share the collection of a cluster status that need not be fresh.
 	statusWaiters []func(*wire.ClusterStatus)
+	// linkCheckWaiters share the next round of probes of checkLinks.
+	linkCheckWaiters []func()
 }
 
 // NewManager returns a manager, which is idle until a command arrives.
@@ -74,6 +76,8 @@ func (m *Manager) HandleRequest(from *link.Peer, message *wire.Message) {
 		m.Env.Disk.AfterSync(acknowledge)
 	case request.Remove != nil:
 		m.Membership.DeclareLost(request.Remove.Site, request.Remove.Node, acknowledge)
+	case request.CheckLinks:
+		m.checkLinks(acknowledge)
 	default:
 		acknowledge() // A request without an operation is a probe.
 	}

@@ -50,9 +50,9 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 	case query.DocumentPrefix != nil:
 		done(&wire.SiteStatus{DocumentIds: m.scanDocumentIDs(*query.DocumentPrefix)})
 	case query.Fresh:
-		m.verifyCensus(m.takeCensusForOperator, describe)
+		m.verifyCensus(m.takeCensusForOperator, &wire.OperatorRequest{CheckLinks: true}, describe)
 	default:
-		m.verifyCensus(m.GetRecentCensus, describe)
+		m.verifyCensus(m.GetRecentCensus, &wire.OperatorRequest{}, describe)
 	}
 }
 

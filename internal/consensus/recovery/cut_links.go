@@ -22,6 +22,8 @@ type cutLinks struct {
 	timer  *host.Timer
 	// received holds the names of the nodes that each peer suspects.
 	received map[*link.Peer][]string
+	// version increases whenever one of those lists gains a name.
+	version uint64
 	// sent has an entry for each peer that has ever been sent a list.
 	sent map[*link.Peer]*sentList
 }
@@ -39,8 +41,18 @@ func newCutLinks(clock *host.Clock, links *link.Manager, engine *replication.Eng
 
 // HandleUnreachablePeers takes the current list of from.
 func (r *Recovery) HandleUnreachablePeers(from *link.Peer, names []string) {
-	r.cutLinks.received[from] = names
+	c := r.cutLinks
+	if slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(c.received[from], name) }) {
+		c.version++
+	}
+	c.received[from] = names
 }
+
+// GetCutLinksVersion returns a number that increases whenever a peer announces a new suspicion.
+func (r *Recovery) GetCutLinksVersion() uint64 { return r.cutLinks.version }
+
+// AnnounceSuspicions sends any change of this node's list now, instead of after announcementDelay.
+func (r *Recovery) AnnounceSuspicions() { r.cutLinks.announceSuspicions() }
 
 // HasConnectedQuorum reports whether one of the voters that satisfy isServing reaches a quorum of them.
 func (r *Recovery) HasConnectedQuorum(configuration *wire.Configuration, isServing func(*wire.Member) bool) bool {

@@ -32,7 +32,9 @@ type OperatorRequest struct {
 	// With draining: the version of the receiver's drain entry that the sender knows.
 	DrainVersion uint64 `protobuf:"varint,4,opt,name=drain_version,json=drainVersion,proto3" json:"drain_version,omitempty"`
 	// Adds a name to the removed ones. An Outcome answers it when that is durable.
-	Remove        *Target `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	Remove *Target `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	// The receiver probes its co-voters. An Outcome answers it, after any UnreachablePeers that results.
+	CheckLinks    bool `protobuf:"varint,5,opt,name=check_links,json=checkLinks,proto3" json:"check_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *OperatorRequest) GetRemove() *Target {
 		return x.Remove
 	}
 	return nil
+}
+
+func (x *OperatorRequest) GetCheckLinks() bool {
+	if x != nil {
+		return x.CheckLinks
+	}
+	return false
 }
 
 // StatusQuery asks for the status of the receiver.
@@ -1586,12 +1595,14 @@ var File_bivane_wire_v1_operations_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbivane/wire/v1/operations.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xc9\x01\n" +
+	"\x1fbivane/wire/v1/operations.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xea\x01\n" +
 	"\x0fOperatorRequest\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.bivane.wire.v1.StatusQueryR\x06status\x12\x1f\n" +
 	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01\x12#\n" +
 	"\rdrain_version\x18\x04 \x01(\x04R\fdrainVersion\x12.\n" +
-	"\x06remove\x18\x03 \x01(\v2\x16.bivane.wire.v1.TargetR\x06removeB\v\n" +
+	"\x06remove\x18\x03 \x01(\v2\x16.bivane.wire.v1.TargetR\x06remove\x12\x1f\n" +
+	"\vcheck_links\x18\x05 \x01(\bR\n" +
+	"checkLinksB\v\n" +
 	"\t_draining\"\xf1\x01\n" +
 	"\vStatusQuery\x12\x1d\n" +
 	"\n" +

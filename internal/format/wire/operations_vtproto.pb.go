@@ -29,6 +29,7 @@ func (m *OperatorRequest) CloneVT() *OperatorRequest {
 	r.Status = m.Status.CloneVT()
 	r.DrainVersion = m.DrainVersion
 	r.Remove = m.Remove.CloneVT()
+	r.CheckLinks = m.CheckLinks
 	if rhs := m.Draining; rhs != nil {
 		tmpVal := *rhs
 		r.Draining = &tmpVal
@@ -585,6 +586,16 @@ func (m *OperatorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckLinks {
+		i--
+		if m.CheckLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.DrainVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainVersion))
@@ -2016,6 +2027,9 @@ func (m *OperatorRequest) SizeVT() (n int) {
 	if m.DrainVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainVersion))
 	}
+	if m.CheckLinks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2755,6 +2769,26 @@ func (m *OperatorRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

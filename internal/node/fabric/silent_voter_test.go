@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/operations"
 )
 
@@ -103,4 +104,18 @@ func TestSiteStatusDetectsStoppingCoVoter(t *testing.T) {
 			require.False(t, c.isSafeInSiteStatus(holders[1].Self, isFresh))
 		})
 	}
+}
+
+func TestStatusDetectsASilentPartitionBetweenCoVoters(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	holders := c.listHolders()
+	c.RunFor(time.Minute)
+	partition := c.Block(func(from, to *world.Node) bool {
+		return from == holders[1] && to == holders[2] || from == holders[2] && to == holders[1]
+	})
+	require.False(t, c.isSafeInSiteStatus(holders[0].Self, true))
+	partition.Heal()
+	c.RunFor(10 * time.Second)
+	require.True(t, c.isSafeInSiteStatus(holders[0].Self, true))
 }

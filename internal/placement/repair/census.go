@@ -18,7 +18,8 @@ type Census struct {
 	// AtRiskGroups would be unavailable while or after this node restarts.
 	AtRiskGroups int
 	// CoVoters holds, by name, the other nodes whose voters were counted as available.
-	CoVoters map[string]CoVoter
+	CoVoters        map[string]CoVoter
+	cutLinksVersion uint64
 	Inventory
 }
 
@@ -29,7 +30,7 @@ type CoVoter struct {
 	IsServing bool
 }
 
-// IsCensusOutdated reports whether a co-voter has failed, restarted or been removed since census counted it.
+// IsCensusOutdated reports whether a co-voter has failed, restarted, lost a link or been removed since census counted it.
 func (r *Repairer) IsCensusOutdated(census Census) bool {
 	for _, voter := range census.CoVoters {
 		peer := voter.Peer
@@ -37,7 +38,7 @@ func (r *Repairer) IsCensusOutdated(census Census) bool {
 			return true
 		}
 	}
-	return false
+	return census.cutLinksVersion != r.Recovery.GetCutLinksVersion()
 }
 
 // censusSweep counts in slices, so that a large node keeps serving meanwhile.
@@ -57,6 +58,7 @@ func (r *Repairer) TakeCensus(done func(Census)) {
 // StartPass implements replication.SweepHandler.
 func (c *censusSweep) StartPass() {
 	c.census, c.served, c.waiting = Census{CoVoters: map[string]CoVoter{}}, c.waiting, nil
+	c.census.cutLinksVersion = c.repairer.Recovery.GetCutLinksVersion()
 }
 
 // EndPass implements replication.SweepHandler.
