@@ -36,7 +36,7 @@ export interface EditQueue {
    * waits for the result, and after a failure starts with the same edits, unless they have acks.
    */
   addEdits(edits: PendingEdit[], metadata: QueueMetadata): Promise<void>;
-  /** Receives the edits that addEdits has not stored yet, so that it can save them if the page unloads. */
+  /** Receives the edits that are not stored yet with the subject of `metadata`, so that it can save them if the page unloads. */
   guardEdits?(edits: readonly PendingEdit[], metadata: QueueMetadata): void;
   /** Replaces the metadata of a queue that has edits. */
   setMetadata?(metadata: QueueMetadata): Promise<void>;
@@ -70,6 +70,8 @@ export interface QueueMetadata {
    * then have applied other edits with the same client_seqs.
    */
   ownsClientSeqs?: boolean;
+  /** The library has generated the client ID, so whoever owns it in the document is the author. */
+  isClientIdGenerated?: boolean;
   /** The history that the session saw, if it was ever opened. */
   historyId?: number;
   /**

@@ -18,6 +18,8 @@ export interface QueueWriterListener {
 export class QueueWriter {
   private queue?: EditQueue;
   private unwrittenEdits: PendingEdit[] = [];
+  /** The edits of the last write, whose metadata is the queue's, until the session's opening is stored. */
+  private lastBatch: PendingEdit[] = [];
   /** Set while edits up to it have acks and may still be stored. */
   private acknowledgedClientSeq?: number;
   private writtenMetadata: QueueMetadata;
@@ -70,6 +72,7 @@ export class QueueWriter {
     this.cancelRetry();
     this.queue?.release();
     this.queue = undefined;
+    this.lastBatch = [];
   }
 
   private retryWrite(): void {
@@ -89,11 +92,17 @@ export class QueueWriter {
     this.unwrittenEdits = this.unwrittenEdits.filter(({ clientSeq }) => clientSeq > lastClientSeq);
   }
 
+  /** A copy of a written edit corrects the author that the store has presumed. */
+  private listGuardedEdits(): PendingEdit[] {
+    const isAuthorWritten = this.writtenMetadata.subject === this.metadata.subject;
+    return isAuthorWritten ? this.unwrittenEdits : [...this.lastBatch, ...this.unwrittenEdits];
+  }
+
   private flushQueue(): void {
     const { queue, acknowledgedClientSeq, metadata } = this;
     if (!queue) return;
     if (acknowledgedClientSeq) this.dropEdits(acknowledgedClientSeq);
-    queue.guardEdits?.(this.unwrittenEdits, metadata);
+    queue.guardEdits?.(this.listGuardedEdits(), metadata);
     if (this.writes) return;
     this.acknowledgedClientSeq = undefined;
     if (acknowledgedClientSeq)
@@ -112,7 +121,11 @@ export class QueueWriter {
     const lastEdit = edits.at(-1);
     try {
       await (lastEdit ? queue.addEdits(edits, metadata) : queue.setMetadata?.(metadata));
-      if (lastEdit) this.dropEdits(lastEdit.clientSeq);
+      if (lastEdit) {
+        this.dropEdits(lastEdit.clientSeq);
+        this.lastBatch = edits;
+      }
+      if (metadata.historyId !== undefined) this.lastBatch = [];
       this.writtenMetadata = metadata;
       this.maxBatchLength = Infinity;
       this.isFailureReported = false;

@@ -112,7 +112,7 @@ async function sendRun(
   {
     context,
     documentId,
-    metadata: { subject, yjs, knownSeq } = {},
+    metadata: { subject, yjs, knownSeq, isClientIdGenerated } = {},
     signal,
     reportWarning,
   }: ResendJob,
@@ -121,8 +121,8 @@ async function sendRun(
   handleAck = () => {},
 ): Promise<{ savedCount: number; error?: Error; lastSeq: number }> {
   const sessionOptions = { ...options, skipHistory: true };
-  // Any user may have sent edits without an author, and an alias would apply them again.
-  const overrides = { subject, yjs, knownSeq, refusesAlias: !subject };
+  // Any user may have sent edits without an author or with a presumed one, and an alias would apply them again.
+  const overrides = { subject, yjs, knownSeq, refusesAlias: !subject || isClientIdGenerated };
   const session = context.openSession(documentId, sessionOptions, overrides);
   session.on("ack", handleAck);
   session.on("warning", reportWarning);

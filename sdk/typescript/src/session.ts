@@ -272,6 +272,7 @@ export class Session extends StateEmitter<SessionEvents> {
       url: urls[0],
       otherUrls: urls.slice(1),
       ownsClientSeqs,
+      isClientIdGenerated: ownsClientSeqs,
     };
     if (source) metadata.adoptedClientIds = [];
     return new Persistence(storedEdits, { documentId, clientId }, metadata, {

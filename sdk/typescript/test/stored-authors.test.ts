@@ -153,3 +153,38 @@ test("any user sends an edit of an unknown author that was never applied", async
   await connectPage(page);
   await expect.poll(() => readEdits()).toEqual([{ text: "payment", subject: "bob" }]);
 });
+
+test.each(["unloads", "crashes"])(
+  "an edit stays its author's if the page %s while it stores their subject",
+  async (end) => {
+    const alicePage = await openPage();
+    await openSession(alicePage, ["earlier"], `${getDocumentId()}/earlier`);
+    await saveSession(alicePage);
+    await expect.poll(() => countBatches(alicePage)).toBe(0);
+    await alicePage.close();
+    const page = await openPage(null);
+    await openSession(page, ["payment"]);
+    await expect.poll(() => countBatches(page)).toBe(1);
+    await page.evaluate(async (isCrash) => {
+      if (isCrash) Storage.prototype.setItem = () => {};
+      const store = (await app.openDatabase())
+        .transaction("edits", "readonly")
+        .objectStore("edits");
+      const blockWrites = () => void (store.count().onsuccess = blockWrites);
+      blockWrites();
+    }, end === "crashes");
+    await signIn(page, "bob");
+    await saveSession(page);
+    await page.goto("about:blank");
+    await page.close();
+
+    const nextPage = await openPage();
+    await openSession(nextPage, ["other"]);
+    await saveSession(nextPage);
+    expect(await readEdits()).toEqual([
+      { text: "payment", subject: "bob" },
+      { text: "other", subject: "alice" },
+    ]);
+    expect(await listWarnings(nextPage)).toEqual(end === "crashes" ? ["client_id_taken"] : []);
+  },
+);
