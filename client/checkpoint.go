@@ -35,6 +35,8 @@ func (e PendingEdit) clone() PendingEdit {
 // Checkpoint is what Client.Resume needs to apply each unsaved edit of a session once. It can be
 // stored with encoding/json.
 type Checkpoint struct {
+	// Version is 0 if an earlier library wrote the checkpoint.
+	Version                  int
 	DocumentID, ClientID     string
 	HistoryID, NextClientSeq uint64
 	Edits                    []PendingEdit
@@ -58,7 +60,7 @@ func (s *Session) Checkpoint() Checkpoint {
 	defer s.client.unlock()
 	checkpoint := Checkpoint{
 		DocumentID: s.documentID, ClientID: s.options.ClientID, HistoryID: s.options.HistoryID, NextClientSeq: s.queue.firstClientSeq,
-		ClientSeqOffset: s.queue.clientSeqOffset, OwnsClientID: s.ownsClientSeqs,
+		ClientSeqOffset: s.queue.clientSeqOffset, OwnsClientID: s.ownsClientSeqs, Version: 1,
 	}
 	clientID := checkpoint.ClientID
 	for index, edit := range s.queue.edits {
@@ -91,6 +93,10 @@ func (c *Client) Resume(checkpoint Checkpoint, options SessionOptions) (*Session
 		}
 		if failure := cmp.Or(protocol.ValidateEdit(edit.Data), protocol.ValidateClientID(clientID)); failure != nil {
 			return nil, failure
+		}
+		if checkpoint.Version == 0 {
+			// A crashed session may have sent the edit to a release that has since forgotten its client.
+			edit.KnownSeq = max(edit.KnownSeq, 1)
 		}
 		queue.addEdit(queuedEdit{PendingEdit: edit.clone(), clientID: clientID, isInherited: true})
 	}

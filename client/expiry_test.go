@@ -41,6 +41,23 @@ func TestKnownSeqOfAnEditSurvivesCheckpoint(t *testing.T) {
 	})
 }
 
+func TestCheckpointOfAnEarlierLibraryMayHaveBeenSentAtAnyTime(t *testing.T) {
+	for version, expected := range []uint64{1, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			c, dials := startScriptedClient(t)
+			conn := acceptConnection(dials)
+			session := openSession(t, c, "notes", client.SessionOptions{})
+			submitEdit(t, session, "x")
+			session.Close()
+			checkpoint := session.Checkpoint()
+			checkpoint.Version = min(checkpoint.Version, version)
+			_, err := c.Resume(checkpoint, client.SessionOptions{})
+			require.NoError(t, err)
+			require.Equal(t, expected, takeLastMessage(conn).GetAppend().GetKnownSeq())
+		})
+	}
+}
+
 func TestOnlyAGeneratedClientIDClaimsARecentSeq(t *testing.T) {
 	for _, test := range []struct {
 		options  client.SessionOptions
