@@ -1,4 +1,4 @@
-# An ID that 6312968 created again after a shard revival has two groups of one generation (partly open)
+# An ID that 6312968 created again after a shard revival has two groups of one generation
 
 **Found by** a model acting as an independent tester.
 
@@ -25,25 +25,28 @@ The replaced pointer moves to `TableDisplacedPointer`, where it still refuses tr
 **Cost of the second fix.** One read of the home shard and a repeated transfer for each affected node and ID, and one more stored pointer, in a new table of disk format 4. Each new replica from a transfer costs one more read of the store.
 
 **Third symptom and fix.** A model tester found that a stale route to a returned tombstone gave 410 for 11 of 20 live documents. The answer omitted a tombstone that was not newer than the route,
-so the router compared its own live record with the registered one. The answer now always has the tombstone of another group. `TestStaleRouteToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument` shows that.
+so the router compared its own live record with the registered one. The answer now always has the tombstone of another group. `TestStaleRouteToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument` shows that,
+and `TestForwardToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument` does for a forwarded request.
 
-**Open, for a deleted first document.** A replica that missed the deletion blocks moves and repairs to its node until a disk with the tombstone returns. No fix was tried, and
-`TestReplicaThatMissedADeletionDoesNotBlockAMove` is expected to fail.
+**Fourth symptom and fix.** If the registered owner's node had the tombstone, routers repeated a request without a delay until the failover: 20 appends caused up to 6,422 requests in 0.6 s.
+A node that answers with the tombstone of another group now reads the home shard, and stops using that tombstone if it is not the registered one.
 
-If the registered owner's node has the tombstone, routers repeat a request without a delay until the failover: 20 appends caused up to 6,422 requests in 0.6 s.
-`serveOrForward` answers `deleted` for any group of the tombstone's generation. It was left so, because a router with a stale record needs that answer if the tombstone is the registered one.
-
-**Open, for a live first document.** The ID has two owners. Do not return the original disks if an earlier release has created IDs since it revived a home shard.
+**Fifth symptom.** A live first document gave the ID two owners, and a replica that had missed the deletion blocked moves and repairs to its node.
 
 **Attempt.** A node that registers its documents again erased each replica of generation 0 whose shard had another group, but only after the shard's first revival,
 where the registered group should be the newer one. That ended the two owners, also on real processes. The count of revivals can be too low, though: 4039bb0 counted none,
 and a number repeats if no mounted disk knows of the previous revival. With one uncounted revival and the older disks back first, the attempt erased every replica of the newer document,
 as in [the case of two revivals](bug-older-document-blocks-registration.md). Those releases store no creation time, and the shard does not record whether a group was created or registered again.
 
-Keeping the replica and refusing to serve it was not built. Its record can outrank the registered one in every cache, so that needs changes to both recovery and routing.
+**Fifth fix.** The unregistered replicas are [kept and do not serve](bug-older-document-blocks-registration.md).
+That alone suspended an intact document if a later revival lost its registration and one stale replica registered first.
+A registration is therefore tentative while only replicas that are recovering or have found no quorum have sent it, and a group of the same generation with a quorum replaces it.
+
+**Cost of the fifth fix.** See that entry. No command registers the other group of an equal generation. If a later revival loses the registration,
+the first group with a quorum or the first tombstone gets the ID, and it may be the older one.
 
 **Tests.** `TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument` shows the first fix. `TestTombstoneOfAnEqualGenerationDoesNotBlockAMove`,
 `TestRegisteredGroupDisplacesAPointerOfAnEqualGeneration` and `TestHintOfAnEqualGenerationKeepsTheTombstone` fail without the second, and `TestTombstoneRefusesAGroupThatIsNotRegisteredAsLive` limits it.
 `TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion` fails if the replaced tombstone is not kept.
-`TestDocumentsOfAnEqualGenerationHaveOneOwner` and `TestRouterDelaysRetriesAtATombstoneOfAnEqualGeneration` are expected to fail.
+`TestDocumentsOfAnEqualGenerationHaveOneOwner`, `TestReplicaThatMissedADeletionDoesNotBlockAMove` and `TestRouterDelaysRetriesAtATombstoneOfAnEqualGeneration` fail without the last two fixes.
 `TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor` fails with the attempt.

@@ -114,6 +114,10 @@ func printSummary(output io.Writer, status *wire.ClusterStatus) {
 			fmt.Fprintf(output, "Node %s has found damage on its disk, and %d of its replicas await repair. Check the disk, and do not empty it.\n",
 				node.Name, node.QuarantinedReplicas)
 		}
+		if node.UnregisteredReplicas > 0 {
+			fmt.Fprintf(output, "Node %s keeps %d replicas that do not serve, because other documents are registered with their IDs. Its log names them.\n",
+				node.Name, node.UnregisteredReplicas)
+		}
 	}
 	if slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.BlockedReplicas > 0 }) {
 		fmt.Fprintln(output,

@@ -12,26 +12,40 @@ import (
 // A revived shard may lack a document whose disks were away while the nodes registered theirs again. This node's
 // records are therefore written to it first, so that no replica recovers while its ID is free (I6).
 func (d *Directory) ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
+	finish := func(records []*wire.KeyedRecord, failure *wire.Error) {
+		for index := range min(len(items), len(records)) {
+			d.suspendUnregistered(items[index], records[index].Record)
+		}
+		done(records, failure)
+	}
 	d.readBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
 		// An old disk may learn of the revival only with this reply.
 		if failure != nil || !d.HasRevivedHomeShard(items[0].Key) {
-			done(records, failure)
+			finish(records, failure)
 			return
 		}
 		command := &wire.ShardCommand{}
 		for _, item := range items {
 			if state := d.engine.FindState(item.Key); state != nil {
-				command.Updates = append(command.Updates, &wire.KeyedRecord{Key: item.Key, Record: state.Record})
+				command.Updates = append(command.Updates, &wire.KeyedRecord{Key: item.Key, Record: state.Record, IsTentative: item.LacksQuorum})
 			}
 		}
 		d.writeHomeShard(items[0].Key, command, func(_ *wire.Record, failure *wire.Error) {
 			if failure != nil {
 				done(nil, failure)
 			} else {
-				d.readBatch(items, done)
+				d.readBatch(items, finish)
 			}
 		})
 	})
+}
+
+// suspendUnregistered ends this node's use of the group of item, if registered, which may be nil, belongs to another group.
+func (d *Directory) suspendUnregistered(item *wire.KnownConfiguration, registered *wire.Record) {
+	if registered != nil {
+		d.engine.SuspendUnregistered(item.Key, item.GroupId, registered)
+		d.router.LearnRegistration(item.Key, &wire.Configuration{GroupId: item.GroupId, Generation: item.Generation}, registered)
+	}
 }
 
 func (d *Directory) readBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
@@ -48,9 +62,12 @@ func (s *Shard) ReadBatch(items []*wire.KnownConfiguration, reply func(*wire.Res
 		unchanged := &wire.KeyedRecord{}
 		for _, item := range items {
 			result, known := unchanged, &wire.Configuration{Generation: item.Generation, Term: item.Term, Index: item.Index}
-			if record := s.FindRecord(item.Key); record != nil &&
-				(record.Configuration.Deleted || location.IsLaterConfiguration(record.Configuration, known)) {
+			if record := s.FindRecord(item.Key); record != nil && (record.Configuration.GroupId != item.GroupId ||
+				record.Configuration.Deleted || location.IsLaterConfiguration(record.Configuration, known)) {
 				result = &wire.KeyedRecord{Record: record}
+			}
+			if _, isReregistered := s.findReregistration(item.Key); isReregistered {
+				result = &wire.KeyedRecord{Record: result.Record, IsReregistered: true}
 			}
 			listing.Records = append(listing.Records, result)
 		}

@@ -69,13 +69,16 @@ func CheckCreationGeneration(group *wire.KeyedRecord, revival *wire.ClusterEntry
 func (d *Directory) removeSupersededReplicas(stored []*wire.KeyedRecord, done func(*wire.Error)) {
 	var items []*wire.KnownConfiguration
 	for _, group := range stored {
-		known := group.Record.Configuration
-		items = append(items, &wire.KnownConfiguration{Key: group.Key, Generation: known.Generation, Term: known.Term, Index: known.Index})
+		items = append(items, location.NewKnownConfiguration(group.Key, group.Record.Configuration))
 	}
 	d.readBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
 		for index, registered := range records {
 			if registered.Record != nil {
 				d.engine.HandleRemoval(items[index].Key, registered.Record)
+			}
+			// A recovering replica reads the shard again, and may then replace a tentative registration.
+			if !stored[index].IsTentative {
+				d.suspendUnregistered(items[index], registered.Record)
 			}
 		}
 		done(failure)

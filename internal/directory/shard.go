@@ -17,6 +17,9 @@ const (
 	abortPrefix  = "a"
 	countName    = "n"
 	recordPrefix = "r"
+	// reregisteredPrefix marks the keys whose registration came from an update instead of a creation.
+	// The value is the group ID while every update of that group has been tentative, and then empty.
+	reregisteredPrefix = "u"
 )
 
 const (
@@ -168,9 +171,7 @@ func (s *Shard) NotifyApplied() {
 
 func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Record) {
 	for _, update := range command.Updates {
-		if known := s.FindRecord(update.Key); isUpdateOf(update.Record, known) || isMissedRegistration(update.Record, known) {
-			s.storeRecord(update, known)
-		}
+		s.applyUpdate(update)
 	}
 	if group := command.Abort; group != nil {
 		registered = s.FindRecord(group.Key)
@@ -188,6 +189,43 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 		}
 	}
 	return registered
+}
+
+func (s *Shard) applyUpdate(update *wire.KeyedRecord) {
+	known := s.FindRecord(update.Key)
+	isMissed := !isUpdateOf(update.Record, known) && isMissedRegistration(update.Record, known) || s.replacesTentative(update, known)
+	if isMissed || isUpdateOf(update.Record, known) {
+		s.storeRecord(update, known)
+	}
+	switch name := reregisteredPrefix + update.Key; {
+	case isMissed && update.IsTentative:
+		s.replica.Values().Set(name, binary.AppendUvarint(nil, update.Record.Configuration.GroupId))
+	case isMissed || !update.IsTentative && s.isTentative(update.Key, update.Record):
+		s.replica.Values().Set(name, nil)
+	}
+}
+
+// replacesTentative prefers a group with a quorum to one of an equal generation that has had none since its registration.
+// Neither supersedes the other, so nothing is erased.
+func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Record) bool {
+	candidate := update.Record.Configuration
+	return !update.IsTentative && location.IsUnregistered(candidate, registered) && candidate.Generation == registered.Configuration.Generation &&
+		!candidate.Deleted && !registered.Configuration.Deleted && s.isTentative(update.Key, registered)
+}
+
+func (s *Shard) isTentative(key string, record *wire.Record) bool {
+	groupID, isReregistered := s.findReregistration(key)
+	return isReregistered && groupID == record.Configuration.GroupId
+}
+
+// findReregistration reads the store only in a revived shard.
+func (s *Shard) findReregistration(key string) (tentativeGroupID uint64, found bool) {
+	if s.replica.Configuration().Generation == 0 {
+		return 0, false
+	}
+	stored, found := s.replica.Values().Get(reregisteredPrefix + key)
+	tentativeGroupID, _ = binary.Uvarint(stored)
+	return tentativeGroupID, found
 }
 
 // isMissedRegistration reports whether the shard has lost the registration of record's group in a revival.

@@ -18,8 +18,8 @@ const (
 	storedRetryDelay     = 200 * time.Millisecond
 )
 
-// recordScan visits keys from startKey in order, while visit returns true. record is nil unless it is to be published.
-type recordScan func(startKey string, visit func(key string, record *wire.Record) bool)
+// recordScan visits keys from startKey in order, while visit returns true. update is nil unless it is to be published.
+type recordScan func(startKey string, visit func(key string, update *wire.KeyedRecord) bool)
 
 // PublishStoredRecords calls done when the home shards have committed the configuration of every document that
 // this node stores, or a later one. It needs neither an owner nor a recovery, because a stored record is committed.
@@ -34,12 +34,12 @@ func (d *Directory) PublishStoredRecords(done func()) {
 // what they had committed. It includes the deleted ones, of which only forwarding pointers remain.
 func (d *Directory) RepublishStoredRecords(hasShardKey map[string]bool, done func()) {
 	scanReplicas := d.newReplicaScan(func(key string, _ *wire.ReplicaState) bool { return hasShardKey[location.HomeShardKey(key)] })
-	scanDeletions := func(startKey string, visit func(string, *wire.Record) bool) {
+	scanDeletions := func(startKey string, visit func(string, *wire.KeyedRecord) bool) {
 		d.engine.ScanForwardingPointers(startKey, func(key string, pointer *wire.Record) bool {
 			if !pointer.Configuration.Deleted || !hasShardKey[location.HomeShardKey(key)] {
-				pointer = nil
+				return visit(key, nil)
 			}
-			return visit(key, pointer)
+			return visit(key, &wire.KeyedRecord{Key: key, Record: pointer})
 		})
 	}
 	// The pointers go last, because a replica may become one meanwhile.
@@ -47,21 +47,21 @@ func (d *Directory) RepublishStoredRecords(hasShardKey map[string]bool, done fun
 }
 
 func (d *Directory) newReplicaScan(isSelected func(key string, state *wire.ReplicaState) bool) recordScan {
-	return func(startKey string, visit func(string, *wire.Record) bool) {
+	return func(startKey string, visit func(string, *wire.KeyedRecord) bool) {
 		d.engine.ScanStates(startKey, func(key string, state *wire.ReplicaState) bool {
 			if location.IsShardKey(key) || !isSelected(key, state) {
 				return visit(key, nil)
 			}
-			return visit(key, state.Record)
+			return visit(key, &wire.KeyedRecord{Key: key, Record: state.Record, IsTentative: d.engine.IsRecovering(state)})
 		})
 	}
 }
 
 func (d *Directory) scanStoredRecords(startKey string, updates []*wire.KeyedRecord, scan recordScan, done func()) {
 	scannedCount := 0
-	scan(startKey, func(key string, record *wire.Record) bool {
-		if record != nil {
-			updates = append(updates, &wire.KeyedRecord{Key: key, Record: record})
+	scan(startKey, func(key string, update *wire.KeyedRecord) bool {
+		if update != nil {
+			updates = append(updates, update)
 		}
 		startKey = key + "\x00"
 		scannedCount++

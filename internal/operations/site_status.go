@@ -118,6 +118,7 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	status.Replicas = uint32(replicas.StoredReplicas + dormantCount)
 	status.RecoveringReplicas = uint32(replicas.RecoveringReplicas)
 	status.DamagedRanges, status.QuarantinedReplicas = uint32(replicas.DamagedRanges), uint32(replicas.QuarantinedReplicas)
+	status.UnregisteredReplicas = uint32(replicas.UnregisteredReplicas)
 	status.BlockedReplicas = uint32(census.BlockedReplicas)
 	status.Sessions = uint32(m.Sessions.SessionCount())
 	status.EditsPerSecond = m.activity.edits.computeRate(now, time.Second)

@@ -47,7 +47,9 @@ func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uin
 	report := r.engine.AnswerQuery(from, query)
 	report.ShardIndex = r.shardIndexes.getEntry(query.Key)
 	report.AcceptsToken = r.heldTokens.acceptsToken(from, stopToken)
-	if report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT && !report.Intact {
+	// An unregistered replica is present too, but not in the catalog.
+	if report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT && !report.Intact &&
+		r.engine.FindState(query.Key).GetRecord().GetConfiguration().GetGroupId() == query.GroupId {
 		r.HandleSender(query.Key, from, query.AskerId)
 	}
 	return report

@@ -37,7 +37,7 @@ func (s *survey) concludeFullSurvey(required round) {
 func (s *survey) mayHaveMissedRemoval(answers round) bool {
 	newest := s.newest.Configuration
 	if location.IsShardKey(s.key) {
-		return !location.HasQuorum(newest, func(voter *wire.Member) bool { return !s.isLost(voter) })
+		return s.hasLostQuorum()
 	}
 	return answers.selectVoters(newest).countLostDomains() > 0
 }
@@ -73,7 +73,9 @@ func (s *survey) readHomeShard() {
 	s.phase = phaseReadingHome
 	s.homeReadCount++
 	readNumber := s.homeReadCount
-	s.homeReader.readRecord(s.key, s.newest.Configuration, func(record *wire.Record, failure *wire.Error) {
+	known := location.NewKnownConfiguration(s.key, s.newest.Configuration)
+	known.LacksQuorum = s.hasLostQuorum()
+	s.homeReader.readRecord(known, func(record *wire.Record, failure *wire.Error) {
 		switch {
 		case s.phase != phaseReadingHome || s.homeReadCount != readNumber:
 		case failure != nil:

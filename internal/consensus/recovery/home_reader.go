@@ -48,9 +48,10 @@ func newHomeReader(clock *host.Clock, handler Handler) *homeReader {
 	return h
 }
 
-// readRecord reads the registered record of key, which may be omitted unless it supersedes known. It
+// readRecord reads the registered record of known.Key, which may be omitted unless it supersedes known. It
 // never calls done before it returns.
-func (h *homeReader) readRecord(key string, known *wire.Configuration, done func(*wire.Record, *wire.Error)) {
+func (h *homeReader) readRecord(known *wire.KnownConfiguration, done func(*wire.Record, *wire.Error)) {
+	key := known.Key
 	if location.IsShardKey(key) {
 		h.handler.ReadHomeShard(key, done)
 		return
@@ -62,7 +63,7 @@ func (h *homeReader) readRecord(key string, known *wire.Configuration, done func
 		h.unsent[shardKey], h.queue = batch, append(h.queue, batch)
 		h.timer.RunWithin(max(0, h.nextSendAt-h.clock.Now()))
 	}
-	batch.items = append(batch.items, &wire.KnownConfiguration{Key: key, Generation: known.Generation, Term: known.Term, Index: known.Index})
+	batch.items = append(batch.items, known)
 	batch.callbacks = append(batch.callbacks, done)
 	if len(batch.items) == maxHomeReadKeyCount {
 		h.sendBatch(batch)
@@ -109,7 +110,7 @@ func (h *homeReader) sendBatch(batch *homeBatch) {
 		}
 		h.failures[batch.shardKey] = failure
 		for index, done := range batch.callbacks {
-			if failure != nil {
+			if failure != nil && (len(records) != len(batch.items) || records[index].IsReregistered) {
 				done(nil, failure)
 			} else {
 				done(records[index].Record, nil)

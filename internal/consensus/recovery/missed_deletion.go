@@ -31,7 +31,7 @@ func (r *Recovery) applyLateRemoval(key string, record *wire.Record) {
 // eraseIfDeleted erases the released storage of key if the home shard has a tombstone, and repeats a failed read
 // after retryDelay. It never removes a replica: one that was created meanwhile gets its own tombstone.
 func (r *Recovery) eraseIfDeleted(key string, known *wire.Configuration, retryDelay time.Duration) {
-	r.homeReader.readRecord(key, known, func(registered *wire.Record, failure *wire.Error) {
+	r.homeReader.readRecord(location.NewKnownConfiguration(key, known), func(registered *wire.Record, failure *wire.Error) {
 		switch {
 		case r.engine.FindState(key) != nil:
 		case failure != nil:

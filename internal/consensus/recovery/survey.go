@@ -81,7 +81,7 @@ func (s *survey) advanceSurvey() {
 	}
 	s.env.Admission.NoteStep()
 	state := s.engine.FindState(s.key)
-	if state.GetReplicaId() != s.state.ReplicaId {
+	if state.GetReplicaId() != s.state.ReplicaId || state.Record.Configuration.GroupId != s.newest.Configuration.GroupId {
 		s.forgetRecovery(s.key)
 		s.finishSurvey(true)
 		return
@@ -102,7 +102,7 @@ func (s *survey) advanceSurvey() {
 	case s.hasNewerConfiguration():
 		// The compared peers may have left the group, and know no more than the next configuration.
 		s.restartAsFullSurvey()
-	case !location.HasQuorum(s.newest.Configuration, func(voter *wire.Member) bool { return !s.isLost(voter) }):
+	case s.hasLostQuorum():
 		// No owner can tell this replica of its removal any more, but the home shard can.
 		for _, asked := range required {
 			if asked.isLost() {
@@ -118,6 +118,10 @@ func (s *survey) advanceSurvey() {
 func (s *survey) isLost(member *wire.Member) bool {
 	asked := s.round.findAnswer(member.ReplicaId)
 	return asked != nil && asked.isLost() || s.membership.IsLost(member.Node)
+}
+
+func (s *survey) hasLostQuorum() bool {
+	return !location.HasQuorum(s.newest.Configuration, func(voter *wire.Member) bool { return !s.isLost(voter) })
 }
 
 func (s *survey) hasNewerConfiguration() bool {

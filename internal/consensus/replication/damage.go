@@ -69,6 +69,7 @@ func (e *Engine) applyStoredDamage() {
 		return
 	}
 	e.discardDamagedCopies(ranges)
+	e.unregistered.quarantineDamaged(ranges)
 	var keys []string
 	e.ScanStates("", func(key string, state *wire.ReplicaState) bool {
 		if slices.ContainsFunc(ranges, storageID(state.StorageId).getRange().Overlaps) {
@@ -120,6 +121,7 @@ func (s *damageScan) VisitReplica(key string, state *wire.ReplicaState, done fun
 func (s *damageScan) EndPass() {
 	s.engine.env.Disk.AcknowledgeDamage(len(s.current))
 	s.engine.discardDamagedCopies(s.current)
+	s.engine.unregistered.quarantineDamaged(s.current)
 	s.acknowledged, s.current = append(s.acknowledged, s.current...), nil
 	s.engine.discardDamagedData()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -37,16 +38,18 @@ func (e *Engine) replaceForwardingPointer(key string, pointer, record *wire.Reco
 	e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
 }
 
-// resolveGroupConflict lets the next transfer of the group of refused succeed, if the forwarding pointer of key
+// resolveGroupConflict lets the next transfer of the group of refused succeed, if the replica or forwarding pointer of key
 // conflicts with that group and the home shard has registered it as live.
 func (e *Engine) resolveGroupConflict(key string, refused *wire.Record) {
-	if !isConflictingGroup(e.readForwardingPointer(key), refused) {
+	own := e.FindState(key).GetRecord().GetConfiguration()
+	if !isConflictingGroup(e.readForwardingPointer(key), refused) && !location.IsUnregistered(own, refused) {
 		return
 	}
 	e.handler.ReadHomeShard(key, func(registered *wire.Record, _ *wire.Error) {
 		if registered == nil || registered.Configuration.Deleted || registered.Configuration.GroupId != refused.Configuration.GroupId {
 			return
 		}
+		e.SuspendUnregistered(key, own.GetGroupId(), registered)
 		if pointer := e.readForwardingPointer(key); isConflictingGroup(pointer, registered) {
 			e.replaceForwardingPointer(key, pointer, registered)
 		}

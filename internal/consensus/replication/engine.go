@@ -75,7 +75,9 @@ type Statistics struct {
 	DamagedRanges int
 	// QuarantinedReplicas have damaged data and await their repair. They are not among StoredReplicas.
 	QuarantinedReplicas int
-	Elections           uint64
+	// UnregisteredReplicas belong to groups that their home shards have refused. They are not among StoredReplicas either.
+	UnregisteredReplicas int
+	Elections            uint64
 }
 
 // Engine holds the replicas of one node. A node has at most one started replica for each key.
@@ -104,6 +106,7 @@ type Engine struct {
 	spareQueues  map[*link.Peer]*spareQueue
 	damage       damageScan
 	quarantine   *quarantine
+	unregistered *unregisteredReplicas
 	orphans      *orphanCollector
 	isStopping   bool
 	statistics   Statistics
@@ -126,6 +129,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 	engine.tails = newTailCache(env)
 	engine.states = newStateCache(env.Clock)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
+	engine.unregistered = loadUnregisteredReplicas(engine)
 	engine.applyStoredDamage()
 	engine.discardIncompleteTransfers()
 	engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {

@@ -176,6 +176,9 @@ func (i *Import) checkInstall(replica *Replica, header *wire.TransferHeader) err
 	if i.isDamaged() || e.quarantine.forbidsReplica(key, configuration.GroupId, header.ReplicaId) {
 		return errors.New("the replica or the transferred state is damaged")
 	}
+	if e.unregistered.findState(key, configuration.GroupId) != nil {
+		return errors.New("the home shard has registered another group for the key")
+	}
 	if replica == nil {
 		for _, pointer := range []*wire.Record{e.readForwardingPointer(key), e.readDisplacedPointer(key, configuration.GroupId)} {
 			if known := pointer.GetConfiguration(); known.GetGeneration() > configuration.Generation ||

@@ -132,6 +132,7 @@ func (c *orphanCollector) listCandidates(start []byte) {
 		return true
 	})
 	c.excludeTable(disk.TableIncomplete)
+	c.excludeTable(disk.TableUnregistered)
 	e.NewSweep(1, c).RequestPass(0)
 }
 
@@ -154,6 +155,8 @@ func (c *orphanCollector) VisitReplica(_ string, state *wire.ReplicaState, done 
 
 // EndPass implements SweepHandler. It erases the data, because its document may have been deleted.
 func (c *orphanCollector) EndPass() {
+	// A replica may have left the catalog during the pass.
+	c.excludeTable(disk.TableUnregistered)
 	for _, id := range slices.Sorted(maps.Keys(c.candidates)) {
 		c.engine.env.Disk.EraseRange(id.getBounds())
 	}

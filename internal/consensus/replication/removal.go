@@ -40,6 +40,7 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	configuration := record.GetConfiguration()
 	e.StartDormant(key, configuration.GetGroupId())
 	e.quarantine.releaseReplicas(key, record)
+	e.unregistered.eraseExcluded(key, record)
 	state := e.FindState(key)
 	if configuration.GetDeleted() {
 		e.DiscardCopy(key)

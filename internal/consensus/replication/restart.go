@@ -70,6 +70,9 @@ func (e *Engine) readTail(key string, state *wire.ReplicaState) (raft.Position, 
 
 // AnswerQuery reports the state of a replica to asker (I7, I8). The caller syncs before it replies.
 func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
+	if report := e.unregistered.answerQuery(query); report != nil {
+		return report
+	}
 	state := e.FindState(query.Key)
 	if state == nil && e.StartDormant(query.Key, query.GroupId) {
 		state = e.FindState(query.Key)

@@ -27,6 +27,8 @@ const (
 	// TableQuarantined maps a storage ID and a group key to the ReplicaState of a replica with damaged data.
 	// Without it, a node cannot tell which of its data it must keep.
 	TableQuarantined Table = 'Q'
+	// TableUnregistered is TableQuarantined for a replica whose home shard has registered another group.
+	TableUnregistered Table = 'U'
 	// TableClusterEntry maps the key of a wire.ClusterEntry to that entry.
 	TableClusterEntry Table = 'c'
 	// TableDormant maps a group key and a group ID to the wire.KeyedRecord of a dormant replica.

@@ -153,6 +153,18 @@ func IsLaterConfiguration(configuration, other *wire.Configuration) bool {
 	return configuration.Term > other.Term || configuration.Term == other.Term && configuration.Index > other.Index
 }
 
+// NewKnownConfiguration returns the item of a wire.ShardBatchRead for a reader that has known.
+func NewKnownConfiguration(key string, known *wire.Configuration) *wire.KnownConfiguration {
+	return &wire.KnownConfiguration{Key: key, GroupId: known.GroupId, Generation: known.Generation, Term: known.Term, Index: known.Index}
+}
+
+// IsUnregistered reports whether registered, which a home shard has returned, belongs to another group than known
+// and has no higher generation. It is false if either is nil.
+func IsUnregistered(known *wire.Configuration, registered *wire.Record) bool {
+	return known != nil && registered != nil &&
+		known.GroupId != registered.Configuration.GroupId && known.Generation >= registered.Configuration.Generation
+}
+
 // IsMoving reports whether configuration is a step of an unfinished move.
 func IsMoving(configuration *wire.Configuration) bool { return configuration.TargetOwnerId != 0 }
 

@@ -471,8 +471,12 @@ type KeyedRecord struct {
 	Record *Record                `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// For a home shard that init prepares: the ID that the cluster gets if this group is chosen.
 	ProposedClusterId uint64 `protobuf:"fixed64,3,opt,name=proposed_cluster_id,json=proposedClusterId,proto3" json:"proposed_cluster_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In the result of a ShardBatchRead: the shard lost the registration of the key in a revival, and regained it from a replica.
+	IsReregistered bool `protobuf:"varint,4,opt,name=is_reregistered,json=isReregistered,proto3" json:"is_reregistered,omitempty"`
+	// In an update of a ShardCommand: the sender is recovering, or has found no quorum of the group.
+	IsTentative   bool `protobuf:"varint,5,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyedRecord) Reset() {
@@ -524,6 +528,20 @@ func (x *KeyedRecord) GetProposedClusterId() uint64 {
 		return x.ProposedClusterId
 	}
 	return 0
+}
+
+func (x *KeyedRecord) GetIsReregistered() bool {
+	if x != nil {
+		return x.IsReregistered
+	}
+	return false
+}
+
+func (x *KeyedRecord) GetIsTentative() bool {
+	if x != nil {
+		return x.IsTentative
+	}
+	return false
 }
 
 // Lookup asks for the newest record that the receiver knows for the message's key.
@@ -589,8 +607,10 @@ type LookupResult struct {
 	FromHomeShard bool `protobuf:"varint,3,opt,name=from_home_shard,json=fromHomeShard,proto3" json:"from_home_shard,omitempty"`
 	// If requested: the records of home shards next to that one on the ring.
 	AdjacentShards []*KeyedRecord `protobuf:"bytes,4,rep,name=adjacent_shards,json=adjacentShards,proto3" json:"adjacent_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The record of a replica that the node keeps although the home shard has registered another group. Routers ignore it.
+	Unregistered  *Record `protobuf:"bytes,15,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResult) Reset() {
@@ -647,6 +667,13 @@ func (x *LookupResult) GetFromHomeShard() bool {
 func (x *LookupResult) GetAdjacentShards() []*KeyedRecord {
 	if x != nil {
 		return x.AdjacentShards
+	}
+	return nil
+}
+
+func (x *LookupResult) GetUnregistered() *Record {
+	if x != nil {
+		return x.Unregistered
 	}
 	return nil
 }
@@ -746,19 +773,22 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +
-	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"\x7f\n" +
+	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"\xcb\x01\n" +
 	"\vKeyedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12.\n" +
-	"\x13proposed_cluster_id\x18\x03 \x01(\x06R\x11proposedClusterId\"i\n" +
+	"\x13proposed_cluster_id\x18\x03 \x01(\x06R\x11proposedClusterId\x12'\n" +
+	"\x0fis_reregistered\x18\x04 \x01(\bR\x0eisReregistered\x12!\n" +
+	"\fis_tentative\x18\x05 \x01(\bR\visTentative\"i\n" +
 	"\x06Lookup\x12+\n" +
 	"\x11search_neighbours\x18\x01 \x01(\bR\x10searchNeighbours\x122\n" +
-	"\x15needs_adjacent_shards\x18\x02 \x01(\bR\x13needsAdjacentShards\"\xe7\x01\n" +
+	"\x15needs_adjacent_shards\x18\x02 \x01(\bR\x13needsAdjacentShards\"\xa3\x02\n" +
 	"\fLookupResult\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x129\n" +
 	"\fshard_record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\vshardRecord\x12&\n" +
 	"\x0ffrom_home_shard\x18\x03 \x01(\bR\rfromHomeShard\x12D\n" +
-	"\x0fadjacent_shards\x18\x04 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x0eadjacentShards\"Q\n" +
+	"\x0fadjacent_shards\x18\x04 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x0eadjacentShards\x12:\n" +
+	"\funregistered\x18\x0f \x01(\v2\x16.bivane.wire.v1.RecordR\funregistered\"Q\n" +
 	"\x04Hint\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x19\n" +
 	"\bis_route\x18\x02 \x01(\bR\aisRoute*`\n" +
@@ -806,12 +836,13 @@ var file_bivane_wire_v1_location_proto_depIdxs = []int32{
 	4,  // 7: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
 	4,  // 8: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
 	5,  // 9: bivane.wire.v1.LookupResult.adjacent_shards:type_name -> bivane.wire.v1.KeyedRecord
-	4,  // 10: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 10: bivane.wire.v1.LookupResult.unregistered:type_name -> bivane.wire.v1.Record
+	4,  // 11: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_location_proto_init() }

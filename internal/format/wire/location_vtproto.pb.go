@@ -145,6 +145,8 @@ func (m *KeyedRecord) CloneVT() *KeyedRecord {
 	r.Key = m.Key
 	r.Record = m.Record.CloneVT()
 	r.ProposedClusterId = m.ProposedClusterId
+	r.IsReregistered = m.IsReregistered
+	r.IsTentative = m.IsTentative
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -182,6 +184,7 @@ func (m *LookupResult) CloneVT() *LookupResult {
 	r.Record = m.Record.CloneVT()
 	r.ShardRecord = m.ShardRecord.CloneVT()
 	r.FromHomeShard = m.FromHomeShard
+	r.Unregistered = m.Unregistered.CloneVT()
 	if rhs := m.AdjacentShards; rhs != nil {
 		tmpContainer := make([]*KeyedRecord, len(rhs))
 		for k, v := range rhs {
@@ -580,6 +583,26 @@ func (m *KeyedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsTentative {
+		i--
+		if m.IsTentative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsReregistered {
+		i--
+		if m.IsReregistered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ProposedClusterId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProposedClusterId))
@@ -688,6 +711,16 @@ func (m *LookupResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unregistered != nil {
+		size, err := m.Unregistered.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if len(m.AdjacentShards) > 0 {
 		for iNdEx := len(m.AdjacentShards) - 1; iNdEx >= 0; iNdEx-- {
@@ -944,6 +977,12 @@ func (m *KeyedRecord) SizeVT() (n int) {
 	if m.ProposedClusterId != 0 {
 		n += 9
 	}
+	if m.IsReregistered {
+		n += 2
+	}
+	if m.IsTentative {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -986,6 +1025,10 @@ func (m *LookupResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Unregistered != nil {
+		l = m.Unregistered.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1967,6 +2010,46 @@ func (m *KeyedRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProposedClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReregistered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReregistered = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2232,6 +2315,42 @@ func (m *LookupResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AdjacentShards = append(m.AdjacentShards, &KeyedRecord{})
 			if err := m.AdjacentShards[len(m.AdjacentShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unregistered", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unregistered == nil {
+				m.Unregistered = &Record{}
+			}
+			if err := m.Unregistered.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1085,9 +1085,11 @@ type NodeStatus struct {
 	// If not empty, how the kernel makes the node's connections slow.
 	NetworkWarning string `protobuf:"bytes,40,opt,name=network_warning,json=networkWarning,proto3" json:"network_warning,omitempty"`
 	// If not empty, the node is unreachable although it runs, because its connections are refused for this reason.
-	Refusal       string `protobuf:"bytes,41,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal string `protobuf:"bytes,41,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Replicas that are kept but do not serve, because another document is registered with their ID.
+	UnregisteredReplicas uint32 `protobuf:"varint,50,opt,name=unregistered_replicas,json=unregisteredReplicas,proto3" json:"unregistered_replicas,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1286,6 +1288,13 @@ func (x *NodeStatus) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetUnregisteredReplicas() uint32 {
+	if x != nil {
+		return x.UnregisteredReplicas
+	}
+	return 0
 }
 
 // OwnerChange is a document's move or failover to another site.
@@ -1700,7 +1709,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xdf\x06\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\x94\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1728,7 +1737,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x0edamaged_ranges\x18\x1e \x01(\rR\rdamagedRanges\x121\n" +
 	"\x14quarantined_replicas\x18\x1f \x01(\rR\x13quarantinedReplicas\x12'\n" +
 	"\x0fnetwork_warning\x18( \x01(\tR\x0enetworkWarning\x12\x18\n" +
-	"\arefusal\x18) \x01(\tR\arefusal\"\x9b\x01\n" +
+	"\arefusal\x18) \x01(\tR\arefusal\x123\n" +
+	"\x15unregistered_replicas\x182 \x01(\rR\x14unregisteredReplicas\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

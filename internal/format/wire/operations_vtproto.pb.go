@@ -403,6 +403,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.QuarantinedReplicas = m.QuarantinedReplicas
 	r.NetworkWarning = m.NetworkWarning
 	r.Refusal = m.Refusal
+	r.UnregisteredReplicas = m.UnregisteredReplicas
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1523,6 +1524,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnregisteredReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnregisteredReplicas))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
 		copy(dAtA[i:], m.Refusal)
@@ -2488,6 +2496,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.Refusal)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnregisteredReplicas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnregisteredReplicas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5684,6 +5695,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Refusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnregisteredReplicas", wireType)
+			}
+			m.UnregisteredReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnregisteredReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1956,7 +1956,7 @@ func (x *ShardRead) GetKey() string {
 
 // ShardBatchRead is a linearizable read of several keys of one home shard. The response's listing has one
 // item for each, in order and without its key. The item has the registered record only if that supersedes
-// the known configuration or says that the document is deleted.
+// the known configuration, belongs to another group, or says that the document is deleted.
 type ShardBatchRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*KnownConfiguration  `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -2003,11 +2003,14 @@ func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
 
 // KnownConfiguration identifies the newest committed configuration of a key that a reader has.
 type KnownConfiguration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Index      uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	GroupId    uint64                 `protobuf:"fixed64,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The reader has found no quorum of the group.
+	LacksQuorum   bool `protobuf:"varint,6,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2068,6 +2071,20 @@ func (x *KnownConfiguration) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *KnownConfiguration) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *KnownConfiguration) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
 }
 
 // ShardList is a linearizable read of a home shard's keys, in order.
@@ -3611,14 +3628,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tShardRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"J\n" +
 	"\x0eShardBatchRead\x128\n" +
-	"\x05items\x18\x01 \x03(\v2\".bivane.wire.v1.KnownConfigurationR\x05items\"p\n" +
+	"\x05items\x18\x01 \x03(\v2\".bivane.wire.v1.KnownConfigurationR\x05items\"\xae\x01\n" +
 	"\x12KnownConfiguration\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"(\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x19\n" +
+	"\bgroup_id\x18\x05 \x01(\x06R\agroupId\x12!\n" +
+	"\flacks_quorum\x18\x06 \x01(\bR\vlacksQuorum\"(\n" +
 	"\tShardList\x12\x1b\n" +
 	"\tafter_key\x18\x01 \x01(\tR\bafterKey\"~\n" +
 	"\fShardListing\x125\n" +

@@ -1,7 +1,6 @@
 package fabric_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -94,14 +92,23 @@ func (c *cluster) moveToNode(target *world.Node) *wire.Error {
 
 func TestDocumentsOfAnEqualGenerationHaveOneOwner(t *testing.T) {
 	c := recreateWithEqualGeneration(t, false)
-	var symptom error
-	for _, node := range c.Nodes() {
-		response := c.Submit(node, documentID, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}})
-		if response.Error == nil && slices.Contains(listContents(response.Page), "old") {
-			symptom = fmt.Errorf("node %q serves the unregistered document", node.Self.Name)
-		}
+	c.requireEditsAtAllNodes("new")
+	c.restartAllNodes()
+	c.requireEditsAtAllNodes("new")
+	require.Len(t, c.listUnregisteredHolders(), 3)
+	for _, node := range c.listUnregisteredHolders() {
+		require.Zero(t, getFabric(node).Statistics().Replication.RecoveringReplicas, "node %q is not ready", node.Self.Name)
 	}
-	knownbug.ExpectFailure(t, symptom)
+	c.requireDeletionIsFinal(c.listAreasWithoutShard()[0])
+	c.requireDeletedAtAllNodes()
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
+}
+
+// listUnregisteredHolders returns the running nodes that keep a replica of an unregistered group.
+func (c *cluster) listUnregisteredHolders() []*world.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool {
+		return !node.IsRunning() || getFabric(node).Statistics().Replication.UnregisteredReplicas == 0
+	})
 }
 
 func TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor(t *testing.T) {
@@ -111,7 +118,17 @@ func TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor(t 
 	newer := c.missCreation(areas[1], "new")
 	mountOlderDisks()
 	newer.mountDisks(3)
-	require.Subset(t, listNames(c.listHolders()), listNames(newer.nodes))
+	require.ElementsMatch(t, listNames(newer.nodes), listNames(c.listUnregisteredHolders()))
+
+	// The kept replicas have their edits, which they serve once the home shard has their group.
+	older, node := c.listHomeShard()[0], newer.nodes[0]
+	c.detachDisks(c.listHolders())
+	node.Do(func() {
+		group := &wire.KeyedRecord{Key: older.Key, Record: getFabric(node).Engine().FindUnregistered(older.Key)}
+		getFabric(node).Maintenance().Directory.ReplaceRegistration(group, older.Record, func(*wire.Record, *wire.Error) {})
+	})
+	c.RunFor(time.Minute)
+	c.requireEditsAtAllNodes("new")
 }
 
 // recreateAfterMissedDeletion is recreateWithEqualGeneration with a deleted first document, whose disks stay detached.
@@ -151,11 +168,8 @@ func TestReplicaThatMissedADeletionDoesNotBlockAMove(t *testing.T) {
 	holders[2].Disk.RollBack(liveImage)
 	c.restartAllNodes()
 	c.RunFor(time.Minute)
-	var symptom error
-	if failure := c.moveToNode(holders[2]); failure != nil {
-		symptom = fmt.Errorf("the move to node %q fails: %s", holders[2].Self.Name, failure.Message)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Empty(t, c.moveToNode(holders[2]).GetMessage())
+	c.requireEditsAtAllNodes("new")
 }
 
 func TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion(t *testing.T) {
@@ -214,11 +228,7 @@ func TestRouterDelaysRetriesAtATombstoneOfAnEqualGeneration(t *testing.T) {
 		return true
 	}
 	require.Nil(t, c.Submit(router, documentID, newAppendRequest(newAppend(2, "next"))).Error)
-	var symptom error
-	if refusalCount > 20 {
-		symptom = fmt.Errorf("node %q refused one append %d times", owner.Self.Name, refusalCount)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.LessOrEqual(t, refusalCount, 20, "refusals of one append by node %q", owner.Self.Name)
 }
 
 func TestStaleRouteToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument(t *testing.T) {
@@ -243,4 +253,60 @@ func TestStaleRouteToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument(t *
 			require.Nil(t, c.Submit(node, documentID, newAppendRequest(newAppend(2, "next"))).Error, node.Self.Name)
 		}
 	}
+}
+
+func TestForwardToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument(t *testing.T) {
+	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
+	areas := c.listAreasWithoutShard()
+	c.appendEdits(areas[0], 1, "new")
+	c.RunFor(time.Minute)
+	firstOwner := c.listRankedReplicas()[0]
+	tombstone := proto.CloneOf(getFabric(firstOwner).Engine().FindRecord(key))
+	tombstone.Configuration.Deleted = true
+	tombstone.Configuration.GroupId++
+	c.requireEditsAtAllNodes("new")
+	c.moveDocument(areas[0] + 1)
+	c.RunFor(time.Minute)
+	secondOwner := c.listRankedReplicas()[0]
+	pointers := []*wire.Record{getFabric(secondOwner).Engine().FindRecord(key), tombstone}
+	c.moveDocument(areas[1])
+	c.RunFor(time.Minute)
+	// Stale routes lead to firstOwner, which forwards along a record that is newer than the tombstone of secondOwner.
+	formerOwners := []*world.Node{firstOwner, secondOwner}
+	for index, node := range formerOwners {
+		node.Do(func() { node.Environment().Disk.Set(disk.TableForwarding.Key(key), disk.Encode(pointers[index])) })
+		c.syncDisks(formerOwners[index : index+1])
+		node.Crash()
+		node.Start()
+	}
+	c.RunFor(10 * time.Second)
+	relayedCount := 0
+	c.OnSend = func(from, _ *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if response := message.GetResponse(); from == firstOwner && response.GetError().GetCode() == wire.ErrorCode_ERROR_CODE_DELETED {
+				relayedCount++
+			}
+		}
+		return true
+	}
+	// The first request that reaches the owner renews the pointers.
+	require.Nil(t, c.submitAppend(c.findSiteWithRouteTo(firstOwner), newAppend(2, "next")).Error)
+	require.Positive(t, relayedCount)
+}
+
+// findSiteWithRouteTo returns the index of a site whose newest record of the document names owner.
+func (c *cluster) findSiteWithRouteTo(owner *world.Node) int {
+	for _, node := range c.Nodes() {
+		var record *wire.Record
+		node.Do(func() {
+			lookup := wire.NewLookupMessage(location.DocumentKey(documentID), false)
+			getFabric(node).Maintenance().Router.HandleLookup(lookup, func(reply *wire.Message) { record = reply.GetLookupResult().GetRecord() })
+		})
+		c.RunFor(time.Millisecond)
+		if location.Owner(record).GetName() == owner.Self.Name {
+			return c.GetSiteIndex(node)
+		}
+	}
+	require.FailNow(c.t, "no site has a route to node "+owner.Self.Name)
+	return 0
 }

@@ -8,11 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // missedDisks are the disks of a document's replicas, which a revival of its home shard has missed.
@@ -256,10 +257,71 @@ func TestDocumentsThatTwoRevivalsMissedHaveOneOwner(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.Equal(t, historyID, location.GetHistoryID(c.listHomeShard()[0].Record.Configuration))
 	require.Subset(t, listNames(c.listHolders()), listNames(older.nodes))
-	var symptom error
-	response := c.Submit(newer.nodes[0], documentID, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}})
-	if response.Error == nil && response.Page.HistoryId != historyID {
-		symptom = fmt.Errorf("a second owner serves %q", listContents(response.Page))
+	c.requireEditsAtAllNodes("old", "acknowledged")
+	require.ElementsMatch(t, listNames(newer.nodes), listNames(c.listUnregisteredHolders()))
+
+	// The operator chooses the newer document. The other nodes keep their routes to the older one.
+	holders := c.listHolders()
+	c.detachDisks(holders)
+	for _, node := range holders {
+		node.Start()
 	}
-	knownbug.ExpectFailure(t, symptom)
+	c.RunFor(time.Minute)
+	require.Equal(t, wire.Condition_CONDITION_INTACT, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
+	c.requireEditsAtAllNodes("new")
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
+}
+
+func TestPointersOfAnUnregisteredGroupDoNotHideTheRegisteredDocument(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isDeleted=%t", isDeleted), func(t *testing.T) {
+			c := startClusterForShardLoss(t)
+			areas := c.listAreasWithoutShard()
+			c.missCreation(areas[0], "old").mountDisks(3)
+			pointer := c.listHomeShard()[0].CloneVT()
+			pointer.Record.Configuration.GroupId++
+			pointer.Record.Configuration.Generation, pointer.Record.Configuration.Deleted = 1000, isDeleted
+			for index, member := range pointer.Record.Configuration.Members {
+				member.Node = c.getSiteNodes(areas[1] + index)[0].Self
+			}
+			for _, node := range c.Nodes() {
+				if !slices.Contains(c.listHolders(), node) {
+					node.Do(func() {
+						node.Environment().Disk.Set(disk.TableForwarding.Key(pointer.Key), disk.Encode(pointer.Record))
+					})
+				}
+			}
+			c.syncDisks(c.Nodes())
+			c.restartAllNodes()
+			c.requireEditsAtAllNodes("old")
+		})
+	}
+}
+
+func TestReturnedDocumentWaitsForTheNodesOfAServingOneWithItsID(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	older := c.missCreation(areas[0], "old")
+	rollBack := c.prepareShardRollback()
+	c.appendEdits(areas[1], 1, "new")
+	c.RunFor(time.Minute)
+	newerNodes := c.listHolders()
+	session := c.openSession(areas[1], service.OpenOptions{})
+	partition := c.Block(func(from, to *world.Node) bool {
+		return slices.Contains(newerNodes, from) != slices.Contains(newerNodes, to)
+	})
+	rollBack()
+	c.RunFor(10 * time.Second)
+	c.reviveHomeShard()
+	for _, node := range older.nodes {
+		node.Crash()
+	}
+	older.mountDisks(3)
+	require.Contains(t, c.submitAppend(areas[0], newAppend(2, "second")).Error.GetMessage(), "has not registered its documents")
+
+	partition.Heal()
+	c.RunFor(time.Minute)
+	c.requireEditsAtAllNodes("old")
+	require.ElementsMatch(t, listNames(newerNodes), listNames(c.listUnregisteredHolders()))
+	require.Equal(t, wire.NewHistoryChange(1).Code, session.failure.GetCode())
 }

@@ -1,6 +1,7 @@
 package fabric
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/bivane/fabric/internal/consensus/migration"
@@ -163,12 +164,18 @@ func (w wiring) HasRevivedHomeShard(key string) bool { return w.directory.HasRev
 
 // ReadHomeShard implements routing.Handler and recovery.Handler.
 func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) {
-	w.directory.ReadHomeShard(key, done)
+	w.directory.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
+		// The router must stop ignoring a group before the engine reinstates its replica.
+		w.router.LearnRegistration(key, nil, registered)
+		done(registered, failure)
+	})
 }
 
 // ReadHomeShardBatch implements recovery.Handler.
 func (w wiring) ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
-	w.directory.ReadHomeShardBatch(items, done)
+	w.directory.ReadHomeShardBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
+		done(records, cmp.Or(failure, w.maintenance.CheckReregisteredGroups(items[0].Key, records)))
+	})
 }
 
 // DescribeDelay implements recovery.Handler.

@@ -64,6 +64,8 @@ func (l *metricList) addReplicationMetrics(s snapshot) {
 	l.addGauge("recovering_replicas", s.Replication.RecoveringReplicas,
 		"Replicas that have not heard from all other voters since the start.")
 	l.addGauge("quarantined_replicas", s.Replication.QuarantinedReplicas, "Replicas with damaged data that await their repair.")
+	l.addGauge("unregistered_replicas", s.Replication.UnregisteredReplicas,
+		"Replicas that are kept but do not serve, because another document is registered with their ID.")
 	l.addCounter("elections_total", s.Replication.Elections, "Elections that replicas of this node won.")
 	l.addCounter("failovers_total", s.Failovers, "Splits that this node took over without a move.")
 	l.addCounter("repairs_total", s.Repairs, "Replacements of replicas that this node completed as the owner.")

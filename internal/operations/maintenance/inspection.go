@@ -102,7 +102,7 @@ func (e *Executor) searchAllNodes(key string, done func(*wire.Record)) {
 		var newest *wire.Record
 		host.RunForEach(nodes, func(node *overlay.Node, finish func()) {
 			e.Links.GetPeer(node.Node).Call(wire.NewLookupMessage(key, false), callTimeout, func(reply *wire.Message, _ error) {
-				found := reply.GetLookupResult().GetRecord()
+				found := location.Newest(reply.GetLookupResult().GetRecord(), reply.GetLookupResult().GetUnregistered())
 				if location.IsShardKey(key) {
 					found = reply.GetLookupResult().GetShardRecord()
 				}

@@ -97,7 +97,21 @@ func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, re
 	if isReplacement || !e.IsListingIncomplete(shardKey) {
 		return directory.CheckCreationGeneration(command.GetCreate(), revival)
 	}
-	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "whether the document exists is unknown, because %v",
+	return e.refuseUntilReregistered("whether the document exists")
+}
+
+// CheckReregisteredGroups returns an error if a group of records, the result of a wire.ShardBatchRead for the home shard of key,
+// must not recover yet. Another group with its ID may serve on nodes that have not registered their documents again.
+func (e *Executor) CheckReregisteredGroups(key string, records []*wire.KeyedRecord) *wire.Error {
+	if !slices.ContainsFunc(records, (*wire.KeyedRecord).GetIsReregistered) || !e.IsListingIncomplete(location.HomeShardKey(key)) {
+		return nil
+	}
+	return e.refuseUntilReregistered("whether another document has the same ID")
+}
+
+// refuseUntilReregistered returns a retryable error which says that question is open.
+func (e *Executor) refuseUntilReregistered(question string) *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s is unknown, because %v", question,
 		cmp.Or(e.reregistration.lastError, errors.New("its home shard has just been revived")))
 }
 

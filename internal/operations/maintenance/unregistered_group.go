@@ -8,7 +8,7 @@ import (
 )
 
 // After two revivals of a home shard, an old disk may register a group whose ID was created again between them. The
-// later group then serves without a registration, and the next generation of the registered one would erase it.
+// later group's replicas are then suspended, and the next generation of the registered one would supersede it.
 
 // findUnregisteredSuccessor sets i.unregistered if a reachable node knows such a group.
 func (i *inspection) findUnregisteredSuccessor(done func()) {

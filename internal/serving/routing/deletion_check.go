@@ -3,6 +3,7 @@ package routing
 import (
 	"cmp"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -61,9 +62,10 @@ func (c *deletionCheck) releaseAnswers(registered *wire.Record) {
 	c.timer.Stop()
 	for _, answer := range c.answers {
 		if supersedesTombstone(registered, answer.tombstone) {
+			router.LearnRegistration(c.key, answer.tombstone.GetConfiguration(), registered)
 			router.engine.UpdateForwardingPointer(c.key, registered)
 			router.learnRecord(c.key, registered)
-			router.replaceCachedTombstones(c.key, registered)
+			router.replaceCachedRecords(c.key, registered, func(cached *wire.Record) bool { return supersedesTombstone(registered, cached) })
 			router.routeRequest(c.key, answer.pending)
 			continue
 		}
@@ -77,24 +79,11 @@ func (c *deletionCheck) releaseAnswers(registered *wire.Record) {
 }
 
 // supersedesTombstone reports whether registered, which the home shard has returned, is a live record that tombstone does not
-// delete. After a revival of the shard, release 6312968 created an ID again with the generation of its deleted group.
+// delete. After a revival of the shard, tombstone may belong to an unregistered group.
 func supersedesTombstone(registered, tombstone *wire.Record) bool {
 	live, deleted := registered.GetConfiguration(), tombstone.GetConfiguration()
 	if live == nil || live.Deleted {
 		return false
 	}
-	return live.Generation > deleted.GetGeneration() ||
-		deleted.GetDeleted() && live.Generation == deleted.Generation && live.GroupId != deleted.GroupId
-}
-
-// replaceCachedTombstones covers the tombstones that learnRecord keeps, because versions do not order two groups of one generation.
-func (r *Router) replaceCachedTombstones(key string, registered *wire.Record) {
-	for _, records := range []*recordCache{r.cache.routes, r.cache.hints} {
-		if cached := records.findRecord(key); cached != nil && supersedesTombstone(registered, cached) {
-			records.setRecord(key, registered)
-		}
-	}
-	if active := r.routes[key]; active != nil && supersedesTombstone(registered, active.record) {
-		active.followRecord(registered)
-	}
+	return live.Generation > deleted.GetGeneration() || deleted.GetDeleted() && location.IsUnregistered(deleted, registered)
 }

@@ -43,6 +43,11 @@ func (a *arrival) serveOrForward() {
 	}
 	switch {
 	case record.GetConfiguration().GetDeleted():
+		if known := record.Configuration; a.request.GroupId != 0 && a.request.GroupId != known.GroupId &&
+			(a.request.Generation == known.Generation || router.handler.HasRevivedHomeShard(key)) {
+			// If the sender follows the registered group, it repeats the request at once for as long as it gets this answer.
+			router.checkRegistration(key, known)
+		}
 		a.sendResponse(&wire.Response{Error: NewDeletedError(record)}, record)
 	case a.mayForward(replica, record):
 		a.forwardRequest(record)

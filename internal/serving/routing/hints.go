@@ -17,6 +17,7 @@ func (r *Router) HandleLookup(message *wire.Message, reply func(*wire.Message)) 
 	result := &wire.LookupResult{ShardRecord: r.findRecord(shardKey), FromHomeShard: r.engine.FindState(shardKey) != nil}
 	if !location.IsShardKey(key) {
 		result.Record = location.Newest(r.handler.FindRegistered(key), r.findRecord(key))
+		result.Unregistered = r.engine.FindUnregistered(key)
 	}
 	if message.GetLookup().NeedsAdjacentShards {
 		result.AdjacentShards = r.listAdjacentShards(key)
@@ -101,6 +102,9 @@ func newHint(key string, record *wire.Record) *wire.Message {
 
 // HandleHint stores a record that an owner pushed.
 func (r *Router) HandleHint(key string, record *wire.Record) {
+	if r.omitUnregistered(record) == nil {
+		return
+	}
 	r.engine.UpdateForwardingPointer(key, record)
 	if location.IsShardKey(key) {
 		r.learnRecord(key, record)

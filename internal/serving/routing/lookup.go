@@ -214,7 +214,7 @@ func (t *route) consultHomeShard() {
 	// Only a request that is older than the read may be told that the document does not exist.
 	requests := slices.Clone(t.requests)
 	creatorIndex := slices.IndexFunc(requests, (*pendingRequest).isCreating)
-	searchTimer := t.searchWhileWaiting()
+	searchTimer, known := t.searchWhileWaiting(), t.record.GetConfiguration()
 	done := func(record *wire.Record, failure *wire.Error) {
 		searchTimer.Stop()
 		t.lookup.outstandingCount--
@@ -225,6 +225,7 @@ func (t *route) consultHomeShard() {
 		if record == nil && failure == nil {
 			t.failRequests(requests, wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_FOUND, "the document does not exist"))
 		}
+		t.router.LearnRegistration(t.key, known, record)
 		if record != nil && !location.IsNewer(record, t.record) {
 			t.resolveLoss(record, requests)
 		}

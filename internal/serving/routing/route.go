@@ -60,7 +60,7 @@ type route struct {
 func (r *Router) openRoute(key string, token []byte) *route {
 	opened := &route{router: r, key: key, record: r.cache.findRoute(key), failuresExpireAt: r.env.Clock.Now() + failureLifetime}
 	if replica := r.engine.Find(key); replica != nil {
-		opened.record = location.Newest(replica.Record(), opened.record)
+		opened.record = location.Newest(r.omitUnregistered(replica.Record()), opened.record)
 	} else if opened.record == nil {
 		opened.record = r.findRecord(key)
 		r.cache.addRoute(key, opened.record)

@@ -76,6 +76,10 @@ type Router struct {
 	routes map[string]*route
 	// deletionChecks holds the keys whose tombstones are being compared with their home shards.
 	deletionChecks map[string]*deletionCheck
+	// isUnregistered holds the IDs of the groups for whose key the home shard has returned another group.
+	isUnregistered map[uint64]bool
+	// isCheckingRegistration holds the keys for which checkRegistration is running.
+	isCheckingRegistration map[string]bool
 	// admitted holds the arrivals that have bytes of the memory budget. sweepTimer runs while there are any.
 	admitted   map[*arrival]struct{}
 	sweepTimer *host.Timer
@@ -93,6 +97,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
 		earlyReads: map[uint64]*arrival{}, deletionChecks: map[string]*deletionCheck{},
 		routes: map[string]*route{}, blockingVoters: map[string]bool{},
+		isUnregistered: map[uint64]bool{}, isCheckingRegistration: map[string]bool{},
 	}
 	r.admitted, r.sweepTimer = map[*arrival]struct{}{}, env.Clock.NewTimer(r.releaseExpiredArrivals)
 	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)
@@ -152,7 +157,7 @@ func (r *Router) HandleLocalRecord(key string, record *wire.Record) {
 }
 
 func (r *Router) learnRecord(key string, record *wire.Record) {
-	if record == nil {
+	if r.omitUnregistered(record) == nil {
 		return
 	}
 	isNew := r.cache.addRoute(key, record)
@@ -171,5 +176,5 @@ func (r *Router) findRecord(key string) *wire.Record {
 	if cached := r.cache.shards[key]; cached != nil && r.engine.Find(key) == nil {
 		return cached
 	}
-	return location.Newest(location.Newest(r.engine.FindRecord(key), r.cache.findRoute(key)), r.cache.findHint(key))
+	return location.Newest(location.Newest(r.omitUnregistered(r.engine.FindRecord(key)), r.cache.findRoute(key)), r.cache.findHint(key))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -189,6 +190,9 @@ func (m *Manager) HandleDelivery(from *link.Peer, key string, delivery *wire.Del
 // publishPage sends page down the tree if it holds a later history, seq or epoch than the feed has seen.
 func (f *feed) publishPage(page *wire.Page) {
 	switch previousSeq := f.head.GetSeq(); {
+	case f.isOfAnotherGroup(page):
+		f.upstreamVersion = location.Version{Generation: page.Generation, Epoch: page.Epoch}
+		f.startHistory(page)
 	case page.Generation < f.head.GetGeneration():
 	case f.head != nil && page.Generation > f.head.Generation:
 		f.startHistory(page)
@@ -196,6 +200,13 @@ func (f *feed) publishPage(page *wire.Page) {
 		f.sendPage(page)
 		f.deliverPage(page, previousSeq)
 	}
+}
+
+// isOfAnotherGroup reports whether page is from a group that a revived home shard has registered in place of the
+// feed's, without a higher generation. A history ID less its generation identifies the group. A page without an epoch has no generation.
+func (f *feed) isOfAnotherGroup(page *wire.Page) bool {
+	return f.head != nil && page.Epoch != 0 && page.HistoryId != f.head.HistoryId && page.Generation <= f.head.Generation &&
+		page.HistoryId-page.Generation != f.head.HistoryId-f.head.Generation && f.manager.handler.HasRevivedHomeShard(f.key)
 }
 
 func (f *feed) advanceHead(page *wire.Page) bool {

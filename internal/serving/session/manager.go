@@ -29,6 +29,8 @@ type Handler interface {
 	CheckReady() *wire.Error
 	// ReadReplica implements cache.Sources.ReadReplica.
 	ReadReplica(key string, start cache.Position, endSeq uint64) (*wire.Page, *wire.Fragment)
+	// HasRevivedHomeShard reports whether the home shard of a document is known to have been revived.
+	HasRevivedHomeShard(key string) bool
 	// CompleteID returns the ID of a new document, which starts with stem.
 	CompleteID(stem string) string
 	// HandleCreationFailure reports that a document with such an ID could not be created.
