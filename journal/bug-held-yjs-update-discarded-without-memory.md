@@ -13,8 +13,8 @@ That is bounded: a connection reads no message after the first that does not fit
 
 **Cost.** An update that takes its bytes back also skips the wait for CPU time. The others can keep a full node from admitting connections and reads for a minute instead of 5 s.
 
-A change that a full document has refused is still discarded if its decoded form, which can be 30 times as large, does not fit into the budget either.
+A change that a full document had refused was discarded in the same way. It now waits in encoded form, and each attempt decodes it again.
 
-**Tests.** `TestHeldChangeIsStoredAfterTheMemoryBudgetHasFilled`, `TestChangeThatArrivesWithoutMemoryIsRetriedAfterItsClientHasLeft` and
+**Tests.** `TestHeldChangeIsStoredAfterTheMemoryBudgetHasFilled`, `TestChangeThatAFullDocumentHasRefusedIsRetriedWithoutMemory`, `TestChangeThatArrivesWithoutMemoryIsRetriedAfterItsClientHasLeft` and
 `TestOrderedChangeThatArrivesWithoutMemoryIsRetriedAfterItsConnectionHasClosed`. `TestChangesOfClosedConnectionsExceedTheMemoryBudgetByAtMostOne` checks the bound.
 It replaces a test that required the discard.

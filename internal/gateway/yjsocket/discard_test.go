@@ -82,6 +82,25 @@ func TestOrderedChangeThatArrivesWithoutMemoryIsRetriedAfterItsConnectionHasClos
 	f.requireStored(storedEdit, offlineEdit)
 }
 
+func TestChangeThatAFullDocumentHasRefusedIsRetriedWithoutMemory(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{Gate: loop.Gate})
+	f.postEdits(storedEdit)
+	author := f.connectClient()
+	var attemptCount atomic.Int64
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if len(request.GetAppend().GetEdits()) == 0 || attemptCount.Add(1) > 1 {
+			done(execute())
+			return
+		}
+		exhaustMemory(loop)
+		done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE, "the document is full"))
+	})
+	author.sendMessage(yjs.MessageUpdate, offlineEdit)
+	author.expectClose(websocket.StatusTryAgainLater, "overloaded")
+	f.requireStored(storedEdit, offlineEdit)
+}
+
 func TestChangesOfClosedConnectionsExceedTheMemoryBudgetByAtMostOne(t *testing.T) {
 	const changeBytes, freeBytes = 60 << 10, 1 << 20
 	loop := capacitytest.NewLoop()

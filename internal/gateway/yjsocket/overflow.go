@@ -22,28 +22,28 @@ const overflowAttemptCount = 10
 // ahead could leave a node empty, which another editor would then delete with the waiting content.
 type overflow struct {
 	appender *appender
-	updates  []*yjs.Update
-	memory   *capacity.Reservation
+	edits    [][]byte
+	// decodedBytes is the memory of edits during an attempt.
+	decodedBytes int
+	// memory covers decodedBytes until that exceeds the budget. excess covers the later edits.
+	memory, excess *capacity.Reservation
 }
 
 // storeOverflow takes over the edits after document_too_large. It returns nil once they are stored.
 func (a *appender) storeOverflow() (failure *protocol.Error) {
 	h := a.connection.handler
-	o := &overflow{appender: a, memory: h.config.Gate.NewReservation(admission.Edit)}
+	o := &overflow{appender: a, memory: h.config.Gate.NewReservation(admission.Edit), excess: h.newExcessReservation()}
 	defer o.memory.Release()
-	var takenEdits [][]byte
+	defer o.excess.Release()
 	defer func() {
 		if failure != nil {
-			a.recordDiscarded(takenEdits...)
+			a.recordDiscarded(o.edits...)
 		}
 	}()
 	a.renewAuthor()
 	for refusalCount, progressAt := 0, time.Now(); refusalCount < overflowAttemptCount; {
 		edits, isFinishing := a.takeAllEdits()
-		takenEdits = append(takenEdits, edits...)
-		if failure := o.addEdits(edits); failure != nil {
-			return failure
-		}
+		o.addEdits(edits)
 		failure = o.storeUpdates()
 		isFull := failure.GetCode() == protocol.CodeDocumentTooLarge
 		if isFull {
@@ -62,22 +62,27 @@ func (a *appender) storeOverflow() (failure *protocol.Error) {
 	return failure
 }
 
-func (o *overflow) addEdits(edits [][]byte) *protocol.Error {
+// addEdits closes the connection if the memory budget has no room, which ends its input.
+func (o *overflow) addEdits(edits [][]byte) {
 	for _, data := range edits {
-		update := yjs.ParseValidUpdate(data)
-		o.updates = append(o.updates, update)
-		if failure := o.memory.TryResize(o.memory.GetSizeBytes() + update.MemoryBytes()); failure != nil {
-			return failure
+		o.edits = append(o.edits, data)
+		o.decodedBytes += yjs.ParseValidUpdate(data).MemoryBytes()
+		if failure := o.memory.TryResize(o.decodedBytes); failure != nil {
+			o.excess.Resize(o.excess.GetSizeBytes() + computeHeldBytes(data))
+			o.appender.connection.closeWithError(failure)
 		}
 	}
-	return nil
 }
 
 func (o *overflow) storeUpdates() *protocol.Error {
 	c := o.appender.connection
 	release := c.handler.admitInput(protocol.MaxDocumentBytes)
 	cloned := c.room.cloneHistory()
-	request, failure := cloned.planAppend(o.updates...)
+	updates := make([]*yjs.Update, len(o.edits))
+	for index, data := range o.edits {
+		updates[index] = yjs.ParseValidUpdate(data)
+	}
+	request, failure := cloned.planAppend(updates...)
 	release()
 	if failure != nil || bytes.Equal(request.Edits[0], emptyUpdate) {
 		return failure
