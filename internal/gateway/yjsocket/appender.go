@@ -49,6 +49,8 @@ type appender struct {
 	// The goroutine of runWorker owns these fields. sent[0] has firstClientSeq.
 	firstClientSeq uint64
 	sent           []*pendingEdit
+	// inheritedHistoryID is author.historyID until the first edit is sent.
+	inheritedHistoryID uint64
 	// failingSince is zero unless the last result was an error.
 	failingSince time.Time
 
@@ -67,7 +69,9 @@ type appender struct {
 
 func newAppender(c *connection, flags uint32) *appender {
 	identity := c.handler.acquireAuthor(c.getAuthorKey())
-	a := &appender{connection: c, flags: flags, firstClientID: identity.clientID, firstClientSeq: identity.nextClientSeq}
+	a := &appender{
+		connection: c, flags: flags, firstClientID: identity.clientID, firstClientSeq: identity.nextClientSeq, inheritedHistoryID: identity.historyID,
+	}
 	a.clientID.Store(&identity.clientID)
 	return a
 }
@@ -209,14 +213,26 @@ func (a *appender) waitUntilFinished() {
 	a.isFinishing = true
 	a.mutex.Unlock()
 	a.worker.Wait()
+	a.mutex.Lock()
+	historyID := cmp.Or(a.inheritedHistoryID, a.historyID)
+	a.mutex.Unlock()
 	if !a.hasFailed {
-		a.connection.handler.releaseAuthor(a.connection.getAuthorKey(), author{*a.clientID.Load(), a.firstClientSeq})
+		a.connection.handler.releaseAuthor(a.connection.getAuthorKey(), author{*a.clientID.Load(), a.firstClientSeq, historyID})
 	}
+}
+
+// checkInheritedAuthor abandons a client ID of another history, because a revival or a restore may have lost its last edits.
+func (a *appender) checkInheritedAuthor() {
+	if a.inheritedHistoryID != 0 && a.inheritedHistoryID != a.connection.room.inbox.historyID.Load() {
+		a.renewAuthor()
+	}
+	a.inheritedHistoryID = 0
 }
 
 func (a *appender) runWorker() {
 	defer a.worker.Done()
 	defer a.connection.room.appendingCount.Add(-1)
+	a.checkInheritedAuthor()
 	for {
 		a.sendQueue()
 		var response chan *wire.Response

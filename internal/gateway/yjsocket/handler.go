@@ -112,6 +112,8 @@ type authorKey struct{ documentID, subject string }
 type author struct {
 	clientID      string
 	nextClientSeq uint64
+	// historyID is the history that has the client's edits, or 0 if it has none.
+	historyID uint64
 }
 
 // New returns a Handler.

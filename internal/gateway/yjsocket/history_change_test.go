@@ -49,3 +49,19 @@ func TestChangeIsNotStoredInAnotherHistoryThanItWasCheckedAgainst(t *testing.T) 
 		})
 	}
 }
+
+func TestConnectionDoesNotContinueAClientIDOfAnotherHistory(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	sendUpdate := func(update []byte) {
+		author := f.connectClient()
+		author.sendMessage(yjs.MessageUpdate, update)
+		author.closeSocket()
+		f.waitForRelease()
+	}
+	kept, later := encodeInsertion(1, 0, "a"), encodeInsertion(3, 0, "c")
+	sendUpdate(kept)
+	sendUpdate(encodeInsertion(2, 0, "b"))
+	f.service.ReplaceHistory(documentID, 1)
+	sendUpdate(later)
+	f.requireStored(kept, later)
+}
