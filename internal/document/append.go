@@ -133,7 +133,9 @@ func (s *Split) checkNewEdit(author *client, clientSeq uint64, request *wire.App
 		}
 	}
 	if nextClientSeq := s.clients.getExpectedClientSeq(author, request); clientSeq != nextClientSeq {
-		return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
+		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
+		failure.MayBeForeignQueue = mayBeForeignQueue(author, request)
+		return failure
 	}
 	return nil
 }

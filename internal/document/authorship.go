@@ -70,16 +70,34 @@ func (t *clientTable) continuesSharedEdits(author *client, clientSeq uint64, req
 	return canRepeatSharedEdits(author, request) && clientSeq == t.findClient(request.ClientId).getSharedClientSeq()+1
 }
 
+func mayBeFirstRelease(request *wire.Append) bool {
+	return request.KnownSeq == nil && !request.IsFirstUnacknowledged
+}
+
+// mayBeForeignQueue reports whether request would start the alias author with another subject's edits.
+// The first release's library sends its stored edits with the token of any user.
+func mayBeForeignQueue(author *client, request *wire.Append) bool {
+	return author.id != request.ClientId && author.getNextClientSeq() == 1 && request.Subject != "" && mayBeFirstRelease(request)
+}
+
+func (c *client) hasEdit(clientSeq uint64, data []byte) bool {
+	if clientSeq >= c.getNextClientSeq() {
+		return false
+	}
+	_, failure := findRetriedSeq(c, clientSeq, data)
+	return failure == nil
+}
+
 // checkAliasStart refuses the first edit of the alias author if it may be either a new edit or the retry of a shared one.
 // That depends on what earlier releases did not store: the first one any subject, and the second one sharedClientSeq.
 func (t *clientTable) checkAliasStart(author *client, clientSeq uint64, data []byte, request *wire.Append) *wire.Error {
-	mayBeFirstRelease := request.KnownSeq == nil && !request.IsFirstUnacknowledged
-	if author.id == request.ClientId || author.getNextClientSeq() > 1 || request.Subject != "" && !mayBeFirstRelease {
+	if author.id == request.ClientId || author.getNextClientSeq() > 1 || request.Subject != "" && !mayBeFirstRelease(request) {
 		return nil
 	}
 	original := t.findClient(request.ClientId)
 	mayBeShared := clientSeq <= original.getSharedClientSeq() || original.isSharedUnknown && clientSeq < original.appliedClientSeq
-	if !mayBeShared {
+	isForeignRetry := mayBeForeignQueue(author, request) && original.hasEdit(clientSeq, data)
+	if !mayBeShared && !isForeignRetry {
 		return nil
 	}
 	if _, failure := findRetriedSeq(original, clientSeq, data); failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED {

@@ -3184,8 +3184,10 @@ type Error struct {
 	DeletionRequestId uint64 `protobuf:"fixed64,17,opt,name=deletion_request_id,json=deletionRequestId,proto3" json:"deletion_request_id,omitempty"`
 	// For FENCED: an earlier attempt of the request may have raised the count itself, and may still take effect.
 	FollowsEarlierAttempt bool `protobuf:"varint,18,opt,name=follows_earlier_attempt,json=followsEarlierAttempt,proto3" json:"follows_earlier_attempt,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For CLIENT_SEQ_GAP: the edits may be those that another subject left in a store of the first release's library.
+	MayBeForeignQueue bool `protobuf:"varint,19,opt,name=may_be_foreign_queue,json=mayBeForeignQueue,proto3" json:"may_be_foreign_queue,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -3277,6 +3279,13 @@ func (x *Error) GetDeletionRequestId() uint64 {
 func (x *Error) GetFollowsEarlierAttempt() bool {
 	if x != nil {
 		return x.FollowsEarlierAttempt
+	}
+	return false
+}
+
+func (x *Error) GetMayBeForeignQueue() bool {
+	if x != nil {
+		return x.MayBeForeignQueue
 	}
 	return false
 }
@@ -3750,7 +3759,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\x05 \x01(\x04R\n" +
 	"fenceCount\x12%\n" +
-	"\x0esnapshot_index\x18\x06 \x01(\x04R\rsnapshotIndex\"\xe1\x02\n" +
+	"\x0esnapshot_index\x18\x06 \x01(\x04R\rsnapshotIndex\"\x92\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -3761,7 +3770,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x10 \x01(\x04R\tsizeBytes\x12.\n" +
 	"\x13deletion_request_id\x18\x11 \x01(\x06R\x11deletionRequestId\x126\n" +
-	"\x17follows_earlier_attempt\x18\x12 \x01(\bR\x15followsEarlierAttempt\"\xfc\x01\n" +
+	"\x17follows_earlier_attempt\x18\x12 \x01(\bR\x15followsEarlierAttempt\x12/\n" +
+	"\x14may_be_foreign_queue\x18\x13 \x01(\bR\x11mayBeForeignQueue\"\xfc\x01\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +

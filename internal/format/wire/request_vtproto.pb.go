@@ -944,6 +944,7 @@ func (m *Error) CloneVT() *Error {
 	r.SizeBytes = m.SizeBytes
 	r.DeletionRequestId = m.DeletionRequestId
 	r.FollowsEarlierAttempt = m.FollowsEarlierAttempt
+	r.MayBeForeignQueue = m.MayBeForeignQueue
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3753,6 +3754,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeForeignQueue {
+		i--
+		if m.MayBeForeignQueue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.FollowsEarlierAttempt {
 		i--
 		if m.FollowsEarlierAttempt {
@@ -5121,6 +5134,9 @@ func (m *Error) SizeVT() (n int) {
 		n += 10
 	}
 	if m.FollowsEarlierAttempt {
+		n += 3
+	}
+	if m.MayBeForeignQueue {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -11834,6 +11850,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsEarlierAttempt = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeForeignQueue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeForeignQueue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,6 +71,19 @@ func TestSessionContinuesUnderAliasAfterImpostorTakesItsClientID(t *testing.T) {
 		"no other subject can take an alias first")
 }
 
+func TestFirstReleaseNeitherDoublesNorDeletesAnotherSubjectsQueue(t *testing.T) {
+	c := newCluster(t)
+	saved := newAppend(1, "a")
+	saved.Subject = "alice"
+	require.Nil(t, c.submitAppend(0, saved).Error)
+	for index, expected := range []wire.ErrorCode{wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN} {
+		session := &recorder{node: c.getSiteNodes(1)[0]}
+		options := service.OpenOptions{DocumentID: documentID, ClientID: "writer", Subject: "bob", Editor: true}
+		session.node.Do(func() { session.Session = getFabric(session.node).Service().Open(options, session) })
+		require.Equal(t, expected, c.appendInSession(session, newAppend(uint64(index+1), "a")).Error.GetCode())
+	}
+}
+
 func TestPresenceBelongsToItsSubject(t *testing.T) {
 	c := newCluster(t)
 	observers := []*recorder{c.openSession(0, service.OpenOptions{Editor: true})}

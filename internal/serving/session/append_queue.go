@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // slowAnswerDelay exceeds the ack latency of any owner that is neither busy nor failing over.
@@ -182,6 +183,9 @@ func (q *appendQueue) finishAppend(queued *queuedAppend, response *wire.Response
 		}
 	} else if failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && queued.earlierFailure != nil && failure.NextClientSeq <= q.failedClientSeq {
 		response.Error = queued.earlierFailure
+	} else if failure.GetMayBeForeignQueue() {
+		// After a gap, that library deletes the queue.
+		response.Error = service.NewClientIDTakenError(queued.edits.ClientId, queued.edits.Subject)
 	}
 	if q.onAnswer.IsPending() {
 		q.onAnswer.Reset(0)
