@@ -193,6 +193,12 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 
 func (s *Shard) applyUpdate(update *wire.KeyedRecord) {
 	known := s.FindRecord(update.Key)
+	if update.IsUpdateOnly {
+		if isUpdateOf(update.Record, known) {
+			s.storeRecord(update, known)
+		}
+		return
+	}
 	isMissed := !isUpdateOf(update.Record, known) && isMissedRegistration(update.Record, known) || s.replacesTentative(update, known)
 	if isMissed || isUpdateOf(update.Record, known) {
 		s.storeRecord(update, known)

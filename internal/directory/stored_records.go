@@ -31,19 +31,19 @@ func (d *Directory) PublishStoredRecords(done func()) {
 }
 
 // RepublishStoredRecords is PublishStoredRecords for the documents of some home shards, which may have lost
-// what they had committed. It includes the deleted ones, of which only forwarding pointers remain.
+// what they had committed. It includes the forwarding pointers, which may be all that remains of a deletion or a move.
 func (d *Directory) RepublishStoredRecords(hasShardKey map[string]bool, done func()) {
 	scanReplicas := d.newReplicaScan(func(key string, _ *wire.ReplicaState) bool { return hasShardKey[location.HomeShardKey(key)] })
-	scanDeletions := func(startKey string, visit func(string, *wire.KeyedRecord) bool) {
+	scanPointers := func(startKey string, visit func(string, *wire.KeyedRecord) bool) {
 		d.engine.ScanForwardingPointers(startKey, func(key string, pointer *wire.Record) bool {
-			if !pointer.Configuration.Deleted || !hasShardKey[location.HomeShardKey(key)] {
+			if !hasShardKey[location.HomeShardKey(key)] {
 				return visit(key, nil)
 			}
-			return visit(key, &wire.KeyedRecord{Key: key, Record: pointer})
+			return visit(key, &wire.KeyedRecord{Key: key, Record: pointer, IsUpdateOnly: !pointer.Configuration.Deleted})
 		})
 	}
 	// The pointers go last, because a replica may become one meanwhile.
-	d.scanStoredRecords("", nil, scanReplicas, func() { d.scanStoredRecords("", nil, scanDeletions, done) })
+	d.scanStoredRecords("", nil, scanReplicas, func() { d.scanStoredRecords("", nil, scanPointers, done) })
 }
 
 func (d *Directory) newReplicaScan(isSelected func(key string, state *wire.ReplicaState) bool) recordScan {

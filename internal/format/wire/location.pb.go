@@ -474,7 +474,9 @@ type KeyedRecord struct {
 	// In the result of a ShardBatchRead: the shard lost the registration of the key in a revival, and regained it from a replica.
 	IsReregistered bool `protobuf:"varint,4,opt,name=is_reregistered,json=isReregistered,proto3" json:"is_reregistered,omitempty"`
 	// In an update of a ShardCommand: the sender is recovering, or has found no quorum of the group.
-	IsTentative   bool `protobuf:"varint,5,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
+	IsTentative bool `protobuf:"varint,5,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
+	// In an update of a ShardCommand: the record is a forwarding pointer, which only updates its own group's registration.
+	IsUpdateOnly  bool `protobuf:"varint,6,opt,name=is_update_only,json=isUpdateOnly,proto3" json:"is_update_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *KeyedRecord) GetIsReregistered() bool {
 func (x *KeyedRecord) GetIsTentative() bool {
 	if x != nil {
 		return x.IsTentative
+	}
+	return false
+}
+
+func (x *KeyedRecord) GetIsUpdateOnly() bool {
+	if x != nil {
+		return x.IsUpdateOnly
 	}
 	return false
 }
@@ -773,13 +782,14 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +
-	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"\xcb\x01\n" +
+	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"\xf1\x01\n" +
 	"\vKeyedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12.\n" +
 	"\x13proposed_cluster_id\x18\x03 \x01(\x06R\x11proposedClusterId\x12'\n" +
 	"\x0fis_reregistered\x18\x04 \x01(\bR\x0eisReregistered\x12!\n" +
-	"\fis_tentative\x18\x05 \x01(\bR\visTentative\"i\n" +
+	"\fis_tentative\x18\x05 \x01(\bR\visTentative\x12$\n" +
+	"\x0eis_update_only\x18\x06 \x01(\bR\fisUpdateOnly\"i\n" +
 	"\x06Lookup\x12+\n" +
 	"\x11search_neighbours\x18\x01 \x01(\bR\x10searchNeighbours\x122\n" +
 	"\x15needs_adjacent_shards\x18\x02 \x01(\bR\x13needsAdjacentShards\"\xa3\x02\n" +

@@ -147,6 +147,7 @@ func (m *KeyedRecord) CloneVT() *KeyedRecord {
 	r.ProposedClusterId = m.ProposedClusterId
 	r.IsReregistered = m.IsReregistered
 	r.IsTentative = m.IsTentative
+	r.IsUpdateOnly = m.IsUpdateOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -583,6 +584,16 @@ func (m *KeyedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUpdateOnly {
+		i--
+		if m.IsUpdateOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsTentative {
 		i--
 		if m.IsTentative {
@@ -981,6 +992,9 @@ func (m *KeyedRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsTentative {
+		n += 2
+	}
+	if m.IsUpdateOnly {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2050,6 +2064,26 @@ func (m *KeyedRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTentative = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUpdateOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUpdateOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,9 +60,9 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 			done(newUndecided("no location record was found: %s", lookupFailure))
 			return
 		}
-		started := &inspection{Executor: e, key: key, newest: record}
-		started.done = func(answers []*answer) { started.concludeInspection(answers, request.Revive, done) }
-		started.queryMembers()
+		e.inspectNewestSurvivors(key, record, func(finished *inspection, answers []*answer) {
+			finished.concludeInspection(answers, request.Revive, done)
+		})
 	}
 	switch {
 	case request.Record != nil:
@@ -74,6 +74,36 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 			start(registered, cmp.Or(failure.GetMessage(), "the document does not exist"))
 		})
 	}
+}
+
+func (e *Executor) inspectRecord(key string, record *wire.Record, done func(*inspection, []*answer)) {
+	started := &inspection{Executor: e, key: key, newest: record}
+	started.done = func(answers []*answer) { done(started, answers) }
+	started.queryMembers()
+}
+
+// inspectNewestSurvivors also asks every node for a later configuration of a home shard without a quorum. record may
+// come from a replica that repair has replaced, and the members that could have said so are lost.
+func (e *Executor) inspectNewestSurvivors(key string, record *wire.Record, done func(*inspection, []*answer)) {
+	e.inspectRecord(key, record, func(first *inspection, firstAnswers []*answer) {
+		if !location.IsShardKey(key) || !first.lacksQuorumPermanently(firstAnswers) {
+			done(first, firstAnswers)
+			return
+		}
+		e.searchAllNodes(key, func(found *wire.Record) {
+			if found == nil || !location.IsLaterConfiguration(found.Configuration, first.newest.Configuration) {
+				done(first, firstAnswers)
+				return
+			}
+			e.inspectRecord(key, found, func(later *inspection, answers []*answer) {
+				if diagnosis, _ := later.diagnoseGroup(answers); diagnosis.Condition == wire.Condition_CONDITION_DESTROYED {
+					done(first, firstAnswers)
+				} else {
+					done(later, answers)
+				}
+			})
+		})
+	})
 }
 
 // findShardRecord repeats the lookup of a home shard until deadline. One empty result proves nothing: the node

@@ -42,6 +42,11 @@ type reregistration struct {
 	waiters []func(error)
 }
 
+func (r *reregistration) needsScan(revival *wire.ClusterEntry) bool {
+	startedVersion, found := r.startedVersions[revival.Key]
+	return !found || revival.Version > startedVersion
+}
+
 // FollowShardRevivals registers this node's documents again after each revival of their home shard, also one
 // that happened while the node was down. It also removes the shard replicas that a revival has superseded.
 func (e *Executor) FollowShardRevivals() {
@@ -60,8 +65,9 @@ func (e *Executor) FollowShardRevivals() {
 
 // AnnounceShardRevival does nothing for a home shard that has never been revived.
 func (e *Executor) AnnounceShardRevival(shard *replication.Replica) {
-	if generation := shard.Configuration().Generation; generation > 0 {
-		e.Membership.MergeEntries(&wire.ClusterEntry{Key: directory.RevivalKeyPrefix + shard.Key(), Version: generation})
+	// A revival of disk format 2 started no generation, and left only a gap in the replica IDs.
+	if configuration := shard.Configuration(); configuration.Generation > 0 || configuration.NextReplicaId > location.ReplicaIDGap {
+		e.Membership.MergeEntries(&wire.ClusterEntry{Key: directory.RevivalKeyPrefix + shard.Key(), Version: configuration.Generation})
 		e.announceRevivedRecord(shard)
 	}
 }
@@ -124,7 +130,7 @@ func (e *Executor) GetDeletionGeneration(replica *replication.Replica) (uint64, 
 	}
 	// Until the scan has finished, replica may belong to a group that the registered one has superseded.
 	revival := e.Membership.GetEntry(directory.RevivalKeyPrefix + location.HomeShardKey(replica.Key()))
-	if state := &e.reregistration; state.runningScanCount > 0 || revival.Version > state.startedVersions[revival.Key] {
+	if state := &e.reregistration; state.runningScanCount > 0 || state.needsScan(revival) {
 		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"node %q has not registered its documents since a home shard was revived", e.Env.Self.Name)
 	}
@@ -146,7 +152,7 @@ func (e *Executor) hasReregistered(node *wire.Node, digest string) bool {
 func (e *Executor) reregisterDocuments() {
 	state, hasShardKey := &e.reregistration, map[string]bool{}
 	for _, entry := range e.Membership.ListEntries(directory.RevivalKeyPrefix) {
-		if entry.Version > state.startedVersions[entry.Key] {
+		if state.needsScan(entry) {
 			state.startedVersions[entry.Key] = entry.Version
 			// A complete revival counts too, because this node may have run on another disk meanwhile.
 			hasShardKey[strings.TrimPrefix(entry.Key, directory.RevivalKeyPrefix)] = true
@@ -167,10 +173,10 @@ func (e *Executor) announceReregistration() {
 	state, revivals := &e.reregistration, e.Membership.ListEntries(directory.RevivalKeyPrefix)
 	finished := &wire.ClusterEntry{Key: reregisteredKeyPrefix + e.Env.Self.Name, Value: []byte(digestRevivals(revivals))}
 	for _, entry := range revivals {
-		if state.runningScanCount > 0 || entry.Version > state.startedVersions[entry.Key] {
+		if state.runningScanCount > 0 || state.needsScan(entry) {
 			return
 		}
-		finished.Version += entry.Version
+		finished.Version += entry.Version + 1
 	}
 	e.Membership.MergeEntries(finished)
 }

@@ -1,0 +1,71 @@
+package fabric_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+func TestHomeShardThatTheFirstReleaseRevivedRegainsItsDocuments(t *testing.T) {
+	c, shardKey := startClusterForShardLoss(t), location.HomeShardKey(location.DocumentKey(documentID))
+	survivor, rollBack := c.listShardHolders(shardKey)[0], c.prepareShardRollback()
+	c.appendEdits(c.listAreasWithoutShard()[0], 1, "a")
+	c.RunFor(time.Minute)
+	rollBack()
+	c.reviveAsFirstRelease(survivor, shardKey)
+	c.RunFor(10 * time.Second)
+	require.Empty(t, c.getListingGap())
+	require.Len(t, c.listHomeShard(), 1)
+}
+
+func TestRevivedHomeShardLearnsTheLastMoveOfALostDocument(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	c.appendEdits(areas[0], 1, "a")
+	c.RunFor(2 * time.Second)
+	rollBack := c.prepareShardRollback()
+	c.moveDocument(areas[1])
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	rollBack()
+	for _, node := range holders {
+		node.Crash()
+	}
+	c.RunFor(10 * time.Second)
+	c.declareNodesLost(holders)
+	c.reviveHomeShard()
+	c.RunFor(time.Minute)
+	require.EqualValues(t, 1, c.collectStatus().LostDocuments)
+}
+
+func TestHomeShardIsNotRevivedFromAReplicaThatRepairHasReplaced(t *testing.T) {
+	c, shardKey := startClusterForShardLoss(t), location.HomeShardKey(location.DocumentKey(documentID))
+	originals := c.listShardHolders(shardKey)
+	var staleRecord *wire.Record
+	originals[0].Do(func() { staleRecord = getFabric(originals[0]).Engine().FindState(shardKey).Record })
+	originals[0].Crash()
+	c.RunFor(time.Minute)
+	holders := c.listShardHolders(shardKey)
+	replacement := holders[slices.IndexFunc(holders, func(node *world.Node) bool { return !slices.Contains(originals, node) })]
+	var lost []*world.Node
+	for _, node := range append(holders, originals...) {
+		if node.IsRunning() && node != replacement {
+			node.Crash()
+			lost = append(lost, node)
+		}
+	}
+	c.RunFor(10 * time.Second)
+	c.declareNodesLost(lost)
+	originals[0].Start()
+	c.RunFor(time.Second)
+	diagnosis := c.executeCall(&wire.MaintenanceCall{
+		Key: shardKey, Operation: &wire.MaintenanceCall_Inspection{Inspection: &wire.Inspection{Record: staleRecord, Revive: true}},
+	}).Diagnosis
+	require.Equal(t, replacement.Self.Name, diagnosis.Survivor, "%v", diagnosis)
+}
