@@ -6,7 +6,7 @@
 
 **Cause.** That library resends every queue with the current token. The node gave Bob an alias with an empty window, and the library deletes a queue after `client_seq_gap`.
 
-**Fix.** A subject that sends neither `known_seq` nor `is_first_unacknowledged` gets `client_id_taken` for a gap at the start of its alias, and `client_expired` for a first edit that equals the other subject's.
+**Fix.** Under an ID of 16 bytes, which is what that library generates, a subject that sends neither `known_seq` nor `is_first_unacknowledged` gets `client_id_taken` for a gap at the start of its alias, and `client_expired` for a first edit that equals the other subject's.
 The session converts the gap, because only it knows that no earlier edit is in flight. A queue that was never sent still goes out as Bob's, because a node cannot know its author.
 
 **Cost.** Such a client cannot start an alias with the same bytes as the ID's owner.

@@ -8,6 +8,6 @@
 
 **Fix.** They now send every pointer. One that is no tombstone only updates its own group's registration, because it proves nothing about other groups.
 
-**Cost.** One more update for each forwarding pointer after a revival.
+**Cost.** One more update for each forwarding pointer after a revival. As without the revival, a disk from before the move can then no longer revive the document.
 
 **Test.** `TestRevivedHomeShardLearnsTheLastMoveOfALostDocument`.

@@ -77,7 +77,9 @@ func mayBeFirstRelease(request *wire.Append) bool {
 // mayBeForeignQueue reports whether request would start the alias author with another subject's edits.
 // The first release's library sends its stored edits with the token of any user.
 func mayBeForeignQueue(author *client, request *wire.Append) bool {
-	return author.id != request.ClientId && author.getNextClientSeq() == 1 && request.Subject != "" && mayBeFirstRelease(request)
+	const generatedIDBytes = 16
+	return author.id != request.ClientId && author.getNextClientSeq() == 1 && request.Subject != "" &&
+		mayBeFirstRelease(request) && len(request.ClientId) == generatedIDBytes
 }
 
 func (c *client) hasEdit(clientSeq uint64, data []byte) bool {

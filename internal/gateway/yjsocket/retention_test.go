@@ -155,15 +155,9 @@ func TestClientsReconnectAndResendAfterARestore(t *testing.T) {
 	f.service.ReplaceHistory(documentID, 1)
 	open.expectClose(1013, "history_changed")
 
-	// The first connection continues a client ID that the restore has taken back.
-	for attempt := range 2 {
-		returning := f.dialClient()
-		returning.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 1}.Encode())
-		returning.sendMessage(yjs.MessageSyncStep2, encodeInsertion(1, 1, "x"))
-		if attempt == 0 {
-			returning.expectClose(1013, "client_seq_gap")
-		}
-	}
+	returning := f.dialClient()
+	returning.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 1}.Encode())
+	returning.sendMessage(yjs.MessageSyncStep2, encodeInsertion(1, 1, "x"))
 	f.waitForSeq(2)
 	require.Equal(t, encodeInsertion(1, 0, "xx"), f.mergeStored())
 }

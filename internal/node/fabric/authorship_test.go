@@ -73,14 +73,14 @@ func TestSessionContinuesUnderAliasAfterImpostorTakesItsClientID(t *testing.T) {
 
 func TestFirstReleaseNeitherDoublesNorDeletesAnotherSubjectsQueue(t *testing.T) {
 	c := newCluster(t)
-	saved := newAppend(1, "a")
-	saved.Subject = "alice"
-	require.Nil(t, c.submitAppend(0, saved).Error)
+	const clientID = "0123456789abcdef"
+	require.Nil(t, c.appendAsSubject("alice", clientID, 1).Error)
 	for index, expected := range []wire.ErrorCode{wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN} {
 		session := &recorder{node: c.getSiteNodes(1)[0]}
-		options := service.OpenOptions{DocumentID: documentID, ClientID: "writer", Subject: "bob", Editor: true}
+		options := service.OpenOptions{DocumentID: documentID, ClientID: clientID, Subject: "bob", Editor: true}
 		session.node.Do(func() { session.Session = getFabric(session.node).Service().Open(options, session) })
-		require.Equal(t, expected, c.appendInSession(session, newAppend(uint64(index+1), "a")).Error.GetCode())
+		resent := &wire.Append{ClientId: clientID, FirstClientSeq: uint64(index + 1), Edits: [][]byte{nil}}
+		require.Equal(t, expected, c.appendInSession(session, resent).Error.GetCode())
 	}
 }
 

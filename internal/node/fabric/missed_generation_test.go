@@ -160,7 +160,14 @@ func TestRevivalSupersedesARevivalThatTheHomeShardMissed(t *testing.T) {
 		c.moveDocument(areas[1])
 		missedAck = c.appendEdits(areas[1], 2, "first")[0]
 		c.RunFor(time.Minute)
-		return c.listHolders()
+		// A surviving forwarding pointer would tell the shard of this revival.
+		informed := c.listHolders()
+		for _, node := range c.Nodes() {
+			if node.IsRunning() && !slices.Contains(informed, node) && getFabric(node).Engine().FindRecord(key) != nil {
+				informed = append(informed, node)
+			}
+		}
+		return informed
 	})
 	mountSurvivor()
 	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
