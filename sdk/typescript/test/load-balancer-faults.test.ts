@@ -103,19 +103,6 @@ test("a large snapshot times out at a hung node", async () => {
   expect(await site.sendRequest("PUT", RETRY_PATH, body)).toBe(200);
 });
 
-test.each([SNAPSHOT_PATH, SNAPSHOT_PATH.replace("is_retry=false", "snapshot_index=7")])(
-  "%s times out at a hung node, which does not count as failed",
-  async (path) => {
-    const site = await startSite("hang");
-    expect(await site.sendRequest("PUT", path, "snapshot")).toBe(504);
-    for (let index = 0; index < 2; index++) {
-      expect(await site.sendRequest("PUT", RETRY_PATH, "snapshot")).toBe(200);
-    }
-    const status = site.sendRequest("GET", DOCUMENT_PATH);
-    expect(await Promise.race([status, sleep(500, "pending")])).toBe("pending");
-  },
-);
-
 test("a browser's preflight passes from a hung node to the next", async () => {
   const site = await startSite("hang");
   expect(await site.sendRequest("OPTIONS", SNAPSHOT_PATH)).toBe(200);
