@@ -33,7 +33,9 @@ func (m *Manager) unregisterConnection(c *connection, cause error) {
 		return
 	}
 	p.connections.all = slices.DeleteFunc(p.connections.all, func(other *connection) bool { return other == c })
-	p.dropConnectionPayloads(c)
+	for class := range admission.ClassCount {
+		p.dropPayload(c, class)
+	}
 	switch c {
 	case p.control:
 		p.control = nil

@@ -60,6 +60,7 @@ type connection struct {
 	stream, lazyStream *clusterstate.Stream
 	// heldFrames wait while stream is behind.
 	heldFrames []*wire.Frame
+	payloads   map[admission.Class]*incomingPayload
 
 	kind  connectionKind
 	phase connectionPhase

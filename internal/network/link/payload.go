@@ -42,10 +42,9 @@ func replacePayload(message *wire.Message, payload []byte) *wire.Message {
 	return replaced
 }
 
-// incomingPayload joins the fragments from one queue of a peer.
+// incomingPayload joins the fragments of one queue on one connection. Those of an earlier connection may
+// arrive among them, and belong to another request.
 type incomingPayload struct {
-	// connection carries all fragments and their request, so the payload cannot complete after it has closed.
-	connection                *connection
 	totalBytes, receivedBytes int
 	// buffer is nil until it is allocated. pieces are the fragments that it still lacks.
 	buffer []byte
@@ -60,15 +59,15 @@ func (p *Peer) receivePayload(c *connection, message *wire.Message) *wire.Messag
 	if fragment != nil && fragment.Offset == 0 {
 		p.startPayload(c, class, int(fragment.TotalBytes))
 	}
-	payload := p.payloads[class]
+	payload := c.payloads[class]
 	switch {
 	case payload == nil:
 	case fragment == nil && payload.receivedBytes == payload.totalBytes:
-		p.dropPayload(class)
+		p.dropPayload(c, class)
 		payload.copyPieces(len(payload.pieces))
 		return replacePayload(message, payload.buffer)
 	case fragment == nil || int(fragment.Offset) != payload.receivedBytes:
-		p.dropPayload(class)
+		p.dropPayload(c, class)
 	default:
 		payload.expiry.Reset(payloadLifetime)
 		payload.pieces, payload.receivedBytes = append(payload.pieces, fragment.Data), payload.receivedBytes+len(fragment.Data)
@@ -81,27 +80,22 @@ func (p *Peer) receivePayload(c *connection, message *wire.Message) *wire.Messag
 }
 
 func (p *Peer) startPayload(c *connection, class admission.Class, totalBytes int) {
-	p.dropPayload(class)
+	p.dropPayload(c, class)
 	env := p.manager.env
-	payload := &incomingPayload{connection: c, totalBytes: totalBytes, expiry: env.Clock.AfterFunc(payloadLifetime, func() { p.dropPayload(class) })}
-	p.payloads[class] = payload
+	payload := &incomingPayload{totalBytes: totalBytes, expiry: env.Clock.AfterFunc(payloadLifetime, func() { p.dropPayload(c, class) })}
+	if c.payloads == nil {
+		c.payloads = map[admission.Class]*incomingPayload{}
+	}
+	c.payloads[class] = payload
 	env.Admission.Reserve(class, totalBytes)
 	env.Allocate(totalBytes, func(buffer []byte) { payload.buffer = buffer })
 }
 
-func (p *Peer) dropPayload(class admission.Class) {
-	if payload := p.payloads[class]; payload != nil {
+func (p *Peer) dropPayload(c *connection, class admission.Class) {
+	if payload := c.payloads[class]; payload != nil {
 		payload.expiry.Stop()
 		p.manager.env.Admission.Release(class, payload.totalBytes)
-		p.payloads[class] = nil
-	}
-}
-
-func (p *Peer) dropConnectionPayloads(c *connection) {
-	for class, payload := range p.payloads {
-		if payload != nil && payload.connection == c {
-			p.dropPayload(admission.Class(class))
-		}
+		delete(c.payloads, class)
 	}
 }
 

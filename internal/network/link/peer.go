@@ -28,7 +28,6 @@ type Peer struct {
 	prober      prober
 	monitor     *reachability.Monitor
 	queues      [admission.ClassCount]SendQueue
-	payloads    [admission.ClassCount]*incomingPayload
 }
 
 func newPeer(m *Manager, node *wire.Node) *Peer {
