@@ -9,7 +9,7 @@
 **Fix.** The receipt of a large edit is its digest, and that of an 8-byte edit is its inverted hash, so neither matches the other.
 Receipts of earlier releases still match. For those, the owner also compares the sizes if a retry or its original is large.
 
-**Cost.** One read of the log for each retry of a large edit.
+**Cost.** One read of the log for each retry of a large or an 8-byte edit.
 
 **Still open.** The size comes from the applied log. So it is not compared after a snapshot has replaced the original, or for the edits that an alias shares.
 After a snapshot, 6312968's receipt is all that remains of either edit, and it is the same for both, so no fix is possible.

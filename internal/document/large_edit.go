@@ -2,7 +2,6 @@ package document
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,6 +19,8 @@ import (
 // frame for each site, and waits for no capacity.
 const maxPushedBytes = 512 << 10
 
+const digestBytes = 8
+
 func isLargeEdit(data []byte) bool { return len(data) > partBytes }
 
 func needsStaging(data []byte) bool { return len(data) > service.MaxEditBytes }
@@ -36,7 +37,6 @@ func getLoggedData(data []byte) []byte {
 // digest or, as by a restore and in disk format 2, whole. The hash of a small edit with a digest's size is
 // inverted, because it would otherwise match a large edit as a receipt of disk format 3.
 func hashLoggedData(logged []byte, isDigest bool) uint64 {
-	const digestBytes = 8
 	switch {
 	case isDigest:
 		return binary.BigEndian.Uint64(logged)
@@ -55,10 +55,9 @@ func getEditBytes(command *wire.DocumentCommand, edit *wire.Edit) uint64 {
 }
 
 // hasOtherSize distinguishes a large edit from a small one that equals its digest, which has the same receipt in disk
-// format 3. It reports false if neither data nor the edit seq is large, or if that edit is not in the applied log.
+// format 3. It reports false if data can be neither, or if the edit seq is not in the applied log.
 func (s *Split) hasOtherSize(seq uint64, data []byte) bool {
-	hasSeq := func(large *wire.LargeEdit) bool { return large.Seq == seq }
-	if seq <= s.state.SnapshotSeq || seq > s.state.Seq || !isLargeEdit(data) && !slices.ContainsFunc(s.state.LargeEdits, hasSeq) {
+	if seq <= s.state.SnapshotSeq || seq > s.state.Seq || !isLargeEdit(data) && len(data) != digestBytes {
 		return false
 	}
 	_, command := s.readCommand(s.findIndex(seq - 1))

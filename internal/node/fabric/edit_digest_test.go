@@ -37,12 +37,15 @@ func TestLargeEditAndItsDigestAreNotRetriesOfEachOther(t *testing.T) {
 	checkRetries()
 	c.compactEdits(t, 2)
 	checkRetries()
+	c.moveDocument(1)
+	checkRetries()
 }
 
 func TestRetryMatchesALargeEditWithAReceiptOfDiskFormat3(t *testing.T) {
 	large, digest := createLargeEditAndDigest()
 	c := restoreEditWithReceipt(t, large, xxhash.Sum64String(digest))
 	require.EqualValues(t, 1, c.appendEdits(0, 1, large)[0].FirstSeq)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, c.submitAppend(0, newAppend(1, digest)).Error.GetCode())
 }
 
 func TestLargeEditIsNotARetryOfADigestWithAReceiptOfDiskFormat3(t *testing.T) {
