@@ -19,7 +19,9 @@ document has a snapshot of at least S other than V. Neither the seq nor the inde
 | Retryable error or none | The count has changed, or the retry raises it. |
 
 An attempt that finds another snapshot at S succeeds. That one was applied during the call, so the order in which it came second is a valid one.
-An attempt that adds Yjs content gets `unavailable` instead, because an overwrite would not have removed that content.
+A Yjs document that still lacks an attempt's content proves that no copy has succeeded, so the node advances V to the snapshot that it has read.
+Refusing that attempt was tried first, and a third model tester showed that a node's own compaction then made a slow import fail.
+A retry keeps V. That tester had shown that it otherwise overwrote a snapshot that followed its applied attempt, as in 6312968.
 
 | Rejected option | Reason |
 |---|---|

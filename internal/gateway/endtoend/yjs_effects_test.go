@@ -53,8 +53,8 @@ func testLateYjsSnapshots(t *testing.T, cluster *launcher.Cluster) {
 		{"GET /v1/docs/late/location", "", 200, `{"fence_count": 2}`},
 		// The second of these is superseded, and must not succeed without its added content.
 		{snapshot + "seq=3&snapshot_index=0", changed, 200, `{"seq": 3}`},
-		{snapshot + "seq=3&snapshot_index=0", mergeUpdates(changed, encodeInsertion(4, "added")), 503, `{"code": "unavailable"}`},
-		{"GET /v1/docs/late", "", 200, `{"seq": 3}`},
+		{snapshot + "seq=3&snapshot_index=0", mergeUpdates(changed, encodeInsertion(4, "added")), 200, `{}`},
+		{"GET /v1/docs/late", "", 200, `{"seq": 4}`},
 	})
 }
 

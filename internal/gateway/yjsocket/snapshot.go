@@ -106,6 +106,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 	}
 	if target.MayAppend {
 		if containsNextEdit && loaded.document.Subtract(update).IsEmpty() {
+			advanceBase(snapshot, loaded)
 			snapshot.Seq++ // An earlier attempt has appended the added content, which must not count twice toward the size limit.
 			return nil
 		}
@@ -115,6 +116,13 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		return protocol.NewError(protocol.CodePermissionDenied, "the snapshot changes the document's content, which requires the permission write")
 	}
 	return nil
+}
+
+// advanceBase keeps the snapshots up to loaded from superseding an import. loaded must show that no attempt of it has succeeded.
+func advanceBase(snapshot *wire.Snapshot, loaded *storedHistory) {
+	if snapshot.Base != nil {
+		snapshot.Base = &wire.SnapshotBase{Seq: snapshot.Base.Seq, SnapshotIndex: loaded.source.SnapshotIndex}
+	}
 }
 
 // formatImportPrefix returns the start of the client ID of an edit that the snapshot at seq appends and also replaces.
@@ -142,6 +150,7 @@ func (h *Handler) appendAddedContent(
 	if request == nil {
 		return failure
 	}
+	advanceBase(snapshot, loaded)
 	// A large import would otherwise be stored and read twice.
 	guard := &wire.SnapshotGuard{
 		Seq: snapshot.Seq, SizeBytes: uint64(len(snapshot.Data)), ReplacesNextEdit: len(request.Edits[0]) > largeInputBytes, Base: snapshot.Base,

@@ -10,6 +10,8 @@ import { fetchLocation, sendHttpRequest } from "./requests.ts";
  */
 export class SnapshotRequest {
   private lastFenceCount: number | undefined;
+  /** That of the first attempt, so that a retry overwrites no snapshot that has followed it. */
+  private snapshotIndex: number | undefined;
   private raisesFence = false;
 
   /** `path` has a query. */
@@ -22,12 +24,13 @@ export class SnapshotRequest {
   async sendAttempt(connection: Connection, token: string, signal: AbortSignal): Promise<void> {
     const location = await fetchLocation(connection, this.documentId, token, signal);
     const fenceCount = location?.fenceCount ?? 0;
-    const snapshotIndex = location?.snapshotIndex;
+    const snapshotIndex = (this.snapshotIndex ??= location?.snapshotIndex);
     // A changed count already excludes the earlier attempts.
     this.raisesFence ||= snapshotIndex === undefined || fenceCount === this.lastFenceCount;
     this.lastFenceCount = fenceCount;
-    const guard = this.raisesFence ? "is_retry=true" : `snapshot_index=${snapshotIndex}`;
-    const path = `${this.path}&fence_count=${fenceCount}&${guard}`;
+    let path = `${this.path}&fence_count=${fenceCount}`;
+    if (this.raisesFence) path += "&is_retry=true";
+    if (snapshotIndex !== undefined) path += `&snapshot_index=${snapshotIndex}`;
     try {
       await sendHttpRequest(connection, { method: "PUT", path, token, body: this.body }, signal);
     } catch (error) {

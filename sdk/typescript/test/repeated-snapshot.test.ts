@@ -16,6 +16,20 @@ test("a copy of a snapshot's request that a browser has repeated cannot overwrit
   expect([status, Buffer.from(snapshot!.data).toString()]).toEqual([200, "corrected"]);
 });
 
+test("a retry does not overwrite a snapshot that has followed its applied attempt", async () => {
+  const client = createClient({ sites: selectSite(getCluster()) });
+  await client.open("retried").append(Buffer.from("edit"));
+  const originalFetch = fetch;
+  const fetchSpy = vi.spyOn(globalThis, "fetch").mockImplementationOnce(async (url, options) => {
+    await originalFetch(url, options);
+    await client.writeSnapshot("retried", 1, Buffer.from("corrected"));
+    throw new TypeError("injected");
+  });
+  onTestFinished(() => fetchSpy.mockRestore());
+  await client.writeSnapshot("retried", 1, Buffer.from("first"));
+  expect(Buffer.from((await client.read("retried")).snapshot!.data).toString()).toBe("corrected");
+});
+
 test("concurrent snapshots of one document all succeed", async () => {
   const client = createClient({ sites: selectSite(getCluster()) });
   await client.open("shared").append(Buffer.from("edit"));
