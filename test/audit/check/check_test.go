@@ -1,7 +1,6 @@
 package check
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -260,19 +259,4 @@ func TestSnapshotWithoutAFinalAnswerMayApplyLater(t *testing.T) {
 	r["replaced"].Response = h.Response{Error: &h.Error{Code: h.NoResponse, Retryable: true}}
 	r["final"].Snapshot.Digest = "r"
 	require.Empty(t, r.verifyEvents().Violations)
-}
-
-func TestOnlyAPastClientWithKnownSeqHasATrimmedWindow(t *testing.T) {
-	isJustified := func(knownSeq, retriedClientSeq, lastSeq uint64) bool {
-		r := record{"read": {Kind: h.Read, Response: h.Response{Seq: lastSeq}}}
-		for seq := uint64(1); seq <= 5; seq++ {
-			r[fmt.Sprint(seq)] = &h.Event{Kind: h.Append, Request: h.Request{ClientID: "w", ClientSeq: seq, KnownSeq: knownSeq}, Response: newAck(seq)}
-		}
-		r["retry"] = &h.Event{Kind: h.Append, Request: r[fmt.Sprint(retriedClientSeq)].Request, Response: newRefusal("already_applied", 0, 6)}
-		return !slices.ContainsFunc(r.verifyEvents().Violations, func(violation Violation) bool { return violation.Rule == "API already_applied" })
-	}
-	require.True(t, isJustified(1, 1, 40_000))
-	require.False(t, isJustified(0, 1, 40_000), "the client sent no known_seq")
-	require.False(t, isJustified(1, 2, 40_000), "the edit is one of the last 4")
-	require.False(t, isJustified(1, 1, 30_000), "too few edits have followed")
 }

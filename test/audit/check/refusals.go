@@ -1,20 +1,8 @@
 package check
 
-import (
-	"slices"
-
-	"github.com/bivane/fabric/test/audit/history"
-)
-
-const (
-	clientWindow = 256
-	// A client that sends known_seq keeps trimmedClientWindow receipts after trimEditCount edits of others.
-	trimmedClientWindow, trimEditCount = 4, 32_768
-)
-
 // checkRefusals requires that the stated cause of each 409 was true during the request.
 func (d *document) checkRefusals() {
-	clientSeqs := map[editKey]uint64{}
+	clientSeqs, trims := map[editKey]uint64{}, d.listWindowTrims()
 	for key, seq := range d.appliedSeqs {
 		clientSeqs[editKey{clientID: key.clientID, clientSeq: key.clientSeq}] = seq
 	}
@@ -36,7 +24,7 @@ func (d *document) checkRefusals() {
 			isJustified = ownSeq == 0 && findSeq(event.ClientSeq) != 0
 		case "already_applied":
 			window := uint64(clientWindow)
-			if seq := findSeq(event.ClientSeq); d.seqs.getLast() >= seq+trimEditCount && slices.ContainsFunc(d.attempts[d.log[seq].editKey], hasKnownSeq) {
+			if d.mayBeTrimmed(event, trims[event.ClientID]) {
 				window = trimmedClientWindow
 			}
 			isJustified = findSeq(event.ClientSeq+window) != 0 && event.Error.NextClientSeq > event.ClientSeq+window
@@ -48,11 +36,6 @@ func (d *document) checkRefusals() {
 		d.expectTrue(isJustified, "API "+event.GetCode(), event,
 			"the refusal contradicts the log: seq %d was observed before the request, and the edit's own seq is %d", seqBefore, ownSeq)
 	}
-}
-
-// hasKnownSeq reports whether the append came with a known_seq, which the libraries add by themselves.
-func hasKnownSeq(attempt *history.Event) bool {
-	return attempt.KnownSeq > 0 || attempt.Protocol == history.GoLibrary || attempt.Protocol == history.TypeScriptLibrary
 }
 
 // checkGuards checks the answers to requests with a history_id or a fence_count. The other rules check that they have no effect.
