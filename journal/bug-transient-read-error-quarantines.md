@@ -13,7 +13,10 @@ Only the first failed block was read again. The copy of the span around it liste
 ## Fix
 
 `checksumFile.ReadAt`, which every read of a table passes, reads a block again after an error or a wrong checksum. The first failure still counts in
-`bivane_disk_read_errors_total`. The tester's script quarantined nothing in two runs. Reads of the manifest and the log are not repeated.
+`bivane_disk_read_errors_total`. The tester's script quarantined nothing in two runs.
+
+Reads of the manifest and the log are not repeated, and no promise requires it. Only a start reads them. It then fails with "check the disk, and start the node again",
+and the next start has all data (`TestTransientReadErrorAtAStartLosesNothing`).
 
 ## Cost
 

@@ -272,3 +272,36 @@ func TestBlocksThatEachFailOneReadAreNotQuarantined(t *testing.T) {
 	require.Empty(t, store.ListDamage())
 	require.Positive(t, store.CountReadErrors())
 }
+
+func TestTransientReadErrorAtAStartLosesNothing(t *testing.T) {
+	for _, name := range []string{"MANIFEST", ".wal"} {
+		for failingRead := int64(1); ; failingRead++ {
+			_, fs := writeClosedHistory(t)
+			store := openStore(t, fs)
+			store.Set([]byte("unflushed"), []byte("value"))
+			store.commitAndSync()
+			expected := readContents(store)
+			store.close()
+
+			var readCount atomic.Int64
+			store, err := tryOpenStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileRead && strings.Contains(operation.Path, name) && readCount.Add(1) == failingRead {
+					return syscall.EIO
+				}
+				return nil
+			})), "/data", 0)
+			if err == nil {
+				store.close()
+			} else {
+				require.ErrorContains(t, err, "check the disk, and start the node again", "read %d of %s", failingRead, name)
+			}
+			store = openStore(t, fs)
+			require.Equal(t, expected, readContents(store))
+			store.close()
+			if readCount.Load() < failingRead {
+				require.Positive(t, readCount.Load())
+				break
+			}
+		}
+	}
+}
