@@ -16,4 +16,5 @@ On a loaded machine the first test then still failed in 12 of 520 runs. All 7 th
 it reads the request. That is correct. A version of the test that accepted the reset missed planted bugs, as a reviewing model showed. It now repeats a reset request, and also uses
 connections that were accepted before the pause. That version caught six planted bugs in every run, and passed 200 of 200 runs without them.
 
-After a pause of over 5 s, a request that was already submitted can still get that message at its timeout.
+After a pause of over 5 s, a request that was already submitted still got that message at its timeout. The 503 is correct, and a second check would delay it beyond 5 s.
+The message, and those of the health checks, therefore say that the loop has made no progress, and name both causes (`TestTimeoutAfterALongPauseNamesThePauseAsAPossibleCause`).

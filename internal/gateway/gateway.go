@@ -218,7 +218,8 @@ func (g *Gateway) checkHealth() *protocol.Error {
 		return protocol.NewError(protocol.CodeShuttingDown, "node %s is shutting down", g.config.Node)
 	}
 	if duration := g.config.Turn.Duration(); duration > turnTimeout {
-		return protocol.NewError(protocol.CodeUnavailable, "the event loop of node %s has been blocked for %v",
+		return protocol.NewError(protocol.CodeUnavailable,
+			"the event loop of node %s has made no progress for %v: it is blocked, or the process was not running",
 			g.config.Node, duration.Round(time.Millisecond))
 	}
 	if g.config.CheckHealth == nil {

@@ -33,7 +33,8 @@ func serveProbe(check func() *wire.Error) http.Handler {
 // checkHealth returns why the node needs a restart, or nil.
 func (n *node) checkHealth() *wire.Error {
 	if duration := n.turn.Duration(); duration > maxHealthyTurnDuration {
-		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the event loop has been blocked for %v", duration.Round(time.Second))
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the event loop has made no progress for %v: it is blocked, or the process was not running", duration.Round(time.Second))
 	}
 	return nil
 }

@@ -113,7 +113,7 @@ func (c *call) checkEventLoop() *protocol.Error {
 func checkStallDuration(stallDuration time.Duration) *protocol.Error {
 	if stallDuration > blockedLoopTimeout {
 		return protocol.NewError(protocol.CodeUnavailable,
-			"the node's event loop has been blocked for %v", stallDuration.Round(time.Millisecond))
+			"the node's event loop has made no progress for %v: it is blocked, or the process was not running", stallDuration.Round(time.Millisecond))
 	}
 	return nil
 }

@@ -56,6 +56,18 @@ func TestResumedNodeDoesNotReportItsPauseAsABlockedLoop(t *testing.T) {
 	})
 }
 
+func TestTimeoutAfterALongPauseNamesThePauseAsAPossibleCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newBlockedController()
+		handler := &Handler{config: Config{Service: blockedService{}, Gate: capacity.NewGate(controller)}}
+		c := &call{Handler: handler, isAbandoned: func() bool { return false }, receivedAt: time.Now()}
+		time.AfterFunc(service.RequestTimeout, controller.ExcuseStall)
+
+		_, failure := c.submitRequest(&wire.Request{})
+		require.ErrorContains(t, failure, "or the process was not running")
+	})
+}
+
 func TestRequestThatIsAbandonedWhileAStallIsConfirmedDoesNotStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := newBlockedController()
