@@ -10,9 +10,9 @@ It released its storage as after any move, without an erasure, and never read th
 **Fix.** A node that learns of its removal late reads the home shard, and repeats a failed read. Late means in a survey, while it recovers, or while it still counts itself a voter.
 A tombstone erases the released storage. This path never removes a replica, and the rules for forwarding pointers are unchanged.
 
-**Cost.** One batched read of the home shard for each such replica. No format changes.
+**Cost.** One batched read of the home shard for each such replica. Disk format 4 gains a table, with one key for each pending read.
 
-**Limit.** The pending read is not stored. A node that restarts again before the home shard answers is a former holder that has missed the message: its bytes remain until an ordinary compaction.
+The pending read is stored in the commit that releases the storage, and a start resumes it. While it was only in memory, a node that restarted again before the home shard answered kept the bytes until an ordinary compaction.
 
-**Test.** `TestReplicaThatMissedAMoveAndADeletionIsErasedAtItsReturn` covers a crash, a partition and an unavailable home shard. Each case fails without the fix.
+**Test.** `TestReplicaThatMissedAMoveAndADeletionIsErasedAtItsReturn` covers a crash, a partition, an unavailable home shard and further restarts. Each case fails without the fix.
 The tester's script now finds 0 of 20 documents when the node is ready.

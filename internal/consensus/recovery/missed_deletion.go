@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -24,8 +25,19 @@ func (r *Recovery) HandleRemoval(key string, record *wire.Record) {
 // applyLateRemoval removes the replica of key if the committed record excludes it, and then checks for a deletion.
 func (r *Recovery) applyLateRemoval(key string, record *wire.Record) {
 	if r.engine.HandleRemoval(key, record) && !record.Configuration.Deleted && !location.IsShardKey(key) {
+		r.env.Disk.Set(disk.TableDeletionCheck.Key(key), disk.Encode(record.Configuration))
 		r.eraseIfDeleted(key, record.Configuration, minRetryDelay)
 	}
+}
+
+// resumeDeletionChecks repeats the reads of the home shard that the previous run has not finished.
+func (r *Recovery) resumeDeletionChecks() {
+	start, end := disk.TableDeletionCheck.Bounds()
+	r.env.Disk.Scan(start, end, func(storedKey, value []byte) bool {
+		key, known := string(storedKey[len(start):]), disk.Decode[wire.Configuration](value)
+		r.env.Clock.AfterFunc(minRetryDelay, func() { r.eraseIfDeleted(key, known, minRetryDelay) })
+		return true
+	})
 }
 
 // eraseIfDeleted erases the released storage of key if the home shard has a tombstone, and repeats a failed read
@@ -36,8 +48,10 @@ func (r *Recovery) eraseIfDeleted(key string, known *wire.Configuration, retryDe
 		case r.engine.FindState(key) != nil:
 		case failure != nil:
 			r.env.Clock.AfterFunc(retryDelay, func() { r.eraseIfDeleted(key, known, min(2*retryDelay, maxRetryDelay)) })
+			return
 		case registered.GetConfiguration().GetDeleted():
 			r.engine.HandleRemoval(key, registered)
 		}
+		r.env.Disk.Delete(disk.TableDeletionCheck.Key(key))
 	})
 }

@@ -100,6 +100,7 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 	})
 	r.sweep = engine.NewSweep(sweepConcurrency, r)
 	r.lastStop.takeFromDisk(env.Disk, func() { r.sweep.RequestPass(0) })
+	r.resumeDeletionChecks()
 	return r
 }
 

@@ -39,6 +39,9 @@ const (
 	TableDisplacedPointer Table = 'g'
 	// TableReleasedStorage maps a document's key to the 8-byte storage IDs of its deleted, unerased copies.
 	TableReleasedStorage Table = 'x'
+	// TableDeletionCheck maps a document's key to the wire.Configuration that has removed its replica, until the
+	// home shard has answered whether the document is deleted.
+	TableDeletionCheck Table = 'w'
 	// TableIncomplete maps the storage ID of an unfinished inbound transfer to its group key.
 	TableIncomplete Table = 'i'
 	// TableRetainedCopy maps a document's key to a RetainedCopy.

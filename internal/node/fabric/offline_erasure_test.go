@@ -12,13 +12,8 @@ import (
 )
 
 func TestReplicaThatMissedAMoveAndADeletionIsErasedAtItsReturn(t *testing.T) {
-	for name, startOutage := range map[string]func(*cluster, *world.Node) (endOutage func()){
-		"crash": func(_ *cluster, node *world.Node) func() {
-			node.Crash()
-			return node.Start
-		},
-		"partition": func(c *cluster, node *world.Node) func() { return c.Isolate(node).Heal },
-		"crash and unavailable home shard": func(c *cluster, node *world.Node) func() {
+	crashWithoutHomeShard := func(restartCount int) func(*cluster, *world.Node) func() {
+		return func(c *cluster, node *world.Node) func() {
 			node.Crash()
 			return func() {
 				shardHolders := c.listShardHolders(location.HomeShardKey(location.DocumentKey(documentID)))
@@ -28,9 +23,24 @@ func TestReplicaThatMissedAMoveAndADeletionIsErasedAtItsReturn(t *testing.T) {
 				node.Start()
 				c.RunFor(time.Minute)
 				require.Empty(c.t, listNames(c.listHolders()))
+				for range restartCount {
+					c.syncDisks([]*world.Node{node})
+					node.Crash()
+					node.Start()
+					c.RunFor(10 * time.Second)
+				}
 				partition.Heal()
 			}
+		}
+	}
+	for name, startOutage := range map[string]func(*cluster, *world.Node) (endOutage func()){
+		"crash": func(_ *cluster, node *world.Node) func() {
+			node.Crash()
+			return node.Start
 		},
+		"partition":                              func(c *cluster, node *world.Node) func() { return c.Isolate(node).Heal },
+		"crash and unavailable home shard":       crashWithoutHomeShard(0),
+		"restarts before the home shard answers": crashWithoutHomeShard(2),
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterForShardLoss(t)
