@@ -9,6 +9,6 @@
 **Fix.** While a move to another site is in progress, the request waits and is redirected, like a move to any other site. Cancelling a move at each fence was rejected,
 because the retries of a large move would cancel it.
 
-**Cost.** Taking back a move needs both transfers, and gets `unavailable` until they have ended.
+**Cost.** Taking back a move waits until that has ended or [is abandoned](bug-slow-move-blocks-repair.md).
 
 **Test.** `TestMoveInProgressDoesNotUndoAMoveToTheCurrentSite` in `internal/node/fabric`.

@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -28,6 +29,28 @@ func (p *Placer) OfferOwnership(key string, owner *link.Peer) {
 	if site := p.overlay.PeekSite(owner.Node().Site); site == nil || p.overlay.EstimateRTT(p.overlay.LocalSite(), site) > localRadius {
 		p.migrator.SendOffer(key, owner, p.replicaCount-1)
 	}
+}
+
+// CancelOtherMove abandons a slow move that delays an operator's move to siteName, unless that would be refused. It always calls done.
+func (p *Placer) CancelOtherMove(replica *replication.Replica, siteName string, isFenced func() bool, done func()) {
+	canCancel := func() bool {
+		return p.migrator.CanReplaceMove(replica, admission.Move) && p.migrator.HasOtherTarget(replica, siteName) && !isFenced()
+	}
+	if !canCancel() {
+		done()
+		return
+	}
+	p.overlay.ResolveSite(siteName, func(site *overlay.Site, err error) {
+		if err != nil || !site.CanHost() || !canCancel() {
+			done()
+			return
+		}
+		if t := p.trackers[replica]; t != nil && siteName == p.env.Self.Site {
+			// No move records the hold in the history, and the editors would restart the abandoned one.
+			t.heldUntil = p.env.Clock.Now() + operatorHold
+		}
+		p.migrator.ReplaceMove(replica, admission.Move, done)
+	})
 }
 
 // MoveToSite moves an owned document on an operator's command, unless isFenced returns true when the move would start.

@@ -95,6 +95,10 @@ type Migrator struct {
 	moves map[*replication.Replica]*move
 	// waiters holds a timer for each caller of AwaitMoveEnd.
 	waiters map[*replication.Replica][]*host.Timer
+	// preemptorCounts holds how many of those wait in PreemptMove.
+	preemptorCounts map[*replication.Replica]int
+	// replacementCounts counts the calls of ReplaceMove since an owned group's last completed move.
+	replacementCounts map[*replication.Replica][admission.ClassCount]int
 	// outbound holds the running transfers of each owned group.
 	outbound map[*replication.Replica][]*sender
 	// inbound holds the unfinished imports by the ID of their last transfer.
@@ -104,6 +108,8 @@ type Migrator struct {
 	ingress, egress *throttle
 	offers          *simplelru.LRU[offerID, offer]
 	statistics      Statistics
+	// retainedBytes is the most omitted content that the relays keep in memory.
+	retainedBytes int
 }
 
 // move is a move that this node started as the owner.
@@ -111,6 +117,7 @@ type move struct {
 	plan        Plan
 	done        func(error)
 	reviewTimer *host.Timer
+	startedAt   time.Duration
 	// isProposed is set once the first configuration is in the log, and isDecided once the move can
 	// no longer be abandoned.
 	isProposed, isDecided bool
@@ -128,6 +135,7 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 		offers: offers, env: env, links: links, engine: engine, handler: handler,
 		moves: map[*replication.Replica]*move{}, outbound: map[*replication.Replica][]*sender{}, inbound: map[uint64]*receiver{},
 		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{}, relays: map[uint64]*relay{},
+		preemptorCounts: map[*replication.Replica]int{}, replacementCounts: map[*replication.Replica][admission.ClassCount]int{},
 		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond),
 	}
 }
@@ -144,20 +152,20 @@ func (m *Migrator) CanMove(replica *replication.Replica) bool {
 	return replica.CanReconfigure() && m.moves[replica] == nil && !location.IsMoving(replica.Configuration())
 }
 
-// IsLeavingSite reports whether a move in progress, which an earlier owner may have started, has its target at another site.
-func (m *Migrator) IsLeavingSite(replica *replication.Replica) bool {
+// HasOtherTarget reports whether a move in progress, which an earlier owner may have started, has its target outside site.
+func (m *Migrator) HasOtherTarget(replica *replication.Replica, site string) bool {
 	if own := m.moves[replica]; own != nil {
-		return own.plan.Voters[0].Site != m.env.Self.Site
+		return own.plan.Voters[0].Site != site
 	}
 	configuration := replica.Configuration()
 	return location.IsMoving(configuration) &&
-		location.FindMember(configuration, configuration.TargetOwnerId).GetNode().GetSite() != m.env.Self.Site
+		location.FindMember(configuration, configuration.TargetOwnerId).GetNode().GetSite() != site
 }
 
 // Move starts a move. It calls done once, when this node's part has ended; done must not use replica.
 func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error)) {
 	// Moves that could only wait for their home shards would otherwise use up maxMoveCount.
-	if !m.CanMove(replica) || len(m.moves) >= maxMoveCount || m.handler.IsRegistrationStalled(replica.Key()) {
+	if !m.CanMove(replica) || m.isPreempted(replica) || len(m.moves) >= maxMoveCount || m.handler.IsRegistrationStalled(replica.Key()) {
 		done(ErrBusy)
 		return
 	}
@@ -165,7 +173,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		done(ErrBusy)
 		return
 	}
-	started := &move{plan: plan, done: done}
+	started := &move{plan: plan, done: done, startedAt: m.env.Clock.Now()}
 	started.reviewTimer = m.env.Clock.AfterFunc(reviewInterval, func() {
 		if !started.isProposed && started.isObsolete() {
 			// The wait in the target's queue would delay the move that is now needed.
@@ -244,6 +252,7 @@ func (m *Migrator) HandleOwnershipStop(replica *replication.Replica) {
 	for len(m.outbound[replica]) > 0 {
 		m.outbound[replica][0].stopTransfer()
 	}
+	delete(m.replacementCounts, replica)
 	m.endMove(replica, ErrAbandoned)
 }
 
@@ -258,6 +267,7 @@ func (m *Migrator) endMove(replica *replication.Replica, cause error) {
 	ended.reviewTimer.Stop()
 	replica.Unpin()
 	if ended.isDecided {
+		delete(m.replacementCounts, replica)
 		m.statistics.CompletedMoves++
 		ended.done(nil)
 	} else {

@@ -12,6 +12,9 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
+// The relays of a node retain omitted content in at most 1/retainedCapacityDivisor of its memory budget.
+const retainedCapacityDivisor = 4
+
 // relay takes the one stream that the target of a move gets. For each chunk in turn, it restores the content
 // that the owner has omitted, stores the chunk, and passes it on to the target's followers, which are near it.
 // The chunk's acknowledgement covers all of them, so the owner's window bounds the queue. After a refusal, the
@@ -23,6 +26,8 @@ type relay struct {
 	transferID     uint64
 	restoreContent func(*wire.Chunk, func(*wire.Chunk, error))
 	expiry         *host.Timer
+	// retainedBytes is the relay's part of Migrator.retainedBytes.
+	retainedBytes int
 	// queue holds the chunks that are not yet passed on. Work on the first is in progress.
 	queue []*wire.Chunk
 	// ack is the last that was sent, and callIDs are the latest calls for the chunks after it.
@@ -34,8 +39,14 @@ func (m *Migrator) relayChunk(owner *link.Peer, message *wire.Message) {
 	chunk := message.GetChunk()
 	r := m.relays[chunk.TransferId]
 	if r == nil {
+		retainedBytes := int(chunk.Relay.MaxRetainedBytes)
+		if !m.canRetainContent(retainedBytes) {
+			owner.Reply(message, newChunkAck(&wire.ChunkAck{Refusal: "there is no memory for the omitted content", IsOmissionRefused: true}, nil))
+			return
+		}
 		r = &relay{migrator: m, owner: owner, key: message.Key, transferID: chunk.TransferId, ack: &wire.ChunkAck{}}
 		r.restoreContent, m.relays[r.transferID] = m.handler.NewContentRestorer(r.key), r
+		r.retainedBytes, m.retainedBytes = retainedBytes, m.retainedBytes+retainedBytes
 		r.expiry = m.env.Clock.NewTimer(func() { r.stopRelay(errors.New("the transfer has expired")) })
 	}
 	r.expiry.Reset(importLifetime)
@@ -55,12 +66,20 @@ func (m *Migrator) relayChunk(owner *link.Peer, message *wire.Message) {
 	}
 }
 
+// canRetainContent reports whether a new relay may keep sizeBytes that the cache can evict. They are left to the budget's
+// measurement: a reservation would use up the minimum of moves, and two nodes that send to each other could deadlock.
+func (m *Migrator) canRetainContent(sizeBytes int) bool {
+	maxBytes := min(m.env.Admission.GetCapacityBytes()/retainedCapacityDivisor, m.env.Admission.GetFreeBytes(admission.Background))
+	return sizeBytes == 0 || m.retainedBytes+sizeBytes <= maxBytes
+}
+
 func (r *relay) isStopped() bool { return r.migrator.relays[r.transferID] != r }
 
 // stopRelay refuses the unanswered chunks with cause.
 func (r *relay) stopRelay(cause error) {
 	if !r.isStopped() {
 		delete(r.migrator.relays, r.transferID)
+		r.migrator.retainedBytes -= r.retainedBytes
 		r.expiry.Stop()
 		r.answerCalls(len(r.callIDs), cause)
 	}

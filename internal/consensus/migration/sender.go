@@ -41,6 +41,8 @@ type sender struct {
 	keepalive *host.Timer
 	// relay is nil unless the member is the target of a move.
 	relay *wire.Relay
+	// isOmissionRefused is set if the target has no memory for content from its cache.
+	isOmissionRefused bool
 
 	// mayHaveCopy makes the first chunk empty. Its acknowledgement says which entries the member has retained.
 	mayHaveCopy bool
@@ -194,8 +196,11 @@ func (s *sender) readChunk() {
 			maxBytes = 0
 		}
 		s.export = s.replica.NewExport(s.replicaID)
-		if s.relay != nil {
+		if s.relay != nil && !s.isOmissionRefused {
 			s.export.OmitContent, s.relay.LastOmittedSeq = s.migrator.handler.NewContentOmitter(s.replica, s.peer)
+		}
+		if s.export.OmitContent != nil {
+			s.relay.MaxRetainedBytes = s.replica.StateMachine().SizeBytes()
 		}
 	}
 	chunk, sizeBytes := s.export.ReadChunk(maxBytes)
@@ -216,12 +221,31 @@ func (s *sender) handleAck(reply *wire.Message, err error) {
 	case errors.Is(err, link.ErrReset) || errors.Is(err, link.ErrTimeout):
 		s.cancelCalls(len(s.calls))
 		s.migrator.env.Clock.AfterFunc(retransmitDelay, s.queueChunk)
+	case ack.GetIsOmissionRefused() && s.ackedCount == 0:
+		s.restartWithoutOmission()
 	case ack == nil || ack.Refusal != "" || s.removeAcknowledged(ack.ChunkCount):
 		s.stopTransfer()
 	default:
 		s.export.SkipEntries(ack.LastIndex)
 		s.reserveMemory(s.windowBytes + s.export.CountBufferedBytes())
 		s.queueChunk()
+	}
+}
+
+// restartWithoutOmission takes a new ID, because chunks with omissions may still be in flight.
+func (s *sender) restartWithoutOmission() {
+	s.closeExport()
+	s.id, s.relay, s.isOmissionRefused = s.migrator.env.NewID(), &wire.Relay{Followers: s.relay.Followers}, true
+	s.export, s.window, s.windowBytes = nil, nil, 0
+	s.queueChunk()
+}
+
+// closeExport also cancels the calls of the export's chunks, and releases their memory.
+func (s *sender) closeExport() {
+	s.cancelCalls(len(s.calls))
+	s.reserveMemory(0)
+	if s.export != nil {
+		s.export.Close()
 	}
 }
 
@@ -249,11 +273,7 @@ func (s *sender) stopTransfer() {
 	}
 	s.isStopped = true
 	s.keepalive.Stop()
-	s.cancelCalls(len(s.calls))
-	s.reserveMemory(0)
-	if s.export != nil {
-		s.export.Close()
-	}
+	s.closeExport()
 	outbound := s.migrator.outbound
 	outbound[s.replica] = slices.DeleteFunc(outbound[s.replica], func(other *sender) bool { return other == s })
 	if len(outbound[s.replica]) == 0 {

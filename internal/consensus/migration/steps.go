@@ -23,7 +23,7 @@ func (m *Migrator) HandleOwnerChange(replica *replication.Replica) {
 	switch {
 	case !replica.CanReconfigure():
 	case !location.IsMoving(configuration):
-		if own != nil && own.isProposed {
+		if own != nil && (own.isProposed || m.isPreempted(replica)) {
 			m.endMove(replica, ErrAbandoned)
 		}
 	case location.IsJoint(configuration):

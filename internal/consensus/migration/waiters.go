@@ -39,9 +39,9 @@ func (m *Migrator) AwaitMoveEnd(replica *replication.Replica, done func()) {
 	}
 }
 
-// isBlockingWaiter reports whether a request, such as a deletion, waits for a move that cannot be registered.
+// isBlockingWaiter reports whether a waiter preempts the move, or waits for one that cannot be registered.
 func (m *Migrator) isBlockingWaiter(replica *replication.Replica) bool {
-	return len(m.waiters[replica]) > 0 && m.handler.IsRegistrationStalled(replica.Key())
+	return m.isPreempted(replica) || len(m.waiters[replica]) > 0 && m.handler.IsRegistrationStalled(replica.Key())
 }
 
 func (m *Migrator) isReconfiguring(replica *replication.Replica) bool {

@@ -391,8 +391,10 @@ type Relay struct {
 	Followers []*Member              `protobuf:"bytes,1,rep,name=followers,proto3" json:"followers,omitempty"`
 	// No edit after this seq is omitted.
 	LastOmittedSeq uint64 `protobuf:"varint,2,opt,name=last_omitted_seq,json=lastOmittedSeq,proto3" json:"last_omitted_seq,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The most omitted content that the target has to keep in memory during the transfer.
+	MaxRetainedBytes uint64 `protobuf:"varint,3,opt,name=max_retained_bytes,json=maxRetainedBytes,proto3" json:"max_retained_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Relay) Reset() {
@@ -435,6 +437,13 @@ func (x *Relay) GetFollowers() []*Member {
 func (x *Relay) GetLastOmittedSeq() uint64 {
 	if x != nil {
 		return x.LastOmittedSeq
+	}
+	return 0
+}
+
+func (x *Relay) GetMaxRetainedBytes() uint64 {
+	if x != nil {
+		return x.MaxRetainedBytes
 	}
 	return 0
 }
@@ -708,9 +717,11 @@ type ChunkAck struct {
 	// The receiver has this many chunks of the transfer.
 	ChunkCount uint32 `protobuf:"varint,2,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	// The receiver has every needed entry up to this index.
-	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The refusal is for lack of memory for Relay.max_retained_bytes.
+	IsOmissionRefused bool `protobuf:"varint,4,opt,name=is_omission_refused,json=isOmissionRefused,proto3" json:"is_omission_refused,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChunkAck) Reset() {
@@ -764,6 +775,13 @@ func (x *ChunkAck) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *ChunkAck) GetIsOmissionRefused() bool {
+	if x != nil {
+		return x.IsOmissionRefused
+	}
+	return false
+}
+
 var File_bivane_wire_v1_migration_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_migration_proto_rawDesc = "" +
@@ -798,10 +816,11 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x06 \x01(\rR\tdataBytes\"g\n" +
+	"data_bytes\x18\x06 \x01(\rR\tdataBytes\"\x95\x01\n" +
 	"\x05Relay\x124\n" +
 	"\tfollowers\x18\x01 \x03(\v2\x16.bivane.wire.v1.MemberR\tfollowers\x12(\n" +
-	"\x10last_omitted_seq\x18\x02 \x01(\x04R\x0elastOmittedSeq\"\xf2\x02\n" +
+	"\x10last_omitted_seq\x18\x02 \x01(\x04R\x0elastOmittedSeq\x12,\n" +
+	"\x12max_retained_bytes\x18\x03 \x01(\x04R\x10maxRetainedBytes\"\xf2\x02\n" +
 	"\x0eTransferHeader\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -831,13 +850,14 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\fsparse_index\x18\x0f \x01(\x04R\vsparseIndex\x12+\n" +
 	"\x05relay\x18\n" +
 	" \x01(\v2\x15.bivane.wire.v1.RelayR\x05relay\x12,\n" +
-	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\"d\n" +
+	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\"\x94\x01\n" +
 	"\bChunkAck\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
 	"chunkCount\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndexB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12.\n" +
+	"\x13is_omission_refused\x18\x04 \x01(\bR\x11isOmissionRefusedB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_migration_proto_rawDescOnce sync.Once

@@ -148,6 +148,7 @@ func (m *Relay) CloneVT() *Relay {
 	}
 	r := new(Relay)
 	r.LastOmittedSeq = m.LastOmittedSeq
+	r.MaxRetainedBytes = m.MaxRetainedBytes
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -238,6 +239,7 @@ func (m *ChunkAck) CloneVT() *ChunkAck {
 	r.Refusal = m.Refusal
 	r.ChunkCount = m.ChunkCount
 	r.LastIndex = m.LastIndex
+	r.IsOmissionRefused = m.IsOmissionRefused
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -596,6 +598,11 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRetainedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRetainedBytes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LastOmittedSeq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOmittedSeq))
 		i--
@@ -881,6 +888,16 @@ func (m *ChunkAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOmissionRefused {
+		i--
+		if m.IsOmissionRefused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
 		i--
@@ -1041,6 +1058,9 @@ func (m *Relay) SizeVT() (n int) {
 	if m.LastOmittedSeq != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastOmittedSeq))
 	}
+	if m.MaxRetainedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRetainedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1158,6 +1178,9 @@ func (m *ChunkAck) SizeVT() (n int) {
 	}
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.IsOmissionRefused {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2008,6 +2031,25 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRetainedBytes", wireType)
+			}
+			m.MaxRetainedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRetainedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2790,6 +2832,26 @@ func (m *ChunkAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOmissionRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOmissionRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

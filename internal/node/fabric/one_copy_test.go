@@ -75,3 +75,27 @@ func TestMoveDoesNotStoreDamagedContentOfACache(t *testing.T) {
 	c.moveDocument(farSiteIndex)
 	c.requireContentAtEachReplica(expected)
 }
+
+func TestRelayRetainsNoSnapshotThatExceedsItsMemory(t *testing.T) {
+	const snapshotBytes = 8 << 20
+	c := newCluster(t)
+	expected := c.fillDocument(10, 100)
+	data := makeLargeSnapshot(0, 1).Data[:snapshotBytes]
+	c.startSnapshots(0, &wire.Snapshot{Seq: 2, Data: data})()
+	for _, node := range c.getSiteNodes(farSiteIndex) {
+		c.waitForPage(startRead(node, &wire.Read{}))
+		node.Environment().Admission.SetMemory(4*snapshotBytes-1, 0)
+	}
+	sentBytes := 0
+	c.OnSend = func(from, _ *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if c.GetSiteIndex(from) < sitesPerArea {
+				sentBytes += message.GetChunk().SizeVT()
+			}
+		}
+		return true
+	}
+	c.moveDocument(farSiteIndex)
+	require.InEpsilon(t, snapshotBytes, sentBytes, 0.15, "the owner must send one complete stream")
+	c.requireContentAtEachReplica(slices.Replace(expected, 0, 2, string(data)))
+}

@@ -64,10 +64,10 @@ func (w wiring) serveDocument(
 		switch move := request.GetMove(); {
 		case move != nil && move.Site != w.env.Self.Site:
 			// A redirect during another move would make the router resend every pending request of the document.
-			w.migrator.AwaitMoveEnd(replica, func() { w.moveDocument(replica, split, request, reply) })
-		case move != nil && w.migrator.IsLeavingSite(replica):
+			w.awaitOrReplaceMove(replica, split, request, func() { w.moveDocument(replica, split, request, reply) })
+		case move != nil && w.migrator.HasOtherTarget(replica, move.Site):
 			// The move in progress would undo a success (I11).
-			w.migrator.AwaitMoveEnd(replica, func() { reply(replication.NewRedirect()) })
+			w.awaitOrReplaceMove(replica, split, request, func() { reply(replication.NewRedirect()) })
 		default:
 			found := &wire.Location{
 				Reason: w.placer.DescribeReason(replica), SizeBytes: split.ContentBytes(),
@@ -78,7 +78,7 @@ func (w wiring) serveDocument(
 	case *wire.Request_Relocate:
 		w.repairer.RelocateReplica(replica, operation.Relocate, reply)
 	case *wire.Request_Delete:
-		w.migrator.AwaitMoveEnd(replica, func() { w.deleteDocument(replica, request.RequestId, reply) })
+		w.migrator.AwaitMoveEnd(replica, func() { w.preemptAndDelete(replica, request.RequestId, reply) })
 	default:
 		reply(newUnknownOperation())
 	}
@@ -116,6 +116,13 @@ func (w wiring) locateGroup(replica *replication.Replica, found *wire.Location, 
 	})
 }
 
+// awaitOrReplaceMove waits for a move in progress, and abandons a slow one to another site than that of request.
+func (w wiring) awaitOrReplaceMove(replica *replication.Replica, split *document.Split, request *wire.Request, done func()) {
+	w.migrator.AwaitMoveEnd(replica, func() {
+		w.placer.CancelOtherMove(replica, request.GetMove().Site, func() bool { return split.IsFencedSince(request) }, done)
+	})
+}
+
 // moveDocument redirects after a move, so that the new owner answers the repeated request.
 func (w wiring) moveDocument(replica *replication.Replica, split *document.Split, request *wire.Request, reply func(*wire.Response)) {
 	site := request.GetMove().Site
@@ -132,6 +139,15 @@ func (w wiring) moveDocument(replica *replication.Replica, split *document.Split
 			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, "the document cannot move to site %q: %v", site, err)
 		})
 	})
+}
+
+// preemptAndDelete abandons a move in progress, unless the deletion would be refused afterwards.
+func (w wiring) preemptAndDelete(replica *replication.Replica, requestID uint64, reply func(*wire.Response)) {
+	if _, failure := w.maintenance.GetDeletionGeneration(replica); failure != nil {
+		w.deleteDocument(replica, requestID, reply)
+		return
+	}
+	w.migrator.PreemptMove(replica, func() { w.deleteDocument(replica, requestID, reply) })
 }
 
 func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, reply func(*wire.Response)) {

@@ -7,6 +7,7 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/migration"
@@ -178,7 +179,7 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 			// The sweep repeats until enough failure domains can take the voters.
 			r.closed.sweep.RequestPass(sweepRetryDelay)
 		}
-	case !r.Migrator.CanMove(replica):
+	case !r.Migrator.CanMove(replica) && !r.shouldPreemptMove(replica):
 		// A move that is refused or obsolete ends without a change of the group.
 		r.reviewTimer.RunWithin(reviewInterval)
 	case len(r.queue) >= maxQueuedCount && !replica.IsOpen():
@@ -205,10 +206,10 @@ func (r *Repairer) startQueued() {
 			r.queue[0], r.queue = nil, r.queue[1:]
 			delete(r.isQueued, replica)
 			replica.Unpin()
-			if r.Migrator.CanMove(replica) && r.needsRepair(replica) {
-				r.startRepair(replica)
+			if r.shouldPreemptMove(replica) {
+				r.preemptMove(replica)
 			} else {
-				r.HandleOwnerChange(replica)
+				r.startRepair(replica)
 			}
 		}
 		r.isStarting = false
@@ -216,8 +217,27 @@ func (r *Repairer) startQueued() {
 	})
 }
 
+// shouldPreemptMove reports whether a slow move delays a possible replacement of a failed voter.
+func (r *Repairer) shouldPreemptMove(replica *replication.Replica) bool {
+	isFailedVoter := func(member *wire.Member) bool { return location.IsVoter(member) && r.hasFailed(replica, member) }
+	return r.Migrator.CanReplaceMove(replica, admission.Repair) && slices.ContainsFunc(replica.Configuration().Members, isFailedVoter) &&
+		r.chooseVoters(replica) != nil
+}
+
+// preemptMove holds one of the maxActiveCount slots until the repair can start.
+func (r *Repairer) preemptMove(replica *replication.Replica) {
+	r.activeCount++
+	r.Migrator.ReplaceMove(replica, admission.Repair, func() {
+		r.activeCount--
+		r.startRepair(replica)
+		r.startQueued()
+	})
+}
+
 func (r *Repairer) startRepair(replica *replication.Replica) {
-	if voters := r.chooseVoters(replica); voters != nil {
+	if !r.Migrator.CanMove(replica) || !r.needsRepair(replica) {
+		r.HandleOwnerChange(replica)
+	} else if voters := r.chooseVoters(replica); voters != nil {
 		r.moveTo(replica, migration.Plan{
 			Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
 			Configure: r.recordDisplacement(replica),

@@ -15,10 +15,14 @@ func (r *Repairer) needsRepair(replica *replication.Replica) bool {
 		slices.ContainsFunc(replica.Configuration().Members, func(member *wire.Member) bool { return r.needsReplacement(replica, member) })
 }
 
-// needsReplacement also schedules the next review while member is down.
 func (r *Repairer) needsReplacement(replica *replication.Replica, member *wire.Member) bool {
+	return r.isRetiring(replica, member) || r.hasFailed(replica, member)
+}
+
+// hasFailed also schedules the next review while member is down.
+func (r *Repairer) hasFailed(replica *replication.Replica, member *wire.Member) bool {
 	status := replica.MemberStatus(member.ReplicaId)
-	if status.IsLost || r.isRetiring(replica, member) {
+	if status.IsLost {
 		return true
 	}
 	if status.Peer.IsAvailable() || status.Peer.IsSelf() {

@@ -1,0 +1,86 @@
+package fabric_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+func TestDeletionPreemptsASlowMove(t *testing.T) {
+	c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
+	// The second request waits for the end of the first move, and must not start another before the deletion.
+	c.startDistantMove()
+	c.startDistantMove()
+	c.RunFor(time.Second)
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}).Error)
+	require.True(t, c.RunUntil(10*time.Second, func() bool { return len(c.listHolders()) == 0 }))
+}
+
+func TestRepairPreemptsASlowMove(t *testing.T) {
+	c, edits := startTransferCluster(t, 64<<10, 3, 1<<20)
+	replicas := c.listRankedReplicas()
+	c.startDistantMove()
+	c.RunFor(time.Second)
+	replicas[1].Crash()
+	for deadline := c.Now() + 5*time.Minute; slices.Contains(c.listRankedReplicas(), replicas[1]); c.RunFor(time.Second) {
+		require.Less(t, c.Now(), deadline)
+		c.startDistantMove()
+	}
+	require.False(t, c.hasMoved(), "the failed voter stayed until the end of the move")
+	require.EqualValues(t, 1, getFabric(replicas[0]).Statistics().Migration.FailedMoves)
+	c.startDistantMove()
+	require.True(t, c.RunUntil(5*time.Minute, c.hasMoved))
+	c.requireEdits(edits)
+}
+
+func TestMoveFinishesAlthoughEveryRepairIsRefused(t *testing.T) {
+	c, edits := startTransferCluster(t, 64<<10, 3, 1<<20)
+	replicas := c.listRankedReplicas()
+	c.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if reservation := message.GetReservation(); reservation != nil && from != to && c.GetSiteIndex(from) < sitesPerArea {
+				reservation.Refusal = "it is full"
+			}
+		}
+		return true
+	}
+	c.startDistantMove()
+	c.RunFor(time.Second)
+	replicas[1].Crash()
+	for deadline := c.Now() + 5*time.Minute; !c.hasMoved(); c.RunFor(time.Second) {
+		require.Less(t, c.Now(), deadline)
+		c.startDistantMove()
+	}
+	require.NotZero(t, getFabric(replicas[0]).Statistics().Migration.FailedMoves)
+	const maxAttemptCount = 4
+	configuration := c.submitRequest(0, wire.NewLocateRequest()).Location.Record.Configuration
+	require.LessOrEqual(t, int(configuration.NextReplicaId), 1+len(replicas)+maxAttemptCount*learnerCount)
+	c.requireEdits(edits)
+}
+
+func TestOperatorsMovePreemptsASlowMove(t *testing.T) {
+	for siteIndex := range 2 {
+		t.Run(getSiteName(siteIndex), func(t *testing.T) {
+			c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
+			require.True(t, c.submitRequest(0, newFencedMove(targetSiteIndex, 0, false)).Error.IsRetryable())
+			require.Nil(t, c.submitRequest(0, newFencedMove(siteIndex, 0, true)).Error)
+			require.False(t, c.RunUntil(3*time.Minute, c.hasMoved))
+		})
+	}
+}
+
+func TestRepeatedFencedOrInvalidMovePreemptsNoMove(t *testing.T) {
+	c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
+	owner := c.listRankedReplicas()[0]
+	c.submitRequest(0, newFencedMove(targetSiteIndex, 0, false))
+	c.submitRequest(0, newFencedMove(targetSiteIndex, 0, true))
+	c.submitRequest(0, newFencedMove(1, 0, false))
+	c.submitRequest(0, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: "unknown"}}})
+	require.True(t, c.RunUntil(3*time.Minute, c.hasMoved))
+	require.Zero(t, getFabric(owner).Statistics().Migration.FailedMoves)
+}
