@@ -3419,7 +3419,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\v2\x1a.bivane.client.v1.SnapshotR\bsnapshot\x12,\n" +
 	"\x05edits\x18\x05 \x03(\v2\x16.bivane.client.v1.EditR\x05edits\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x06 \x01(\x04R\thistoryIdJ\x04\b\f\x10\x10\"0\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryIdJ\x04\b\v\x10\x10\"0\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x01\n" +

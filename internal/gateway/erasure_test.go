@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 // storeYjsEdits leaves a Yjs document as a writer does whose node has crashed.
@@ -44,6 +47,45 @@ func TestReadersWaitWhileDeletedTextCannotBeErased(t *testing.T) {
 	require.NotContains(t, page.String(), "secret")
 	observer.sendMessages(`id: 1 open {document_id: "notes" client_id: "observer"}`)
 	require.Equal(t, "state", string(readUntil(observer, (*protocol.ServerMessage).GetPresence).Changes[0].Data))
+}
+
+// openEditorDuringErasure returns the first page of an editor whose document's erasure never ends.
+func openEditorDuringErasure(t *testing.T) *protocol.Page {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetSnapshot() == nil {
+			done(execute())
+		}
+	})
+	editor := f.dialSocket()
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true}`)
+	return readUntil(editor, (*protocol.ServerMessage).GetPage)
+}
+
+func TestEditorOpensWhileDeletedTextCannotBeErased(t *testing.T) {
+	require.EqualValues(t, 2, openEditorDuringErasure(t).Seq)
+}
+
+func TestEditorGetsNoDeletedTextDuringASlowErasure(t *testing.T) {
+	var symptom error
+	if strings.Contains(openEditorDuringErasure(t).String(), "secret") {
+		symptom = errors.New("the editor's first page has the deleted text")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest(t *testing.T) {
+	f, requestCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a"), yjstest.EncodeInsertion(1, 1, "b"))
+	f.service.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		requestCount.Add(1)
+		done(execute())
+	})
+	editor := f.dialSocket()
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1}`)
+	require.Len(t, readUntil(editor, (*protocol.ServerMessage).GetPage).Edits, 1)
+	require.Zero(t, requestCount.Load())
 }
 
 func TestDocumentWithoutDeletedTextIsCheckedOnceAndKeepsItsEdits(t *testing.T) {

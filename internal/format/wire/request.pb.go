@@ -2971,9 +2971,12 @@ type Page struct {
 	// Log index of the current snapshot. It is set in the answer to a read, and not in a push.
 	SnapshotIndex uint64 `protobuf:"varint,14,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// No editor was connected. It is set only in the answer to a read of a Yjs document, and clients do not know it.
-	HasNoEditor   bool `protobuf:"varint,12,opt,name=has_no_editor,json=hasNoEditor,proto3" json:"has_no_editor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasNoEditor bool `protobuf:"varint,12,opt,name=has_no_editor,json=hasNoEditor,proto3" json:"has_no_editor,omitempty"`
+	// The edits up to this seq precede the owner's last period without an editor. It is set only in the answer to a read
+	// of a Yjs document that has an editor, and clients do not know it.
+	SeqBeforeEditors uint64 `protobuf:"varint,11,opt,name=seq_before_editors,json=seqBeforeEditors,proto3" json:"seq_before_editors,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
@@ -3074,6 +3077,13 @@ func (x *Page) GetHasNoEditor() bool {
 		return x.HasNoEditor
 	}
 	return false
+}
+
+func (x *Page) GetSeqBeforeEditors() uint64 {
+	if x != nil {
+		return x.SeqBeforeEditors
+	}
+	return 0
 }
 
 // Location answers Locate.
@@ -3736,7 +3746,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"client_seq\x18\x03 \x01(\x04R\tclientSeq\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\tR\asubject\"\xc6\x02\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"\xf4\x02\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -3750,7 +3760,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05flags\x18\r \x01(\rR\x05flags\x12%\n" +
 	"\x0esnapshot_index\x18\x0e \x01(\x04R\rsnapshotIndex\x12\"\n" +
-	"\rhas_no_editor\x18\f \x01(\bR\vhasNoEditor\"\xcd\x01\n" +
+	"\rhas_no_editor\x18\f \x01(\bR\vhasNoEditor\x12,\n" +
+	"\x12seq_before_editors\x18\v \x01(\x04R\x10seqBeforeEditors\"\xcd\x01\n" +
 	"\bLocation\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x16\n" +

@@ -886,6 +886,7 @@ func (m *Page) CloneVT() *Page {
 	r.Flags = m.Flags
 	r.SnapshotIndex = m.SnapshotIndex
 	r.HasNoEditor = m.HasNoEditor
+	r.SeqBeforeEditors = m.SeqBeforeEditors
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([]*Edit, len(rhs))
 		for k, v := range rhs {
@@ -3603,6 +3604,11 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
+	if m.SeqBeforeEditors != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeqBeforeEditors))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.HistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
 		i--
@@ -5052,6 +5058,9 @@ func (m *Page) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.SeqBeforeEditors != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeqBeforeEditors))
 	}
 	if m.HasNoEditor {
 		n += 2
@@ -11333,6 +11342,25 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeqBeforeEditors", wireType)
+			}
+			m.SeqBeforeEditors = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeqBeforeEditors |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,6 +19,9 @@ func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
 	writerNode, reader := cluster.Nodes()[0], newClient(t, cluster.Nodes()[1])
 	// The padding moves the deletion to another page than the text.
 	paddingBytes := map[string]int{"read": 1, "read-pages": 2 << 20, "open": 1, "open-pages": 2 << 20}
+	for _, name := range []string{"editor", "read-beside-editor", "open-beside-editor"} {
+		paddingBytes[name], paddingBytes[name+"-pages"] = 1, 2<<20
+	}
 	for documentID, byteCount := range paddingBytes {
 		requireReply(t, writerNode, "POST /v1/docs/"+documentID+"/edits", string(yjstest.EncodeInsertion(3, 0, "template")), 200, `{}`)
 		writer, _, err := websocket.Dial(newContext(t), writerNode.ClientURL+"/yjs/"+documentID, nil)
@@ -38,14 +41,21 @@ func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
 	require.NoError(t, writerNode.Kill())
 
 	for documentID := range paddingBytes {
+		if strings.Contains(documentID, "beside-editor") {
+			editor, _, err := websocket.Dial(newContext(t), cluster.Nodes()[2].ClientURL+"/yjs/"+documentID, nil)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = editor.CloseNow() })
+			_, _, err = editor.Reader(newContext(t))
+			require.NoError(t, err)
+		}
 		var page *client.Page
 		if strings.HasPrefix(documentID, "read") {
 			result, err := reader.Read(newContext(t), documentID, client.ReadOptions{})
 			require.NoError(t, err)
 			page = result.Page
 		} else {
-			pages := make(chan *client.Page, 3)
-			openSession(t, reader, documentID, client.SessionOptions{ReadOnly: true, OnPage: func(page *client.Page) { pages <- page }})
+			pages, isViewer := make(chan *client.Page, 3), strings.HasPrefix(documentID, "open")
+			openSession(t, reader, documentID, client.SessionOptions{ReadOnly: isViewer, OnPage: func(page *client.Page) { pages <- page }})
 			page = <-pages
 		}
 		require.Zero(t, len(page.Edits), documentID)

@@ -1,6 +1,7 @@
 package yjsocket
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -19,12 +20,14 @@ const (
 	maxCleanVersions = 1 << 14
 	// erasureTimeout, from the receipt of a read, leaves time to answer it within service.RequestTimeout.
 	erasureTimeout = service.RequestTimeout - time.Second
+	// editorErasureTimeout, from the receipt of an editor's first page, bounds the delay of its open.
+	editorErasureTimeout = 3 * time.Second
 	// slowErasureLifetime covers the delay before a refused reader retries.
 	slowErasureLifetime = time.Minute
 )
 
 // eraser is the service.Service of the protocols that return stored edits unchanged. Before it serves a
-// Yjs document that has no editor, it compacts the deleted content away.
+// Yjs document, it compacts away the content that was deleted before the last period without an editor.
 //
 // The compaction after the last writer has usually done that. But a reader may be faster, and the
 // writer's node may have crashed.
@@ -58,8 +61,15 @@ func newEraser(h *Handler) *eraser {
 // content once the document's editors have left. It may report a failure on any goroutine.
 func (h *Handler) ClientService() service.Service { return h.eraser }
 
+// getVersion returns the version whose deleted content the reader of page must not get.
 func getVersion(documentID string, page *wire.Page) documentVersion {
-	return documentVersion{documentID, page.HistoryId, page.Seq, page.SnapshotIndex}
+	return documentVersion{documentID, page.HistoryId, cmp.Or(page.SeqBeforeEditors, page.Seq), page.SnapshotIndex}
+}
+
+// includesVersion reports whether v differs from earlier by appended edits at most.
+func (v documentVersion) includesVersion(earlier documentVersion) bool {
+	v.seq = min(v.seq, earlier.seq)
+	return v == earlier
 }
 
 // Submit implements service.Service.
@@ -71,7 +81,7 @@ func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wir
 	}
 	receivedAt := time.Now().Add(-request.GetElapsed())
 	fabric.Submit(documentID, request.CloneVT(), func(response *wire.Response) {
-		if response.Error != nil || !e.needsErasure(documentID, response.Page) {
+		if response.Error != nil || !e.needsErasure(documentID, "", response.Page) {
 			done(response)
 			return
 		}
@@ -92,19 +102,52 @@ func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wir
 
 // Open implements service.Service.
 func (e *eraser) Open(options service.OpenOptions, listener service.Listener) service.Session {
-	if options.Editor || options.SkipHistory {
+	if options.SkipHistory {
 		return e.handler.config.Service.Open(options, listener)
+	}
+	if options.Editor {
+		return e.openEditor(options, listener)
 	}
 	viewer := &viewerSession{eraser: e, options: options, listener: listener}
 	viewer.openSubscription(phaseUnchecked)
 	return viewer
 }
 
-// needsErasure reports whether page may hold deleted content that its reader must not get. It runs on
-// the event loop, so it parses only a small page.
-func (e *eraser) needsErasure(documentID string, page *wire.Page) bool {
-	if !page.HasNoEditor || page.Flags&wire.FlagKeepDeleted != 0 || e.cleanVersions.Contains(getVersion(documentID, page)) {
+// openEditor delays the first page if that needs an erasure, but no append. The session also opens if the erasure
+// fails or outlasts editorErasureTimeout.
+func (e *eraser) openEditor(options service.OpenOptions, listener service.Listener) service.Session {
+	opened := make(chan service.Session, 1)
+	documentID, clientID := options.DocumentID, options.ClientID
+	options.AcceptFirstPage = func(head *wire.Page) bool {
+		if !e.needsErasure(documentID, clientID, head) {
+			return true
+		}
+		version := getVersion(documentID, head)
+		go func() {
+			session := <-opened
+			timer := time.AfterFunc(editorErasureTimeout, session.Resume)
+			_ = e.eraseDeletedContent(version, time.Now()) // The next open or read repeats a failed erasure.
+			if timer.Stop() {
+				session.Resume()
+			}
+		}()
 		return false
+	}
+	session := e.handler.config.Service.Open(options, listener)
+	opened <- session
+	return session
+}
+
+// needsErasure reports whether page may hold deleted content that its reader must not get. editorID is the reader's
+// client ID, or empty unless it is an editor. It runs on the event loop, so it parses only a small page.
+func (e *eraser) needsErasure(documentID, editorID string, page *wire.Page) bool {
+	version := getVersion(documentID, page)
+	if !page.HasNoEditor && page.SeqBeforeEditors == 0 || page.Flags&wire.FlagKeepDeleted != 0 || e.cleanVersions.Contains(version) {
+		return false
+	}
+	// An editor's own page has HasNoEditor if its read was forwarded, because such a read does not subscribe.
+	if !page.HasNoEditor || editorID != "" {
+		return mayDeleteUpTo(page, version.seq, editorID)
 	}
 	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
 	for _, edit := range page.Edits {
@@ -114,6 +157,27 @@ func (e *eraser) needsErasure(documentID string, page *wire.Page) bool {
 	// the snapshot or an earlier page has deleted.
 	followsOthers := len(page.Edits) > 0 && page.Edits[0].Seq > 1
 	return lastSeq != 0 && (lastSeq < page.Seq || followsOthers || editBytes > largeInputBytes || slices.ContainsFunc(page.Edits, mayDelete))
+}
+
+// mayDeleteUpTo reports whether another client than editorID may have a deletion from the start of page up to maxSeq.
+// It ignores the deletions that Yjs derives, because a check for those would delay the opens of most documents.
+func mayDeleteUpTo(page *wire.Page, maxSeq uint64, editorID string) bool {
+	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
+	for _, edit := range page.Edits {
+		if lastSeq = edit.Seq; lastSeq > maxSeq {
+			break
+		}
+		if editorID != "" && edit.ClientId == editorID {
+			continue
+		}
+		if editBytes += len(edit.Data); editBytes > largeInputBytes {
+			return true
+		}
+		if update, err := yjs.ParseUpdate(edit.Data); err == nil && update.HasDeletions() {
+			return true
+		}
+	}
+	return lastSeq != 0 && lastSeq < maxSeq
 }
 
 func mayDelete(edit *wire.Edit) bool {
@@ -128,7 +192,7 @@ func (e *eraser) eraseDeletedContent(version documentVersion, receivedAt time.Ti
 	results := e.compactions.DoChan(fmt.Sprint(version), func() (any, error) {
 		target := httpapi.Target{DocumentID: version.documentID}
 		compaction, failure := e.handler.compactDocument(e.handler.ctx, target, compactIfDeletedContent)
-		if failure == nil && !compaction.Compacted && compaction.source == version {
+		if failure == nil && !compaction.Compacted && compaction.source.includesVersion(version) {
 			e.cleanVersions.Add(version, struct{}{})
 		}
 		// A node near the owner may win every race for the snapshot, and its snapshot has no deleted content either.

@@ -99,7 +99,7 @@ type viewerListener struct {
 }
 
 func (l *viewerListener) HandleOpened(head *wire.Page, route service.RouteStatistics) {
-	if l.phase == phaseUnchecked && l.eraser.needsErasure(l.options.DocumentID, head) {
+	if l.phase == phaseUnchecked && l.eraser.needsErasure(l.options.DocumentID, "", head) {
 		l.phase = phaseAbandoned
 		go l.reopenAfterErasure(getVersion(l.options.DocumentID, head), l.receivedAt)
 		return

@@ -80,6 +80,9 @@ func (f *feed) collectEditors() {
 		editors.sessionCount++
 	}
 	f.editors = editors
+	if editors.sessionCount == 0 {
+		f.seqBeforeEditors = nil
+	}
 }
 
 // SetHidden implements service.Session.

@@ -23,6 +23,8 @@ type feed struct {
 	subscribers []*subscriber
 	sessions    []*session
 	editors     editorSet
+	// seqBeforeEditors is the seq of an owner feed's first read since it last had no editor, or nil before that read.
+	seqBeforeEditors *uint64
 	// collectionTimer is pending while the people in editors are out of date.
 	collectionTimer *host.Timer
 	// below caches the result of findLocalFeed.

@@ -45,11 +45,17 @@ func (m *Manager) VisitEditors(key string, visit func(entry *link.Peer, editors 
 	}
 }
 
-// ReportEditorAbsence wraps the reply to a read at the owner, so that it sets wire.Page.HasNoEditor.
+// ReportEditorAbsence wraps the reply to a read at the owner, so that it sets wire.Page.HasNoEditor or SeqBeforeEditors.
 func (m *Manager) ReportEditorAbsence(key string, reply func(*wire.Response)) func(*wire.Response) {
 	return func(response *wire.Response) {
 		if ownerFeed := m.feeds[feedID{key, wire.Tier_TIER_OWNER}]; wire.HasYjsContent(response.Page.GetFlags()) {
 			response.Page.HasNoEditor = ownerFeed == nil || ownerFeed.editors.sessionCount == 0
+			if !response.Page.HasNoEditor {
+				if ownerFeed.seqBeforeEditors == nil {
+					ownerFeed.seqBeforeEditors = new(response.Page.Seq)
+				}
+				response.Page.SeqBeforeEditors = *ownerFeed.seqBeforeEditors
+			}
 		}
 		reply(response)
 	}

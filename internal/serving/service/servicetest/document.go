@@ -28,6 +28,7 @@ type document struct {
 	deleted               bool
 	flags                 uint32
 	snapshotIndex         uint64
+	seqBeforeEditors      uint64
 }
 
 type clientWindow struct {
@@ -107,9 +108,17 @@ func (d *document) assignSeq(edit *wire.Edit, request *wire.Append) *wire.Error 
 	return nil
 }
 
+func (d *document) hasEditor() bool {
+	return slices.ContainsFunc(d.sessions, func(s *session) bool { return s.options.Editor })
+}
+
 func (d *document) readPage(after uint64, limit *uint32) *wire.Page {
 	page, maxEdits := d.newPage(), maxPageEdits
-	page.HasNoEditor = d.flags&wire.FlagYjs != 0 && !slices.ContainsFunc(d.sessions, func(s *session) bool { return s.options.Editor })
+	if d.flags&wire.FlagYjs != 0 {
+		if page.HasNoEditor = !d.hasEditor(); !page.HasNoEditor {
+			page.SeqBeforeEditors = d.seqBeforeEditors
+		}
+	}
 	if limit != nil {
 		maxEdits = min(maxEdits, int(*limit))
 	}

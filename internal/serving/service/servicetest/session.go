@@ -18,8 +18,10 @@ type session struct {
 	deliveredSeq uint64
 	historyID    atomic.Uint64
 	paused       bool
-	presence     []byte
-	clientName   string
+	// isOpenDeferred is set from the refusal of the first page until Resume.
+	isOpenDeferred bool
+	presence       []byte
+	clientName     string
 	// requiredHistoryID is 0 until RequireHistory.
 	requiredHistoryID atomic.Uint64
 }
@@ -62,12 +64,20 @@ func (s *session) startSubscription() {
 			states = append(states, &wire.Presence{ClientId: other.options.ClientID, Subject: other.options.Subject, Data: other.presence})
 		}
 	}
+	if !document.hasEditor() {
+		document.seqBeforeEditors = document.seq
+	}
 	s.document = document
 	document.sessions = append(document.sessions, s)
 	if s.options.SkipHistory {
 		s.deliveredSeq = document.seq
 	}
-	s.listener.HandleOpened(document.readPage(s.deliveredSeq, nil), service.RouteStatistics{})
+	head := document.readPage(s.deliveredSeq, nil)
+	if s.isOpenDeferred = !s.options.CheckFirstPage(head); s.isOpenDeferred {
+		s.document, document.sessions = nil, document.sessions[:len(document.sessions)-1]
+		return
+	}
+	s.listener.HandleOpened(head, service.RouteStatistics{})
 	s.listener.HandleRouteToken([]byte(document.owner))
 	s.catchUp()
 	if len(states) > 0 {
@@ -137,6 +147,10 @@ func (s *Service) ListClientNames(documentID string) (names []string) {
 
 func (s *session) Resume() {
 	s.service.postTask(func() {
+		if s.isOpenDeferred {
+			s.startSubscription()
+			return
+		}
 		s.paused = false
 		s.catchUp()
 	})
@@ -144,6 +158,7 @@ func (s *session) Resume() {
 
 func (s *session) Close() {
 	s.service.postTask(func() {
+		s.isOpenDeferred = false
 		if s.document == nil {
 			return
 		}
