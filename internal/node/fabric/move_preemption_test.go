@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
@@ -38,21 +39,18 @@ func TestRepairPreemptsASlowMove(t *testing.T) {
 	c.requireEdits(edits)
 }
 
-func TestMoveFinishesAlthoughEveryRepairIsRefused(t *testing.T) {
+func TestMoveFinishesAlthoughEveryRepairTimesOut(t *testing.T) {
 	c, edits := startTransferCluster(t, 64<<10, 3, 1<<20)
 	replicas := c.listRankedReplicas()
-	c.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
-		for _, message := range frame.Messages {
-			if reservation := message.GetReservation(); reservation != nil && from != to && c.GetSiteIndex(from) < sitesPerArea {
-				reservation.Refusal = "it is full"
-			}
-		}
-		return true
+	c.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
+		return !slices.ContainsFunc(frame.Messages, func(message *wire.Message) bool {
+			return message.Key == location.DocumentKey(documentID) && message.GetReserve().GetPriority().GetRepair()
+		})
 	}
 	c.startDistantMove()
 	c.RunFor(time.Second)
 	replicas[1].Crash()
-	for deadline := c.Now() + 5*time.Minute; !c.hasMoved(); c.RunFor(time.Second) {
+	for deadline := c.Now() + 10*time.Minute; !c.hasMoved(); c.RunFor(time.Second) {
 		require.Less(t, c.Now(), deadline)
 		c.startDistantMove()
 	}
