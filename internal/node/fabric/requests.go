@@ -178,6 +178,11 @@ func (w wiring) FindRegistered(key string) *wire.Record { return w.directory.Fin
 // HasRevivedHomeShard implements routing.Handler.
 func (w wiring) HasRevivedHomeShard(key string) bool { return w.directory.HasRevivedHomeShard(key) }
 
+// PublishTombstone implements routing.Handler.
+func (w wiring) PublishTombstone(key string, tombstone *wire.Record, done func(*wire.Record, *wire.Error)) {
+	w.directory.PublishTombstone(key, tombstone, done)
+}
+
 // ReadHomeShard implements routing.Handler and recovery.Handler.
 func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) {
 	w.directory.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {

@@ -69,3 +69,35 @@ func TestHomeShardIsNotRevivedFromAReplicaThatRepairHasReplaced(t *testing.T) {
 	}).Diagnosis
 	require.Equal(t, replacement.Self.Name, diagnosis.Survivor, "%v", diagnosis)
 }
+
+func TestForwardingPointersDoNotBlockAnIDThatTheRevivedHomeShardLacks(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	c.reviveShardWithout(func() []*world.Node {
+		c.appendEdits(areas[0], 1, "lost")
+		c.moveDocument(areas[1])
+		c.RunFor(time.Minute)
+		return c.listHolders()
+	})
+	c.appendEdits(areas[0], 1, "new")
+	c.requireEditsAtAllNodes("new")
+}
+
+func TestRepeatedDeletionIsRegisteredInTheRevivedHomeShard(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	c.appendEdits(areas[0], 1, "a")
+	c.RunFor(2 * time.Second)
+	holders, rollBack := c.listHolders(), c.prepareShardRollback()
+	require.Nil(t, c.submitRequest(areas[1], newDeleteRequest()).Error)
+	c.RunFor(10 * time.Second)
+	rollBack()
+	c.detachDisks(holders)
+	c.RunFor(10 * time.Second)
+	c.declareNodesLost(holders)
+	c.reviveHomeShard()
+	require.Empty(t, c.getListingGap())
+	require.False(t, c.listHomeShard()[0].Record.Configuration.Deleted)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_DELETED, c.submitRequest(areas[1], newDeleteRequest()).Error.GetCode())
+	require.True(t, c.listHomeShard()[0].Record.Configuration.Deleted)
+}

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -45,11 +46,26 @@ func (t *route) finishRequest(pending *pendingRequest, response *wire.Response, 
 		check = &deletionCheck{router: router, key: t.key}
 		check.timer = router.env.Clock.NewTimer(func() { check.releaseAnswers(nil) })
 		router.deletionChecks[t.key] = check
-		router.handler.ReadHomeShard(t.key, func(registered *wire.Record, _ *wire.Error) { check.releaseAnswers(registered) })
+		router.handler.ReadHomeShard(t.key, func(registered *wire.Record, _ *wire.Error) { check.handleRegistration(registered) })
 	}
 	router.statistics.PendingRequests++
 	check.answers = append(check.answers, deletedAnswer{pending, response, responder, cmp.Or(response.Record, t.record)})
 	check.timer.RunWithin(max(0, min(router.getLookupTimeout(), pending.deadline-router.env.Clock.Now())))
+}
+
+// handleRegistration first registers a deletion that a revived home shard has missed, because only a cache may
+// have it. A Locate does not, so that an inspection changes nothing.
+func (c *deletionCheck) handleRegistration(registered *wire.Record) {
+	live := registered.GetConfiguration()
+	index := slices.IndexFunc(c.answers, func(answer deletedAnswer) bool {
+		return answer.pending.request.GetLocate() == nil && answer.tombstone.GetConfiguration().GetDeleted() &&
+			answer.tombstone.Configuration.GroupId == live.GetGroupId() && !supersedesTombstone(registered, answer.tombstone)
+	})
+	if index < 0 || live.Deleted || !c.router.handler.HasRevivedHomeShard(c.key) {
+		c.releaseAnswers(registered)
+		return
+	}
+	c.router.handler.PublishTombstone(c.key, c.answers[index].tombstone, func(record *wire.Record, _ *wire.Error) { c.releaseAnswers(record) })
 }
 
 // releaseAnswers takes a nil record if the home shard has returned none in time. The tombstone then stands, unless the shard was revived.

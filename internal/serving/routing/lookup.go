@@ -233,7 +233,16 @@ func (t *route) consultHomeShard() {
 	}
 	if creatorIndex >= 0 && t.record == nil {
 		t.createDocument(requests[creatorIndex], false, done)
-	} else {
-		t.router.handler.ReadHomeShard(t.key, done)
+		return
 	}
+	t.router.handler.ReadHomeShard(t.key, func(record *wire.Record, failure *wire.Error) {
+		// A revived shard calls an ID free although a forwarding pointer or a cache still has a record of it.
+		if record == nil && failure == nil && t.router.handler.HasRevivedHomeShard(t.key) {
+			if index := slices.IndexFunc(t.requests, (*pendingRequest).isCreating); index >= 0 {
+				t.createDocument(t.requests[index], false, done)
+				return
+			}
+		}
+		done(record, failure)
+	})
 }

@@ -39,6 +39,8 @@ type Handler interface {
 	FindRegistered(key string) *wire.Record
 	// ReadHomeShard reads the record of a document from its home shard, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
+	// PublishTombstone registers a committed deletion, and then reads the home shard.
+	PublishTombstone(key string, tombstone *wire.Record, done func(*wire.Record, *wire.Error))
 	// HasRevivedHomeShard reports whether the home shard of a document is known to have been revived.
 	HasRevivedHomeShard(key string) bool
 	// CreateDocument creates the document unless it exists, and returns its record.
