@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -71,6 +72,25 @@ func requireMetricSums(t *testing.T, nodes []*launcher.Node, expected map[string
 	}, testTimeout, 200*time.Millisecond)
 }
 
+// colocateDocuments moves two documents until the same nodes hold both, and returns those nodes and the others.
+// Placement follows measured round-trip times, which can change between two creations on a busy host.
+func colocateDocuments(t *testing.T, cluster *launcher.Cluster, firstID, secondID string) (holders, others []*launcher.Node) {
+	ctx, nodes := newContext(t), cluster.Nodes()
+	c := newClient(t, nodes[0])
+	for index := 1; ; index++ {
+		holders, others = listReplicaNodes(t, cluster, c, firstID)
+		if _, secondOthers := listReplicaNodes(t, cluster, c, secondID); slices.Equal(others, secondOthers) {
+			return holders, others
+		}
+		require.NoError(t, ctx.Err())
+		site := nodes[index%2].Site
+		t.Logf("moving %q and %q to %s, because their replicas differ", firstID, secondID, site)
+		for _, id := range []string{firstID, secondID} {
+			sendRequest(t, nodes[0], "POST /v1/docs/"+id+"/move?site="+site, "")
+		}
+	}
+}
+
 func TestLostDocumentsAreReportedAndThenRestoredOrDeleted(t *testing.T) {
 	cluster, directory := startCluster(t, 6), t.TempDir()
 	for _, id := range []string{"restored", "deleted"} {
@@ -78,7 +98,7 @@ func TestLostDocumentsAreReportedAndThenRestoredOrDeleted(t *testing.T) {
 	}
 	runCommand(t, cluster, "backup", filepath.Join(directory, "before"))
 	historyID := requireReply(t, cluster.Nodes()[0], "POST /v1/docs/restored/edits", "b", 200, `{"seq": 2}`).fields["history_id"]
-	holders, others := listReplicaNodes(t, cluster, newClient(t, cluster.Nodes()[0]), "restored")
+	holders, others := colocateDocuments(t, cluster, "restored", "deleted")
 	for _, node := range holders {
 		require.NoError(t, node.Kill())
 	}
