@@ -80,15 +80,15 @@ func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
 }
 
 // ResolveRetry corrects the response to a request whose earlier attempt may have taken effect, or still
-// may. If the document is deleted, the deletion that its tombstone names has succeeded, and the outcome of an append is unknown.
+// may. If the document is deleted, the deletion that its tombstone names has succeeded, and the outcome of another write is unknown.
 // If it does not exist, no log could hold a fence, so the outcome of every write is unknown.
 func ResolveRetry(request *wire.Request, response *wire.Response) {
 	switch code := response.Error.GetCode(); {
 	case code == wire.ErrorCode_ERROR_CODE_DELETED && request.GetDelete() != nil && response.Error.DeletionRequestId == request.RequestId:
 		response.Error = nil
-	case code == wire.ErrorCode_ERROR_CODE_DELETED && request.GetAppend() != nil:
+	case code == wire.ErrorCode_ERROR_CODE_DELETED && (request.GetAppend() != nil || request.GetSnapshot() != nil || request.GetMove() != nil):
 		response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the document was deleted while the append was retried; it may have been applied before")
+			"the document was deleted while the request was retried; it may have been applied before")
 	case code == wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED && request.GetAppend().GetIsAnonymous():
 		response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the document no longer knows whether an earlier attempt of the append was applied")
