@@ -29,6 +29,7 @@ type Export struct {
 	replicaID uint64
 	// lastIndex is that of the last entry read or skipped, and backlogIndex that of the backlog's last entry.
 	lastIndex, backlogIndex uint64
+	skippedIndex            uint64
 	// The values before nextName have been read, and all of them once isScanned is set.
 	nextName  string
 	isScanned bool
@@ -62,7 +63,8 @@ func (e *Export) SkipEntries(lastIndex uint64) {
 		e.remainder = nil
 	}
 	if !e.isComplete {
-		e.lastIndex = max(e.lastIndex, min(lastIndex, e.replica.log.Applied().Index))
+		e.skippedIndex = max(e.skippedIndex, min(lastIndex, e.replica.log.Applied().Index))
+		e.lastIndex = max(e.lastIndex, e.skippedIndex)
 	}
 }
 
@@ -72,6 +74,7 @@ func (e *Export) ReadChunk(maxBytes int) (chunk *wire.Chunk, sizeBytes int) {
 	chunk = &wire.Chunk{HistoryId: r.historyID, TruncatedIndex: getFirstIndex(r.state) - 1, SparseIndex: r.log.Truncated().Index, IsLive: !e.hasBacklog}
 	output := &chunkWriter{export: e, chunk: chunk, freeBytes: maxBytes}
 	e.SkipEntries(chunk.TruncatedIndex)
+	chunk.SkippedIndex = e.skippedIndex
 	if remainder := e.remainder; remainder != nil {
 		e.remainder = nil
 		output.addPair(remainder)

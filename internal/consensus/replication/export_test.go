@@ -118,3 +118,21 @@ func TestCopyOfAnotherHistoryDeletesNoCommand(t *testing.T) {
 	require.NoError(t, target.Install(destination.endpoints.findByID(2).peer, chunk.Header))
 	require.Equal(t, source.readPairs(source.getLogStore().id), destination.readPairs(target.id))
 }
+
+func TestRestartedImportRefusesAChunkThatFollowsSkippedEntries(t *testing.T) {
+	f := newOwnerFixture(t)
+	for range 3 {
+		f.commitCommand(make([]byte, 2*testChunkBytes))
+	}
+	skippedIndex := f.log.Applied().Index
+	for range 2 * moveControlCount {
+		f.commitCommand(nil)
+	}
+	export, restarted := f.NewExport(3), f.engine.NewImport(f.key)
+	first, _ := export.ReadChunk(testChunkBytes)
+	export.SkipEntries(skippedIndex)
+	last, _ := export.ReadChunk(1 << 20)
+	last.Number = 1
+	require.NoError(t, restarted.WriteChunk(first))
+	require.Error(t, restarted.WriteChunk(last))
+}

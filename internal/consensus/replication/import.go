@@ -62,6 +62,10 @@ func (i *Import) WriteChunk(chunk *wire.Chunk) error {
 		i.getLogStore().deleteEntries(0, chunk.TruncatedIndex+1)
 		i.truncatedIndex, i.lastIndex = chunk.TruncatedIndex, max(i.lastIndex, chunk.TruncatedIndex)
 	}
+	if chunk.SkippedIndex > i.lastIndex {
+		// A late first chunk has restarted the import, and a sparse log would not show the gap.
+		return fmt.Errorf("the sender has skipped the entries up to %d, but the last one received is %d", chunk.SkippedIndex, i.lastIndex)
+	}
 	i.sparseIndex = chunk.SparseIndex
 	for _, pair := range chunk.Pairs {
 		if pair.Offset == 0 {

@@ -43,7 +43,7 @@ func (p *Page) CopyHeader(edits []*Edit) *Page {
 // CopyWithPairs returns a shallow copy of the chunk that has pairs.
 func (c *Chunk) CopyWithPairs(pairs []*KeyValue) *Chunk {
 	return &Chunk{
-		TransferId: c.TransferId, Number: c.Number, Priority: c.Priority, Pairs: pairs, Header: c.Header,
+		TransferId: c.TransferId, Number: c.Number, Priority: c.Priority, Pairs: pairs, Header: c.Header, SkippedIndex: c.SkippedIndex,
 		HistoryId: c.HistoryId, TruncatedIndex: c.TruncatedIndex, SparseIndex: c.SparseIndex, IsLive: c.IsLive, Relay: c.Relay, Source: c.Source,
 	}
 }

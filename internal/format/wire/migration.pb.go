@@ -588,7 +588,9 @@ type Chunk struct {
 	IsKeepalive bool `protobuf:"varint,9,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
 	// Up to this index, the sender's log has only its commands.
 	SparseIndex uint64 `protobuf:"varint,15,opt,name=sparse_index,json=sparseIndex,proto3" json:"sparse_index,omitempty"`
-	Relay       *Relay `protobuf:"bytes,10,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The sender has left out entries up to this index, because the receiver acknowledged them or they are truncated.
+	SkippedIndex uint64 `protobuf:"varint,16,opt,name=skipped_index,json=skippedIndex,proto3" json:"skipped_index,omitempty"`
+	Relay        *Relay `protobuf:"bytes,10,opt,name=relay,proto3" json:"relay,omitempty"`
 	// The owner, if another node has relayed the chunk.
 	Source        *Node `protobuf:"bytes,11,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -691,6 +693,13 @@ func (x *Chunk) GetIsKeepalive() bool {
 func (x *Chunk) GetSparseIndex() uint64 {
 	if x != nil {
 		return x.SparseIndex
+	}
+	return 0
+}
+
+func (x *Chunk) GetSkippedIndex() uint64 {
+	if x != nil {
+		return x.SkippedIndex
 	}
 	return 0
 }
@@ -834,7 +843,7 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\vfirst_index\x18\t \x01(\x04R\n" +
 	"firstIndex\x12'\n" +
 	"\x0fcontrol_indexes\x18\n" +
-	" \x03(\x04R\x0econtrolIndexes\"\xe0\x03\n" +
+	" \x03(\x04R\x0econtrolIndexes\"\x85\x04\n" +
 	"\x05Chunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x16\n" +
@@ -847,7 +856,8 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x0ftruncated_index\x18\a \x01(\x04R\x0etruncatedIndex\x12\x17\n" +
 	"\ais_live\x18\b \x01(\bR\x06isLive\x12!\n" +
 	"\fis_keepalive\x18\t \x01(\bR\visKeepalive\x12!\n" +
-	"\fsparse_index\x18\x0f \x01(\x04R\vsparseIndex\x12+\n" +
+	"\fsparse_index\x18\x0f \x01(\x04R\vsparseIndex\x12#\n" +
+	"\rskipped_index\x18\x10 \x01(\x04R\fskippedIndex\x12+\n" +
 	"\x05relay\x18\n" +
 	" \x01(\v2\x15.bivane.wire.v1.RelayR\x05relay\x12,\n" +
 	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\"\x94\x01\n" +

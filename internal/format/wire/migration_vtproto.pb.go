@@ -211,6 +211,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.IsLive = m.IsLive
 	r.IsKeepalive = m.IsKeepalive
 	r.SparseIndex = m.SparseIndex
+	r.SkippedIndex = m.SkippedIndex
 	r.Relay = m.Relay.CloneVT()
 	r.Source = m.Source.CloneVT()
 	if rhs := m.Pairs; rhs != nil {
@@ -756,6 +757,13 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SparseIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparseIndex))
 		i--
@@ -1158,6 +1166,9 @@ func (m *Chunk) SizeVT() (n int) {
 	}
 	if m.SparseIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SparseIndex))
+	}
+	if m.SkippedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2707,6 +2718,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SparseIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedIndex", wireType)
+			}
+			m.SkippedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
